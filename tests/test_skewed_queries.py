@@ -42,7 +42,7 @@ def test_a_cached_plan_leaves_slow_statistics_to_a_worker(up):
         INSERT INTO r SELECT timestamptz '2026-01-01' + i / 100 * interval '1 second', i % 100,
                              CASE WHEN i % 2 = 0 THEN 1e300 ELSE 1e-300 END, i
         FROM generate_series(0, 17999) i""")
-    calls = ", ".join(f"corr(v, v) FILTER (WHERE n > {i})" for i in range(30))
+    calls = ", ".join(f"corr(v, v) FILTER (WHERE n > {i})" for i in range(14))
     query = f"SELECT k / 2, {calls} FROM (SELECT n, v, row_number() OVER (ORDER BY n) AS k FROM r) x GROUP BY 1"
 
     def seconds_of_the_node():
@@ -51,4 +51,4 @@ def test_a_cached_plan_leaves_slow_statistics_to_a_worker(up):
     # A worker does this work, since it can be killed. The node could not be stopped in the middle of it.
     before = seconds_of_the_node()
     assert len(cluster.sql(query)) == 9001
-    assert seconds_of_the_node() - before < 3
+    assert seconds_of_the_node() - before < 2

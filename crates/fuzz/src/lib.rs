@@ -11,6 +11,8 @@
 mod memory;
 mod mutate;
 
+pub use memory::peak_of;
+
 use std::cell::RefCell;
 use std::collections::{BTreeMap, HashSet};
 use std::panic::{self, AssertUnwindSafe};

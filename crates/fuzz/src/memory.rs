@@ -1,4 +1,4 @@
-//! Notices a parser that believes a length, and asks for that much memory.
+//! Notices a parser that believes a length, and asks for that much memory. Also counts what each thread holds.
 //!
 //! This is the allocator of every test binary that uses the crate. It only passes each call on.
 
@@ -14,6 +14,8 @@ const MAX_BYTES: usize = 128 << 20;
 const REFUSED_BYTES: usize = 1 << 32;
 
 thread_local! {
+    /// What this thread has allocated and not freed, and the most that this has been.
+    static HELD: Cell<(isize, isize)> = const { Cell::new((0, 0)) };
     static IS_WATCHED: Cell<bool> = const { Cell::new(false) };
     static FINDING: RefCell<Option<(String, String)>> = const { RefCell::new(None) };
 }
@@ -29,6 +31,13 @@ pub(crate) fn watch<T>(work: impl FnOnce() -> T) -> (T, Option<(String, String)>
     let outcome = work();
     IS_WATCHED.set(false);
     (outcome, FINDING.take())
+}
+
+/// The most bytes that `work` holds at once, on this thread.
+pub fn peak_of(work: impl FnOnce()) -> usize {
+    HELD.set((0, 0));
+    work();
+    HELD.get().1 as usize
 }
 
 fn allows(bytes: usize) -> bool {
@@ -48,13 +57,21 @@ fn allows(bytes: usize) -> bool {
     bytes <= REFUSED_BYTES
 }
 
+fn count(bytes: isize) {
+    let (held, most) = HELD.get();
+    let held = held.saturating_add(bytes);
+    HELD.set((held, most.max(held)));
+}
+
 // SAFETY: each call either goes to `System` unchanged, or fails with a null pointer, as any call may.
 unsafe impl GlobalAlloc for Watchful {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        count(layout.size() as isize);
         if allows(layout.size()) { unsafe { System.alloc(layout) } } else { std::ptr::null_mut() }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        count(layout.size() as isize);
         if allows(layout.size()) {
             unsafe { System.alloc_zeroed(layout) }
         } else {
@@ -63,6 +80,7 @@ unsafe impl GlobalAlloc for Watchful {
     }
 
     unsafe fn realloc(&self, old: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {
+        count(bytes as isize - layout.size() as isize);
         if allows(bytes) {
             unsafe { System.realloc(old, layout, bytes) }
         } else {
@@ -71,6 +89,7 @@ unsafe impl GlobalAlloc for Watchful {
     }
 
     unsafe fn dealloc(&self, old: *mut u8, layout: Layout) {
+        count(-(layout.size() as isize));
         unsafe { System.dealloc(old, layout) }
     }
 }

@@ -116,6 +116,28 @@ impl TagSet {
         self.0.iter().any(|range| range.contains(tag))
     }
 
+    /// The same for many tags. It sorts the intervals once, and then searches them.
+    pub fn searcher(&self) -> impl Fn(&Tag) -> bool {
+        /// Before all values, just before or just after one, or after all.
+        type Cut<'a> = (bool, Option<&'a Tag>, bool);
+        fn cut(bound: &Bound<Tag>, is_end: bool) -> Cut<'_> {
+            match bound {
+                Bound::Included(tag) => (false, Some(tag), is_end),
+                Bound::Excluded(tag) => (false, Some(tag), !is_end),
+                Bound::Unbounded => (is_end, None, false),
+            }
+        }
+        let mut cuts =
+            Vec::from_iter(self.0.iter().map(|it| (cut(&it.0, false), cut(&it.1, true))));
+        cuts.sort_unstable();
+        // Each then ends where the last of those ends that begin no later.
+        (1..cuts.len()).for_each(|at| cuts[at].1 = cuts[at].1.max(cuts[at - 1].1));
+        move |tag| {
+            let before = (false, Some(tag), false);
+            cuts[..cuts.partition_point(|it| it.0 <= before)].last().is_some_and(|it| before < it.1)
+        }
+    }
+
     /// The values of the set, if it is a list of single values.
     pub fn points(&self) -> Option<Vec<&Tag>> {
         self.0

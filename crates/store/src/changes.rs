@@ -65,7 +65,7 @@ impl Touch {
 }
 
 /// Boxes around all the rows that one write adds.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Touches(Vec<Touch>);
 
 impl Touches {

@@ -421,8 +421,15 @@ impl Replica {
         let (is_whole, block_rows) =
             (ends_at.is_none() && version.unfinished().is_none(), self.options.block_rows);
         let change = write.map(|write| applier.resolve(&version, write, is_whole, block_rows));
-        let change = change.transpose()?;
+        let mut change = change.transpose()?;
         drop(version);
+        if let Some((write, change)) = write.zip(change.as_mut())
+            && let Some(rows) = change.oversize.take()
+        {
+            drop(applier);
+            let part = Write { id: write.id, stamp: write.stamp, rows };
+            return self.apply_oversize(position, &part, ends_at, change.verdict.take());
+        }
 
         let mut current = self.current.write();
         let version = Arc::make_mut(&mut current);
@@ -431,18 +438,48 @@ impl Replica {
                 self.replacement_bytes.set(self.replacement_bytes() + bytes);
                 self.replacements_made.fetch_add(bytes, Ordering::Relaxed);
             }
-            if let Some(verdict) = change.verdict.take() {
-                applier.writers.note(write.id, verdict);
-            }
+            applier.writers.note_part(write.id, change.verdict.take(), ends_at.is_none());
             change.commit(version, write.stamp);
         }
-        if let Some(last) = ends_at {
-            version.note_part(last);
-        } else {
-            version.applied.position = position;
-            write.inspect(|write| applier.writers.record(write.id));
-        }
+        advance(version, position, ends_at);
         Ok(())
+    }
+
+    /// Applies a part that does not fit in memory and flushes it, in one commit.
+    fn apply_oversize(
+        &self,
+        position: LogPosition,
+        part: &Write,
+        ends_at: Option<Stamp>,
+        verdict: Option<Verdict>,
+    ) -> Result<()> {
+        // From this flush on, every row that the part may replace stays in the segment where it is.
+        let (_merging, _flushing) = (self.merging.write(), self.flushing.lock());
+        self.flush_alone()?;
+        let mut applier = self.applier.lock();
+        let (mut version, mut segments) = (self.version(), Vec::new());
+        self.prepare_for(&part.rows, &mut version, &mut applier)?;
+        let (rows, rewriter) = ((&part.rows, part.stamp), self.rewriter(&version, part.stamp));
+        let change =
+            applier.resolve_in_slices(&version, rows, self.options.block_rows, |chunks| {
+                rewriter.flush(chunks).map(|written| segments.extend(written))
+            })?;
+        let series_file = self.save_series(&version)?;
+        let mut writers = applier.writers.clone();
+        drop(applier);
+
+        writers.note_part(part.id, verdict, ends_at.is_none());
+        self.replacements_made.fetch_add(change.replacement_bytes(), Ordering::Relaxed);
+        self.commit(Some(writers.clone()), |version, applier| {
+            change.clone().commit(version, part.stamp);
+            advance(version, position, ends_at);
+            version.add_segments(&segments, part.stamp, std::iter::empty());
+            version.series_file.clone_from(&series_file);
+            version.flushed = version.applied;
+            if let Some(applier) = applier {
+                applier.writers.clone_from(&writers);
+            }
+        })
     }
 
     /// Has the current `version` ready to look up these rows.
@@ -596,6 +633,11 @@ impl Replica {
     pub fn flush(&self) -> Result<LogPosition> {
         self.directory.check_healthy()?;
         let _flushing = self.flushing.lock();
+        self.flush_alone()
+    }
+
+    /// For whoever holds `flushing`.
+    fn flush_alone(&self) -> Result<LogPosition> {
         let (frozen, writers) = {
             let mut applier = self.applier.lock();
             let version = self.version();
@@ -616,12 +658,7 @@ impl Replica {
             self.is_at_rest.store(false, Ordering::Relaxed);
             self.ensure_manifest(&mut self.saved.lock())?;
             segments = self.rewriter(frozen, frozen.applied.stamp).flush(&frozen.memtable)?;
-            if series_file.as_ref().is_none_or(|file| file.series < frozen.dictionary.len()) {
-                let (new, bytes) =
-                    SeriesFile::of(&frozen.dictionary, self.directory.claim(Kind::Series));
-                self.directory.write(&new.file.path, &bytes)?;
-                series_file = Some(Arc::new(new));
-            }
+            series_file = self.save_series(frozen)?;
         }
         self.commit(Some(writers), |version, applier| {
             let flushed: Vec<_> = version.memtable.drain(..frozen.memtable.len()).collect();
@@ -634,6 +671,17 @@ impl Replica {
                 applier.frozen = 0;
             }
         })
+    }
+
+    /// A file with all of a version's series: its own, or else a new one.
+    fn save_series(&self, version: &Version) -> Result<Option<Arc<SeriesFile>>> {
+        let Version { series_file, dictionary, .. } = version;
+        if series_file.as_ref().is_some_and(|file| file.series >= dictionary.len()) {
+            return Ok(series_file.clone());
+        }
+        let (new, bytes) = SeriesFile::of(dictionary, self.directory.claim(Kind::Series));
+        self.directory.write(&new.file.path, &bytes)?;
+        Ok(Some(Arc::new(new)))
     }
 
     /// Says that rows have stopped coming, so that merging need wait for no late ones. That holds
@@ -982,11 +1030,7 @@ impl Replica {
             Candidate {
                 stray: index.stray,
                 time: index.time,
-                bytes: policy::weight(
-                    index.row_bytes,
-                    index.rows,
-                    index.replaced_rows + replacements,
-                ),
+                bytes: index.row_bytes,
                 rows: index.rows,
                 is_in_slivers: policy::is_in_slivers(segment.data.index_extent.end(), index.groups),
                 summaries: index.cohort_summaries(),
@@ -1020,5 +1064,13 @@ impl Replica {
             front,
             now: version.time_of(stamp),
         }
+    }
+}
+
+/// Moves a version past an entry, or past a part of one whose last stamp is `ends_at`.
+fn advance(version: &mut Version, position: LogPosition, ends_at: Option<Stamp>) {
+    match ends_at {
+        Some(last) => version.note_part(last),
+        None => version.applied.position = position,
     }
 }

@@ -110,6 +110,16 @@ impl RowSet {
         self.bytes() - self.fixed_bytes(rows.len()) - text
     }
 
+    /// The bytes of text in each row, or nothing if no row has any.
+    pub fn text_of_rows(&self) -> Vec<usize> {
+        let mut all = Vec::new();
+        for cells in self.values.iter().filter(|cells| cells.text_bytes() > 0) {
+            all.resize(self.len(), 0);
+            all.iter_mut().enumerate().for_each(|(row, bytes)| *bytes += cells.text(row).len());
+        }
+        all
+    }
+
     #[inline]
     pub fn visibility_of(&self, row: usize) -> Visibility {
         self.visibilities[self.visibility[row] as usize]

@@ -102,15 +102,6 @@ pub fn are_tombstones_due(all: usize, below_horizon: usize) -> bool {
     all > MAX_TOMBSTONES || (all > 0 && all == below_horizon)
 }
 
-/// What a segment of so many bytes and rows counts as in a merge. All the versions of one key are in memory
-/// at once while they are written, so replaced rows count several times if they are long.
-pub fn weight(bytes: u64, rows: u64, replaced_rows: u64) -> u64 {
-    const LONG_ROW_BYTES: u64 = 4096;
-    const TIMES: u64 = 16;
-    let row_bytes = bytes / rows.max(1);
-    if row_bytes < LONG_ROW_BYTES { bytes } else { bytes + (TIMES - 1) * row_bytes * replaced_rows }
-}
-
 /// What the policy knows of a segment.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Candidate {

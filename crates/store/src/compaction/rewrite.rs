@@ -7,7 +7,8 @@
 //!
 //! Plots are halved until they should fit, supposing rows to be spread evenly, and again if they
 //! turn out not to. They are halved as the rows are sorted: by group, then by period of the grain, then
-//! by rank, and last by time.
+//! by rank, and last by time. The versions of one key cannot be halved, but may be in any order, so they
+//! are written as they are read.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -203,7 +204,7 @@ impl Rewriter<'_> {
             grain,
             plot_bytes: plot_bytes.max(least_rows.max(1) * row_bytes),
             most_bytes: 2 * plot_bytes.max(LEAST_PLOT_BYTES),
-            row_bytes: if inputs.segments.is_empty() {
+            row_bytes: if inputs.segments.is_empty() || inputs.salvage.is_some() {
                 row_bytes as f64
             } else {
                 inputs.coded_bytes()
@@ -287,12 +288,11 @@ impl Plots<'_> {
     /// Writes a plot, in parts that are small enough.
     fn write(&mut self, plot: Plot, writer: &mut Writer) -> Result<()> {
         let (halves, rows) = (self.halve(&plot), self.expected_rows(&plot));
-        let most_bytes = if halves.is_some() { self.most_bytes } else { usize::MAX };
         let periods = plot.time.last.abs_diff(plot.time.first) / self.grain as u64 + 1;
         let runs = (plot.ranks.len() as f64 * periods as f64).min(rows);
         let planned = runs * Plan::bytes_of_a_run(self.runs.rows.values.len()) as f64;
         if halves.is_none() || rows * self.row_bytes + planned <= self.plot_bytes as f64 {
-            let fits = self.read(&plot, most_bytes)?;
+            let fits = self.read(&plot, halves.is_none().then_some(&mut *writer))?;
             if rows >= 1.0 {
                 // One outsize plot must not make crumbs of all the others.
                 let most = if fits { 2.0 } else { 4.0 } * self.row_bytes;
@@ -335,8 +335,18 @@ impl Plots<'_> {
         Some([start..at, at..end].map(|ranks| Plot { ranks, time: plot.time }))
     }
 
-    /// Reads a plot and says that it did, unless it takes over so many bytes.
-    fn read(&mut self, plot: &Plot, most_bytes: usize) -> Result<bool> {
+    /// Reads a plot and says that it did, unless it takes too much memory. One of a single key comes with the writer,
+    /// which takes what does not fit.
+    fn read(&mut self, plot: &Plot, mut writer: Option<&mut Writer>) -> Result<bool> {
+        // A key's versions in the memtable are in memory already.
+        let most_bytes = if writer.is_some() { usize::MAX } else { self.most_bytes };
+        let mut drain = |runs: &mut Runs| {
+            let Some(writer) = &mut writer else { return Ok(false) };
+            runs.settle(plot.time, most_bytes)?;
+            writer.append(runs, plot.ranks.clone(), plot.time)?;
+            runs.clear();
+            Ok(true)
+        };
         let ids = &self.ranks.series[plot.ranks.start as usize..plot.ranks.end as usize];
         let series = (ids.len() < self.ranks.series.len())
             .then(|| Selection::of(self.ranks.of.len(), ids.to_vec()));
@@ -354,14 +364,22 @@ impl Plots<'_> {
         }
         let mut segments = self.inputs.segments;
         if let Some(sources) = self.inputs.salvage {
-            sources.read(ids, plot.time, &mut self.runs.rows)?;
+            if !sources.read(ids, plot.time, &mut self.runs, self.most_bytes, &mut drain)? {
+                return Ok(false);
+            }
             segments = &[];
         }
         let mut pruner = predicate.pruner(self.rewriter.version);
         for segment in segments {
             let blocks = pruner.blocks_of(&segment.data);
             if !blocks.is_empty()
-                && !segment.read_runs(&predicate, blocks, &mut self.runs, most_bytes)?
+                && !segment.read_runs(
+                    &predicate,
+                    blocks,
+                    &mut self.runs,
+                    self.most_bytes,
+                    &mut drain,
+                )?
             {
                 return Ok(false);
             }

@@ -21,7 +21,7 @@ use crate::audit::{check_rollup, check_segment};
 use crate::predicate::Predicate;
 use crate::replacements::WithReplacements;
 use crate::rowset::{RowSet, Visibility};
-use crate::segment::Segment;
+use crate::segment::{Runs, Segment};
 use crate::series::Selection;
 use crate::version::Version;
 
@@ -119,57 +119,79 @@ impl Sources {
         self.versions.iter().map(|version| version.horizon()).max().unwrap_or(Visibility::ALWAYS)
     }
 
-    /// Appends the stored rows of some series in some time, with their visibilities.
-    pub fn read(&self, series: &[u32], time: TimeRange, out: &mut RowSet) -> Result<()> {
-        self.read_halving(series, time, true, out)
-    }
-
-    fn read_halving(
+    /// Adds the stored rows of some series in some time, with their visibilities. It keeps within so many bytes as
+    /// a segment's `read_runs` does, and likewise says whether it came to the end.
+    pub fn read(
         &self,
         series: &[u32],
         time: TimeRange,
-        by_time: bool,
-        out: &mut RowSet,
-    ) -> Result<()> {
-        let selection = Selection::of(self.versions[0].series(), series.to_vec());
-        let predicate =
-            Predicate { stamp: self.stamp, time, series: Some(selection), ..Predicate::ALL };
-        let mut rows = out.emptied();
-        for version in &self.versions {
-            if !is_corrupt(read_stored(version, &predicate, &mut rows))? {
-                append_as_of(self.stamp, &rows, out);
-                return Ok(());
+        out: &mut Runs,
+        most_bytes: usize,
+        mut drain: impl FnMut(&mut Runs) -> Result<bool>,
+    ) -> Result<bool> {
+        let (mut rows, mut pieces) = (out.rows.emptied(), vec![(series, time, true)]);
+        while let Some((series, time, by_time)) = pieces.pop() {
+            let selection = Selection::of(self.versions[0].series(), series.to_vec());
+            let predicate =
+                Predicate { stamp: self.stamp, time, series: Some(selection), ..Predicate::ALL };
+            if let Some(version) = self.first_sound(&predicate, &mut rows)? {
+                let take = |rows: &RowSet| {
+                    append_as_of(self.stamp, rows, &mut out.rows);
+                    Ok(out.bytes() <= most_bytes || drain(out)?)
+                };
+                if !read_stored(version, &predicate, &mut rows, take)? {
+                    return Ok(false);
+                }
+            } else if time.first < time.last && (by_time || series.len() == 1) {
+                let middle = time.first + (time.last - time.first) / 2;
+                pieces.push((series, TimeRange { first: middle + 1, ..time }, false));
+                pieces.push((series, TimeRange { last: middle, ..time }, false));
+            } else if series.len() > 1 {
+                let (first, second) = series.split_at(series.len() / 2);
+                pieces.extend([(second, time, true), (first, time, true)]);
+            } else {
+                let (sources, at) = (self.versions.len(), Stamp(time.first));
+                let message =
+                    format!("the rows at {at} are damaged in all {sources} copies at hand");
+                return Err(ErrorKind::Corrupt.error(message));
             }
-            rows.clear();
         }
-        drop((predicate, rows));
+        Ok(true)
+    }
 
-        if time.first < time.last && (by_time || series.len() == 1) {
-            let middle = time.first + (time.last - time.first) / 2;
-            self.read_halving(series, TimeRange { last: middle, ..time }, false, out)?;
-            self.read_halving(series, TimeRange { first: middle + 1, ..time }, false, out)
-        } else if series.len() > 1 {
-            let (first, second) = series.split_at(series.len() / 2);
-            self.read_halving(first, time, true, out)?;
-            self.read_halving(second, time, true, out)
-        } else {
-            let (sources, at) = (self.versions.len(), Stamp(time.first));
-            let message = format!("the rows at {at} are damaged in all {sources} copies at hand");
-            Err(ErrorKind::Corrupt.error(message))
+    /// The first source that can read all of some rows. It keeps none, since they may be too many.
+    fn first_sound(&self, predicate: &Predicate, rows: &mut RowSet) -> Result<Option<&Version>> {
+        for version in &self.versions {
+            if !is_corrupt(read_stored(version, predicate, rows, |_| Ok(true)).map(drop))? {
+                return Ok(Some(version));
+            }
         }
+        Ok(None)
     }
 }
 
-fn read_stored(version: &Version, predicate: &Predicate, out: &mut RowSet) -> Result<()> {
+/// Reads a block at a time into `rows`, for as long as `take` asks for more. Says whether it came to the end.
+fn read_stored(
+    version: &Version,
+    predicate: &Predicate,
+    rows: &mut RowSet,
+    mut take: impl FnMut(&RowSet) -> Result<bool>,
+) -> Result<bool> {
     let mut pruner = predicate.pruner(version);
+    rows.clear();
     for segment in version.segments.iter() {
         let blocks = pruner.blocks_of(&segment.data);
         if !blocks.is_empty() {
-            let mut stored = segment.stored(predicate, blocks, out)?;
-            while stored.read(out)? {}
+            let mut stored = segment.stored(predicate, blocks, rows)?;
+            while stored.read(rows)? {
+                if !take(rows)? {
+                    return Ok(false);
+                }
+                rows.clear();
+            }
         }
     }
-    Ok(())
+    Ok(true)
 }
 
 /// Appends `rows` as they were known at `stamp`: without those written later, or later replacements.

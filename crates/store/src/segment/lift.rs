@@ -25,13 +25,15 @@ impl WithReplacements<Segment> {
     /// Adds the runs that have a predicate's series, and rows that may lie beyond its time. Their visibilities are as
     /// they were known at its stamp. `blocks` must include all that have such rows.
     ///
-    /// Says whether it did, which it does not once `out` takes over so many bytes.
+    /// Once `out` takes over so many bytes, `drain` must empty it and say so. Otherwise this gives up. Says whether it
+    /// came to the end.
     pub fn read_runs(
         &self,
         predicate: &Predicate,
         blocks: Vec<u32>,
         out: &mut Runs,
         most_bytes: usize,
+        mut drain: impl FnMut(&mut Runs) -> Result<bool>,
     ) -> Result<bool> {
         let (index, path) = (&*self.data.index, &self.data.file.path);
         let mut reader = Reader::open(index, path, blocks, &out.rows)?;
@@ -54,7 +56,10 @@ impl WithReplacements<Segment> {
             reader.decode_rows(index, (predicate, STORED), &lifter.is_lifted, &mut out.rows)?;
             replacements.absorb(&mut out.rows, start);
             if out.bytes() > most_bytes {
-                return Ok(false);
+                if !drain(out)? {
+                    return Ok(false);
+                }
+                lifter.paged.clear();
             }
         }
         replacements.finish().map(|()| true).map_err(|error| error.context(path.display()))

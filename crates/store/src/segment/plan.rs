@@ -11,6 +11,7 @@ use super::runs::{Clock, Runs, Scaled, within};
 use super::sharing::{Fit, Sharing};
 use super::sort::{Order, Sorter};
 use super::strand::Strand;
+use super::write::BLOCK_BYTES;
 use crate::rowset::Visibility;
 
 /// Rows of one series in one period of the grain, with rising times. All are live, or all replaced.
@@ -43,6 +44,8 @@ pub struct Plan {
     order: Vec<(i64, u32)>,
     columns: Vec<Scaled>,
     strand: Strand,
+    /// The text of each loose row, if any has some.
+    texts: Vec<usize>,
     /// The positions of the pieces by rank, and where each rank's end.
     pieces: Vec<u32>,
     ends: Vec<u32>,
@@ -70,6 +73,7 @@ impl Plan {
         let of_visibilities = Vec::from_iter(all.rows.visibilities.iter().map(from));
         self.sorter.take(&all.rows, some.clone(), order.ranks);
         self.deal_pieces(all, some.clone(), order);
+        self.texts = all.rows.text_of_rows();
         self.runs.clear();
         self.columns.clear();
 
@@ -105,7 +109,9 @@ impl Plan {
                 while !pile.is_empty() {
                     let times = &self.sorter.times[pile.clone()];
                     let times = &times[..order.run_length(times, is_replaced)];
-                    let rows = self.sorter.rows[pile.start..][..times.len()].iter();
+                    let rows = self.within_a_block(&self.sorter.rows[pile.start..][..times.len()]);
+                    let times = &times[..rows];
+                    let rows = self.sorter.rows[pile.start..][..rows].iter();
                     stamps.clear();
                     stamps.extend(
                         rows.map(|&row| {
@@ -194,6 +200,26 @@ impl Plan {
             self.columns.extend_from_slice(&all.columns[at as usize * values..][..values]);
         }
         true
+    }
+
+    /// How many of some loose rows have no more text than a block should. That is at least one.
+    fn within_a_block(&self, rows: &[u32]) -> usize {
+        let mut bytes = 0;
+        let overflows = |text: usize| {
+            bytes += text;
+            bytes > BLOCK_BYTES
+        };
+        self.texts_of(rows).position(overflows).map_or(rows.len(), |fitting| fitting.max(1))
+    }
+
+    /// The bytes of a run's text.
+    pub fn text_bytes(&self, run: &Planned) -> usize {
+        let Source::Loose { start, .. } = run.source else { return 0 };
+        self.texts_of(&self.sorter.rows[start as usize..][..run.len as usize]).sum()
+    }
+
+    fn texts_of(&self, rows: &[u32]) -> impl Iterator<Item = usize> {
+        rows.iter().map_while(|&row| self.texts.get(row as usize).copied())
     }
 
     pub fn in_order(&self) -> impl Iterator<Item = &Planned> {

@@ -29,8 +29,9 @@ pub struct Strand {
 /// What brings rows into order where one part overlaps those before it, as a late write does.
 #[derive(Default)]
 struct Moves {
-    /// Stretches of rows, and for each of their rows in turn, where it comes from.
-    windows: Vec<Range<usize>>,
+    /// The rows from the first that moves to the last.
+    window: Range<usize>,
+    /// Where each row comes from, if any moves.
     sources: Vec<u32>,
     scratch: Vec<i64>,
 }
@@ -47,19 +48,25 @@ impl Strand {
         let Self { times, stamps, moves, .. } = self;
         times.clear();
         stamps.clear();
-        moves.windows.clear();
-        moves.sources.clear();
         self.pieces.clear();
+        let overlaps = |times: &[i64], start: usize| {
+            times[..start].last().zip(times.get(start)).is_some_and(|(last, first)| last > first)
+        };
+        let mut has_overlap = false;
         for &piece in pieces {
             let start = times.len();
             self.pieces.push((piece, start));
             runs.keys_of(&runs.pieces[piece as usize], times, stamps);
-            moves.merge(times, start);
+            has_overlap |= overlaps(times, start);
         }
         let start = times.len();
         times.extend(loose.iter().map(|&row| runs.rows.times[row as usize]));
         stamps.extend(loose.iter().map(|&row| stamp_of(row)));
-        moves.merge(times, start);
+        moves.window = 0..0;
+        if has_overlap || overlaps(times, start) {
+            moves.find(times);
+        }
+        moves.apply(times, |it| it, |it| it);
         moves.apply(stamps, |it| it, |it| it);
         self.loose.clear();
         self.loose.extend_from_slice(loose);
@@ -107,11 +114,7 @@ impl Strand {
             while pieces.next_if(|it| it.1 < cut.start).is_some() {}
             let is_cut = |&&&(piece, start): &&&(u32, usize)| {
                 (start..start + runs.pieces[piece as usize].len as usize) == *cut
-                    && self
-                        .moves
-                        .windows
-                        .iter()
-                        .all(|it| it.end <= cut.start || cut.end <= it.start)
+                    && self.moves.leave(cut)
             };
             self.wholes.push(pieces.peek().filter(is_cut).map(|it| it.0));
         }
@@ -145,38 +148,27 @@ impl Strand {
 }
 
 impl Moves {
-    /// Sorts times that rise before `start`, and again from there, and notes what that has moved.
-    #[inline]
-    fn merge(&mut self, times: &mut [i64], start: usize) {
-        let (earlier, later) = times.split_at(start);
-        let Some((&last, &first)) = earlier.last().zip(later.first()).filter(|(a, b)| a > b) else {
-            return;
-        };
-        let from = earlier.partition_point(|&time| time <= first);
-        let end = start + later.partition_point(|&time| time < last);
-        let (mut a, mut b) = (from, start);
-        self.scratch.clear();
-        for _ in from..end {
-            let next = if b == end || a < start && times[a] <= times[b] { &mut a } else { &mut b };
-            self.sources.push(*next as u32);
-            self.scratch.push(times[*next]);
-            *next += 1;
-        }
-        times[from..end].copy_from_slice(&self.scratch);
-        self.windows.push(from..end);
+    /// Finds those that sort some times. A stable sort makes use of their rising stretches.
+    fn find(&mut self, times: &[i64]) {
+        self.sources.clear();
+        self.sources.extend(0..times.len() as u32);
+        self.sources.sort_by_key(|&row| times[row as usize]);
+        let mut moved = (0..times.len()).filter(|&row| self.sources[row] as usize != row);
+        self.window = moved.next().zip(moved.next_back()).map_or(0..0, |(a, b)| a..b + 1);
     }
 
-    /// Moves other items as the times were moved.
+    /// Whether these rows all stay where they are.
+    fn leave(&self, rows: &Range<usize>) -> bool {
+        (rows.start.max(self.window.start)..rows.end.min(self.window.end))
+            .all(|row| self.sources[row] as usize == row)
+    }
+
+    /// Moves items that are in the order that the times had.
     fn apply<T: Copy>(&mut self, items: &mut [T], to: impl Fn(T) -> i64, back: impl Fn(i64) -> T) {
-        let mut sources = self.sources.iter();
-        for window in &self.windows {
-            self.scratch.clear();
-            self.scratch
-                .extend(sources.by_ref().take(window.len()).map(|&at| to(items[at as usize])));
-            items[window.clone()]
-                .iter_mut()
-                .zip(&self.scratch)
-                .for_each(|(item, &it)| *item = back(it));
-        }
+        let sources = self.sources[self.window.clone()].iter();
+        self.scratch.clear();
+        self.scratch.extend(sources.map(|&at| to(items[at as usize])));
+        let moved = items[self.window.clone()].iter_mut().zip(&self.scratch);
+        moved.for_each(|(item, &it)| *item = back(it));
     }
 }

@@ -35,8 +35,8 @@ use crate::value_column::ValueColumn;
 /// of one column then reads long stretches that it wants all of.
 const GROUP_BLOCKS: usize = 32;
 const GROUP_BYTES: usize = 8 << 20;
-/// A block is read whole, so one of long rows has only as many as take about this much memory.
-const BLOCK_BYTES: usize = 8 << 20;
+/// A block is read whole, so its cells take at most this much memory, and so does its text, unless one row has more.
+pub(super) const BLOCK_BYTES: usize = 8 << 20;
 /// Runs of so many rows have so few keys that setting out on a block costs more than those, so they get larger blocks,
 /// unless several values make each as large already.
 const LONG_RUN: u32 = 128;
@@ -118,7 +118,7 @@ impl<'a> Writer<'a> {
     /// Sorts and writes the rows of some ranks in some time. They all belong after those written so far.
     pub fn append(&mut self, runs: &mut Runs, some: Range<u32>, time: TimeRange) -> Result<()> {
         let Outline { ranks, grain, horizon, block_rows, .. } = self.outline;
-        let row_bytes = (runs.rows.bytes() / runs.rows.len().max(1)).max(runs.rows.fixed_bytes(1));
+        let row_bytes = runs.rows.fixed_bytes(1);
         let [block_rows, of_long_runs] = [block_rows, 2 * block_rows]
             .map(|it| it.min(MAX_BLOCK_ROWS).min((BLOCK_BYTES / row_bytes).max(1)));
         let order = Order { ranks, grain, horizon, max_run: block_rows.min(MAX_TIMES / 2) };
@@ -134,20 +134,24 @@ impl<'a> Writer<'a> {
         self.index.last_written =
             stamps.fold(self.index.last_written, |last, &it| last.max(Stamp(it)));
         self.places.resize(plan.sharing.vectors.len(), None);
-        let (mut block, mut in_block) = (Vec::new(), 0);
+        let (mut block, mut in_block, mut text_in_block) = (Vec::new(), 0, 0);
         for run in plan.in_order() {
             let most = if run.len >= LONG_RUN && self.index.values == 1 {
                 of_long_runs
             } else {
                 block_rows
             };
-            if in_block + run.len as usize > most {
+            let text = plan.text_bytes(run);
+            if in_block + run.len as usize > most
+                || (in_block > 0 && text_in_block + text > BLOCK_BYTES)
+            {
                 self.write_block(runs, &plan, &block)?;
                 block.clear();
-                in_block = 0;
+                (in_block, text_in_block) = (0, 0);
             }
             block.push(run);
             in_block += run.len as usize;
+            text_in_block += text;
         }
         if !block.is_empty() {
             self.write_block(runs, &plan, &block)?;

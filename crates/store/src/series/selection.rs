@@ -366,10 +366,10 @@ fn codes_in(tag: &TagValues, set: &TagSet) -> BitSet {
         Some(points) => {
             BitSet::of(bound, points.iter().filter_map(|&at| tag.codes.get(at).copied()))
         }
-        None => BitSet::of(
-            bound,
-            (0..bound as u32).filter(|&at| set.contains(&tag.values[at as usize])),
-        ),
+        None => {
+            let contains = set.searcher();
+            BitSet::of(bound, (0..bound as u32).filter(|&at| contains(&tag.values[at as usize])))
+        }
     }
 }
 

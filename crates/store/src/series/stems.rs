@@ -9,6 +9,7 @@ use std::hash::BuildHasher;
 use std::ops::Range;
 use std::sync::OnceLock;
 
+use foldhash::HashMap;
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
 
@@ -16,6 +17,8 @@ use super::outline::Run;
 
 /// Neither a code nor a series: not in the dictionary yet.
 pub const UNKNOWN: u32 = u32::MAX;
+/// The most members that are moved to make room for another.
+const MOST_MOVED: usize = 1024;
 
 /// The codes of every series, and the way back.
 #[derive(Default)]
@@ -40,6 +43,8 @@ pub enum Members {
     Dense { first: u32, ids: Vec<u32>, count: u32 },
     /// Codes and series, sorted.
     Sparse(Vec<(u32, u32)>),
+    /// The series of each code, if many have come out of order.
+    Hashed(Box<HashMap<u32, u32>>),
 }
 
 impl Members {
@@ -60,6 +65,7 @@ impl Members {
                 out.extend(codes.map(|code| find_dense(first, ids, code)));
             }
             Self::Sparse(pairs) => out.extend(codes.map(|code| find_sparse(pairs, code))),
+            Self::Hashed(_) => out.extend(codes.map(|code| self.find(code))),
         }
     }
 
@@ -67,6 +73,7 @@ impl Members {
         match self {
             Self::Dense { first, ids, .. } => find_dense(*first, ids, code),
             Self::Sparse(pairs) => find_sparse(pairs, code),
+            Self::Hashed(ids) => ids.get(&code).copied().unwrap_or(UNKNOWN),
         }
     }
 
@@ -82,8 +89,17 @@ impl Members {
             let pairs = (*first..).zip(ids.iter().copied()).filter(|&(_, id)| id != UNKNOWN);
             *self = Self::Sparse(pairs.collect());
         }
-        let Self::Sparse(pairs) = self else { unreachable!("they have just been made so") };
-        pairs.insert(pairs.partition_point(|pair| pair.0 < code), (code, id));
+        let pairs = match self {
+            Self::Sparse(pairs) => pairs,
+            Self::Hashed(ids) => return ids.extend([(code, id)]),
+            Self::Dense { .. } => unreachable!("they have just been made sparse"),
+        };
+        let at = pairs.partition_point(|pair| pair.0 < code);
+        if pairs.len() - at > MOST_MOVED {
+            *self = Self::Hashed(Box::new(pairs.iter().copied().chain([(code, id)]).collect()));
+            return;
+        }
+        pairs.insert(at, (code, id));
         let (first, count) = (pairs[0].0, pairs.len() as u32);
         let range = pairs[pairs.len() - 1].0 - first + 1;
         // Each code below the first makes them sparse again, so many are seldom copied.

@@ -18,6 +18,7 @@ use trefoil_model::{
 };
 
 use super::lookup::{Findings, look_up};
+use super::slices::SLICE_TEXT_BYTES;
 use super::writers::{Verdict, Writers};
 use crate::View;
 use crate::changes::Touches;
@@ -52,16 +53,19 @@ pub struct Applier {
 }
 
 /// What a write does to a replica.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Change {
-    found: Findings,
-    chunks: Vec<WithReplacements<Chunk>>,
+    pub(super) found: Findings,
+    pub(super) chunks: Vec<WithReplacements<Chunk>>,
     /// Whether the first of `chunks` takes the place of the memtable's last.
     joined: bool,
     added: (u64, Digest),
     touches: Touches,
     /// What its gateway may ask about.
     pub verdict: Option<Verdict>,
+    /// The rows of a part, if they keep so much text that they must be applied in [slices](super::slices).
+    /// Only the verdict has then been worked out.
+    pub oversize: Option<Rows>,
 }
 
 impl Applier {
@@ -126,8 +130,8 @@ impl Applier {
         }
 
         let refused = || Change { verdict: Some(Verdict::TooMuchText), ..Change::default() };
-        let is_limited = is_whole && may_keep_text(&version.table, sent);
-        let series = match is_limited.then(|| version.dictionary.find(sent)) {
+        let may_keep = may_keep_text(&version.table, sent);
+        let series = match (is_whole && may_keep).then(|| version.dictionary.find(sent)) {
             Some(Some(known)) => known,
             // A write that is refused must add no series.
             Some(None) if self.keeps_too_much_text(version, sent)? => return Ok(refused()),
@@ -136,10 +140,16 @@ impl Applier {
         let (mut rows, rule) = (row_set(&version.table, sent, series), &sent.on_conflict);
 
         let suspects = self.suspects(&rows, version.dictionary.len());
-        let most_text = if is_limited { MAX_KEPT_TEXT_BYTES } else { usize::MAX };
+        let most_text = match (may_keep, is_whole) {
+            (true, true) => MAX_KEPT_TEXT_BYTES,
+            (true, false) => SLICE_TEXT_BYTES,
+            (false, _) => usize::MAX,
+        };
         change.found = look_up(version, (&mut rows, rule), &suspects, write.stamp, most_text)?;
         if change.found.kept_text > most_text {
-            return Ok(refused());
+            let oversize =
+                |verdict| Change { verdict, oversize: Some(sent.clone()), ..Change::default() };
+            return Ok(if is_whole { refused() } else { oversize(change.verdict) });
         }
         if let OnConflict::DeleteAsRead(_) = rule {
             let ids = rows.series.iter().fold([u32::MAX, 0], |[a, b], &id| [a.min(id), b.max(id)]);
@@ -148,13 +158,8 @@ impl Applier {
         }
         let edits = change.found.replaced.take();
         let edits = edits.map(|old| Touches::of_edits(&rows, &change.found.dropped, old));
-        let rows = without(rows, &change.found.dropped);
-        for chunk in self.seating.chunks(rows, write.stamp, &version.dictionary, block_rows) {
-            change.touches.add(&chunk);
-            change.added.0 += chunk.len() as u64;
-            change.added.1 += chunk.digest;
-            change.chunks.push(WithReplacements::new(chunk));
-        }
+        let dropped = std::mem::take(&mut change.found.dropped);
+        self.seat((rows, &dropped), (version, write.stamp), block_rows, &mut change);
         if let Some(edits) = edits {
             change.touches = edits;
         }
@@ -163,6 +168,23 @@ impl Applier {
         }
         self.join_small(version, &mut change, block_rows)?;
         Ok(change)
+    }
+
+    /// Adds chunks to a change, of the rows that are not `dropped`.
+    pub(super) fn seat(
+        &mut self,
+        (rows, dropped): (RowSet, &[bool]),
+        (version, stamp): (&Version, Stamp),
+        block_rows: usize,
+        change: &mut Change,
+    ) {
+        let rows = without(rows, dropped);
+        for chunk in self.seating.chunks(rows, stamp, &version.dictionary, block_rows) {
+            change.touches.add(&chunk);
+            change.added.0 += chunk.len() as u64;
+            change.added.1 += chunk.digest;
+            change.chunks.push(WithReplacements::new(chunk));
+        }
     }
 
     /// Why a write that has this among its parts must change nothing, if so. Changes nothing itself.
@@ -237,7 +259,7 @@ impl Applier {
     }
 
     /// The rows that are not the latest of their series so far.
-    fn suspects(&mut self, rows: &RowSet, series: usize) -> Vec<u32> {
+    pub(super) fn suspects(&mut self, rows: &RowSet, series: usize) -> Vec<u32> {
         self.last_times.resize(series, i64::MIN);
         let (mut suspects, last_times) = (Vec::new(), &mut self.last_times[..]);
         for (row, (&id, &time)) in rows.series.iter().zip(&rows.times).enumerate() {
@@ -356,7 +378,7 @@ fn may_keep_text(table: &Table, rows: &Rows) -> bool {
             && matches!(rows.on_conflict, OnConflict::Update(_) | OnConflict::UpdateAsRead(..)))
 }
 
-fn row_set(table: &Table, rows: &Rows, series: Vec<u32>) -> RowSet {
+pub(super) fn row_set(table: &Table, rows: &Rows, series: Vec<u32>) -> RowSet {
     // A column that is all null gets no cells, except for the first, whose nulls count in a digest.
     let kept = rows.values.iter().enumerate().filter(|&(at, array)| at == 0 || !is_all_null(array));
     let cells = kept.map(|(value, array)| {

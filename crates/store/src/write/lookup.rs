@@ -21,7 +21,7 @@ use crate::value_column::ValueColumn;
 use crate::version::Version;
 
 /// What a write's suspects turn out to be.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Findings {
     /// New replacements, by position in the memtable and among the segments. One may come several times.
     pub chunk_replacements: Vec<(usize, Batch)>,
@@ -37,6 +37,16 @@ pub struct Findings {
     pub overwriting: Vec<u32>,
     /// If the write is described by [edits](Edit): its rows that replace one, each with that one's values.
     pub replaced: Option<Vec<(usize, Cells)>>,
+}
+
+impl Findings {
+    /// Takes in the replacements that other keys of the same write make.
+    pub fn add(&mut self, other: Self) {
+        self.chunk_replacements.extend(other.chunk_replacements);
+        self.segment_replacements.extend(other.segment_replacements);
+        self.removed.0 += other.removed.0;
+        self.removed.1 += other.removed.1;
+    }
 }
 
 /// The suspects by key.

@@ -4,4 +4,5 @@ pub(crate) mod apply;
 pub(crate) mod conflict;
 pub(crate) mod delete;
 pub(crate) mod lookup;
+mod slices;
 pub(crate) mod writers;

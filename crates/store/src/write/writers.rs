@@ -42,6 +42,16 @@ struct Writer {
 }
 
 impl Writers {
+    /// Notes what came of a part of a write, and records the write if that was its last.
+    pub fn note_part(&mut self, id: WriteId, verdict: Option<Verdict>, is_last: bool) {
+        if let Some(verdict) = verdict {
+            self.note(id, verdict);
+        }
+        if is_last {
+            self.record(id);
+        }
+    }
+
     /// Whether a write with this id is to be applied.
     pub fn admit(&self, id: WriteId) -> bool {
         let known = self.0.get(&id.writer);

@@ -18,5 +18,6 @@ mod random;
 mod rollups;
 mod runs;
 mod salvage;
+mod skew;
 mod strips;
 mod tiles;

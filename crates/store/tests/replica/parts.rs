@@ -26,7 +26,7 @@ fn part(random: &mut Random, model: &Model) -> Vec<Row> {
 }
 
 /// Applies the parts that it lacks of the entry at `index`, up to a stamp.
-fn apply(replica: &Replica, index: usize, parts: &[Write], until: Stamp) {
+pub fn apply(replica: &Replica, index: usize, parts: &[Write], until: Stamp) {
     let (reached, last) = (replica.view().last_write(), parts.last().unwrap());
     for part in parts.iter().filter(|part| reached < part.stamp && part.stamp <= until) {
         let part = &Write { id: last.id, ..part.clone() };
