@@ -183,9 +183,9 @@ def begin_to_replace(connection, table):
 
 
 def test_others_use_the_old_table_until_the_commit(shared_cluster, connection, other, table):
-    begin_to_replace(connection, table)
     with other.connect() as bystander:
         bystander.execute(insert(table, 2))
+        begin_to_replace(connection, table)
         assert (keys(connection, table), keys(bystander, table)) == ([7, 8, 9], [1, 2])
         before = other.value("SELECT trefoil_snapshot()")
         connection.execute("COMMIT")

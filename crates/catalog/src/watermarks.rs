@@ -80,6 +80,12 @@ impl WriteWatermarks {
         self.all.threshold(partition, stamp)
     }
 
+    /// A stamp that none of a partition's writes is above.
+    pub fn last_write(&self, partition: PartitionId) -> Stamp {
+        let LastStamps { floor, by_partition, .. } = &self.all;
+        *by_partition.get(&partition).map_or(floor, |last| last.max(floor))
+    }
+
     /// How far it must be to have every value of a tag that is there at `stamp`.
     pub fn tags_threshold(&self, partition: PartitionId, stamp: Stamp) -> Threshold {
         self.adding_tags.threshold(partition, stamp)

@@ -9,8 +9,8 @@ use futures::stream::BoxStream;
 use tonic::transport::Channel;
 use trefoil_catalog::{Catalog, Change, Partition};
 use trefoil_model::{
-    Content, Deletion, ErrorKind, Gathered, NodeId, PartitionId, ReplicaAudit, Result, Saved,
-    SnapshotId, Stamp, Table, TableId, Threshold,
+    Author, Content, Deletion, ErrorKind, Gathered, NodeId, PartitionId, ReplicaAudit, Result,
+    Saved, SnapshotId, Stamp, Table, TableId, Threshold,
 };
 use trefoil_router::Class;
 use trefoil_store::View;
@@ -71,6 +71,8 @@ pub struct Counted {
     pub stamp: Stamp,
     /// Each partition that has any, with their content.
     pub partitions: Vec<(Arc<Partition>, Content)>,
+    /// The connection that deletes them, unless the cluster does so by itself.
+    pub author: Option<Author>,
 }
 
 impl Counted {
@@ -153,6 +155,16 @@ pub trait Cluster: Send + Sync + 'static {
 
     /// Makes a change to the catalog that needs no preparing, such as one to its users or its audit log.
     fn change(&self, change: Change) -> BoxFuture<'_, Result<()>>;
+
+    /// The same, but it fails with `Conflict` if anyone but its author has written to one of these tables since its stamp.
+    fn replace(
+        &self,
+        change: Change,
+        _: Author,
+        _tables: Vec<(TableId, Stamp)>,
+    ) -> BoxFuture<'_, Result<()>> {
+        self.change(change)
+    }
 
     /// Waits until every node that answers has all that this node's copy of the catalog has.
     fn spread_catalog(&self) -> BoxFuture<'_, ()> {

@@ -342,6 +342,23 @@ impl Table {
         (!ty.is(self.columns.get(at)?.ty)).then_some(ty)
     }
 
+    /// Fails unless rows that were made for its definition `before`, with values for these `columns`, still mean the same.
+    pub fn check_takes_rows_of(&self, before: &Self, columns: &[usize]) -> Result<()> {
+        if columns.is_empty() || self.declaration.columns == before.declaration.columns {
+            return Ok(());
+        }
+        let changed = |at: usize| match (before.declared_at(at), self.declared_at(at)) {
+            (old, new) if columns.contains(&at) => {
+                old.filter(|old| new.is_none_or(|new| new.name != old.name))
+            }
+            (old, new) => new.filter(|new| new.default != old.and_then(|old| old.default)),
+        };
+        let Some(column) = (0..self.columns.len()).find_map(changed) else { return Ok(()) };
+        Err(ErrorKind::Conflict
+            .error(format!("column \"{}\" was dropped or changed meanwhile", column.name))
+            .with_hint("Run the statement again."))
+    }
+
     /// The columns of the primary key that SQL sees, with the time first.
     pub fn key(&self) -> Vec<usize> {
         [self.time].iter().chain(&self.tags).copied().filter(|&at| !self.hides(at)).collect()

@@ -162,3 +162,7 @@ impl std::fmt::Display for Attempt {
         self.first_row.iter().try_for_each(|row| write!(f, "/{row}"))
     }
 }
+
+/// Tells one connection's writes from all others. It is drawn at random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Author(pub u64);

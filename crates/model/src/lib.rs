@@ -46,8 +46,8 @@ pub use grouping::{
 };
 pub use holdings::Holdings;
 pub use id::{
-    Attempt, Fence, LogIndex, LogPosition, MemberId, NodeId, PartitionId, TableId, Term, Threshold,
-    WriteId,
+    Attempt, Author, Fence, LogIndex, LogPosition, MemberId, NodeId, PartitionId, TableId, Term,
+    Threshold, WriteId,
 };
 pub use inventory::{InventoryItem, InventoryKind};
 pub use layout::{ColumnSet, Layout, NamedLayout};

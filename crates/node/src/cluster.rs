@@ -15,8 +15,8 @@ use trefoil_cluster::{
     StaleReadLease, StaleSnapshot,
 };
 use trefoil_model::{
-    Error, ErrorKind, Gathered, NodeId, PartitionId, ReplicaAudit, Result, Saved, SnapshotId,
-    Stamp, Table, TableId, Threshold, format,
+    Author, Error, ErrorKind, Gathered, NodeId, PartitionId, ReplicaAudit, Result, Saved,
+    SnapshotId, Stamp, Table, TableId, Threshold, format,
 };
 use trefoil_resources::metrics;
 use trefoil_router::Class;
@@ -111,10 +111,7 @@ impl Cluster for ClusterHandle {
 
     fn last_write(&self, partitions: &[PartitionId], stamp: Stamp) -> Stamp {
         let watermarks = self.catalog.watermarks.read();
-        let last = |&partition: &PartitionId| match watermarks.threshold(partition, stamp) {
-            Threshold::Write(last) | Threshold::Stamp(last) => last,
-            Threshold::Fence(_) => stamp,
-        };
+        let last = |&partition: &PartitionId| watermarks.last_write(partition).min(stamp);
         partitions.iter().map(last).max().unwrap_or_default()
     }
 
@@ -157,6 +154,15 @@ impl Cluster for ClusterHandle {
 
     fn change(&self, change: Change) -> BoxFuture<'_, Result<()>> {
         Box::pin(self.catalog.change(change))
+    }
+
+    fn replace(
+        &self,
+        change: Change,
+        author: Author,
+        tables: Vec<(TableId, Stamp)>,
+    ) -> BoxFuture<'_, Result<()>> {
+        Box::pin(self.change_unless_written(change, author, tables))
     }
 
     fn spread_catalog(&self) -> BoxFuture<'_, ()> {

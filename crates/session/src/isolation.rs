@@ -6,6 +6,7 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use trefoil_cluster::{Settings, Snapshot, recency};
 use trefoil_model::{ErrorKind, Result, SnapshotId, cut_name};
@@ -13,6 +14,7 @@ use trefoil_sql::modes::Isolation;
 use trefoil_sql::statement::{Command, Definition, Statement};
 
 use super::Session;
+use super::write::Guard;
 
 /// Once a transaction has written more tables than this, it counts as having written all.
 const MAX_WRITTEN: usize = 100;
@@ -21,6 +23,7 @@ const MAX_WRITTEN: usize = 100;
 #[derive(Default)]
 pub(super) struct HeldSnapshot {
     id: Option<SnapshotId>,
+    guard: Option<Arc<Guard>>,
     /// Whether a table has been read at it, so that no later one can take its place.
     has_read: bool,
     written: BTreeSet<String>,
@@ -97,10 +100,16 @@ impl Session {
         let is_query = copies || statement.is_query() && statement.query().is_some();
         if transaction.held.id.is_none() && is_query {
             let snapshot = recency::snapshot(&**self.engine.cluster(), &self.variables.settings);
-            let id = snapshot.await?.id();
-            self.current().held.id = Some(id);
+            let snapshot = snapshot.await?;
+            let held = &mut self.current().held;
+            (held.id, held.guard) = (Some(snapshot.id()), Some(Guard::new(snapshot.stamp).into()));
         }
         Ok(())
+    }
+
+    /// What protects others' rows from the transaction's writes, once it has read a table.
+    pub(super) fn guard(&self) -> Option<Arc<Guard>> {
+        self.open().filter(|it| it.held.has_read)?.held.guard.clone()
     }
 
     /// Whether it is an `INSERT` whose rows may come from a table.

@@ -10,6 +10,7 @@ mod isolation;
 mod message;
 mod modification;
 mod parameters;
+mod replacements;
 mod rights;
 mod setting_functions;
 mod transaction;
@@ -29,13 +30,14 @@ use definitions::Uncommitted;
 use futures::{StreamExt, TryStreamExt};
 use parameters::coerce;
 use parking_lot::Mutex;
+use replacements::Replacements;
 use rights::Access;
 use transaction::Transaction;
 pub use transaction::TransactionStatus;
 use trefoil_catalog::{Change, EventKind, Redefinition};
 use trefoil_cluster::{Answer, Snapshot, StaleReadLease, recency};
 use trefoil_model::{
-    Client, Error, ErrorKind, InventoryItem, NodeId, Privilege, Result, Table, cut_name,
+    Author, Client, Error, ErrorKind, InventoryItem, NodeId, Privilege, Result, Table, cut_name,
 };
 use trefoil_query::Engine;
 use trefoil_scalar::{TimeStyle, Zone};
@@ -56,6 +58,7 @@ use write::{Batch, Load, Progress, insert};
 pub struct Session {
     engine: Arc<Engine>,
     client: Arc<Client>,
+    author: Author,
     loads: Budget,
     variables: Variables,
     /// What `RESET` goes back to.
@@ -124,6 +127,7 @@ impl Session {
         let mut session = Self {
             engine,
             client,
+            author: Author(rand::random()),
             loads,
             variables,
             initial,
@@ -182,10 +186,15 @@ impl Session {
     }
 
     /// Saves the batch, and returns the number of its rows.
-    pub async fn save_batch(&mut self) -> Result<usize> {
-        match self.batch.take() {
-            Some(batch) => batch.save().await,
-            None => Ok(0),
+    ///
+    /// The future owns the batch before it is first polled, so one that is stopped leaves no rows behind.
+    pub fn save_batch(&mut self) -> impl Future<Output = Result<usize>> + use<> {
+        let batch = self.batch.take();
+        async move {
+            match batch {
+                Some(batch) => batch.save().await,
+                None => Ok(0),
+            }
         }
     }
 
@@ -266,6 +275,9 @@ impl Session {
 
     /// Records that a statement has failed or was stopped, and returns the error for the client.
     pub fn fail(&mut self, error: Error) -> Error {
+        if self.progress.lock().is_loading() {
+            self.guard().inspect(|guard| guard.forget());
+        }
         let mut error = self.progress.lock().account_for(error);
         if let Some(implicit) = &self.implicit {
             implicit.deletions.own_up(&mut error);
@@ -387,6 +399,11 @@ impl Session {
         if self.transaction.is_some() && !matches!(access, Access::Anyone | Access::Read) {
             self.current().has_gone_further |= !self.would_undo(&statement.0);
         }
+        if (self.transaction.is_some() || self.is_in_message)
+            && Replacements::may_copy(&statement.0)
+        {
+            self.current().replacements.note_copy();
+        }
         let outcome = match &*statement.0 {
             Command::Query(query) => Outcome::Rows(
                 self.query(query, coerce(parameters, types, &self.variables.settings)?).await?,
@@ -413,7 +430,8 @@ impl Session {
         bound: (&[ScalarValue], &[DataType]),
     ) -> Result<Outcome> {
         let batch = match self.batch.take() {
-            Some(batch) => batch,
+            Some(batch) if batch.is_for(target, values) => batch,
+            Some(_) => return Err(ErrorKind::Internal.error("an earlier batch was left unsaved")),
             None => {
                 Box::new(Batch::new(Box::pin(self.load(&target.table)).await?, target, values)?)
             }

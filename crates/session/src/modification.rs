@@ -190,7 +190,8 @@ impl Session {
         let total = counted.total();
 
         self.progress.lock().deleting = total > 0;
-        let outcome = self.engine.cluster().delete(counted).await;
+        let outcome =
+            self.engine.cluster().delete(Counted { author: Some(self.author), ..counted }).await;
         self.variables.settings.recency.note_write();
         let kind = outcome.as_ref().err().map(|error| error.kind);
         let mut progress = self.progress.lock();

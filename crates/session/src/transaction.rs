@@ -16,6 +16,7 @@ use super::Session;
 use super::definitions::Uncommitted;
 use super::isolation::HeldSnapshot;
 use super::message::Deletions;
+use super::replacements::Replacements;
 
 const MAX_SAVEPOINTS: usize = 1000;
 
@@ -29,6 +30,7 @@ pub(super) struct Transaction {
     pub held: HeldSnapshot,
     pub definitions: Uncommitted,
     pub deletions: Deletions,
+    pub replacements: Replacements,
     /// Whether it has tried to change anything that giving up its `definitions` does not undo.
     pub has_gone_further: bool,
     /// How many cursors the connection had declared before it.
@@ -71,6 +73,7 @@ impl Transaction {
             held: HeldSnapshot::default(),
             definitions: Uncommitted::default(),
             deletions: Deletions::default(),
+            replacements: Replacements::default(),
             has_gone_further: false,
             cursors: *cursors,
             failed: false,
@@ -124,7 +127,7 @@ impl Session {
     pub(super) fn begin(&mut self) {
         if self.transaction.is_none() {
             self.progress.lock().changed = false;
-            self.current();
+            self.current().replacements.is_interactive = true;
             self.transaction = self.implicit.take().map(|it| *it);
         }
     }
@@ -192,7 +195,8 @@ impl Session {
         }
         self.variables = transaction.after_commit;
         if has_defined {
-            self.commit_definitions(transaction.definitions, true).await?;
+            self.commit_definitions(transaction.definitions, Some(transaction.replacements))
+                .await?;
         }
         Ok("COMMIT")
     }

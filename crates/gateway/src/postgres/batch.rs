@@ -144,7 +144,7 @@ impl Connection<'_> {
         self.outbox.error("ERROR", &error);
     }
 
-    fn withdraw_replies(&mut self) {
+    pub fn withdraw_replies(&mut self) {
         if let Some((kept, _)) = self.pipeline.waiting_from.take() {
             self.outbox.withdraw(kept);
             self.session.drop_batch();

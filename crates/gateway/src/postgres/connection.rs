@@ -92,9 +92,13 @@ impl<'a> Connection<'a> {
             // A pause in a batch of inserts is taken as a Flush.
             let tag = frame.as_ref().map_or(b'H', |frame| frame.tag);
             let outcome = match (tag, frame) {
-                (b'X', _) => return Ok(()),
-                (b'S', _) => supervise(self.end_message(), registration.cancelled()).await,
-                (b'H', _) => supervise(self.save_batch(), registration.cancelled()).await,
+                (b'X', _) => {
+                    self.withdraw_replies();
+                    return Ok(());
+                }
+                (b'S' | b'H', _) => {
+                    supervise(self.catch_up(tag == b'S', skipping), registration.cancelled()).await
+                }
                 // The rest of a COPY that has already failed.
                 (b'd' | b'c' | b'f', _) => continue,
                 (_, Some(frame)) if !skipping => {
@@ -170,6 +174,9 @@ impl<'a> Connection<'a> {
                 let (name, prepared) = (bind.portal, self.statements.get(bind.statement)?.clone());
                 self.portals
                     .insert(name, Portal::new(prepared, bind, self.session.time_style())?)?;
+                if !name.is_empty() {
+                    self.open_portal(name).await?;
+                }
                 self.outbox.send(BindComplete::new());
             }
             Request::Describe(subject) => self.describe(subject)?,
@@ -210,6 +217,41 @@ impl<'a> Connection<'a> {
             supervise(self.run_simply(&statement), time_out).await?;
         }
         self.end_message().await
+    }
+
+    /// Does what must be done before the client gets its replies.
+    async fn catch_up(&mut self, is_sync: bool, has_failed: bool) -> Result<()> {
+        let is_kept = !is_sync || self.session.transaction_status() == TransactionStatus::Open;
+        if is_kept && !has_failed {
+            self.open_portal("").await?;
+        }
+        if is_sync { self.end_message().await } else { self.save_batch().await }
+    }
+
+    /// Starts the query of a portal that is only bound, since PostgreSQL takes its snapshot then. The unnamed
+    /// one is nearly always executed next, so it is left until the client could learn that it is bound.
+    async fn open_portal(&mut self, name: &str) -> Result<()> {
+        let Some(portal) = self.portals.find(name) else { return Ok(()) };
+        let (prepared, Stage::Bound(parameters)) = (portal.prepared.clone(), &mut portal.stage)
+        else {
+            return Ok(());
+        };
+        let (Some(statement), Some(schema)) = (&prepared.statement, &prepared.signature.schema)
+        else {
+            return Ok(());
+        };
+        let is_plain = statement.is_query() && statement.query().is_some();
+        if !is_plain || statement.has_name(|name| name == "set_config") {
+            return Ok(());
+        }
+        let parameters = std::mem::take(parameters);
+        portal.stage = Stage::Spent;
+        let time_out = self.session.time_out();
+        let starting = Box::pin(self.start(statement, &parameters, Some(&prepared)));
+        let answer = supervise(starting, time_out).await?.expect("it is a query");
+        let cursor = Cursor::new(answer, schema, self.session.zone())?;
+        self.portals.get(name)?.stage = Stage::Reading(cursor);
+        Ok(())
     }
 
     /// Does what waits for the end of a message or a pipeline.

@@ -373,6 +373,10 @@ impl<T: Kept> ByName<T> {
         self.entries.get_mut(cut_name(name)).map(|(entry, _)| entry).ok_or_else(missing)
     }
 
+    pub fn find(&mut self, name: &str) -> Option<&mut T> {
+        self.entries.get_mut(cut_name(name)).map(|(entry, _)| entry)
+    }
+
     /// All but the one with no name.
     pub fn named(&self) -> impl Iterator<Item = (&str, &T)> {
         self.entries.iter().map(|(name, (entry, _))| (&**name, entry)).filter(|it| !it.0.is_empty())

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{EncodedRows, Rows};
-use crate::{Attempt, Error, ErrorKind, Result, TimeRange};
+use crate::{Attempt, Author, Error, ErrorKind, Result, TimeRange};
 
 /// The most that a write's parts may take as they are encoded. A `COPY` of 64 MiB comes to less.
 pub const MAX_ENCODED_BYTES: usize = 128 << 20;
@@ -93,6 +93,10 @@ pub struct Gathered {
     pub last: Option<Rows>,
     /// The client's number for the statement, if it gave one.
     pub attempt: Option<Attempt>,
+    /// The connection that sends them, unless the cluster does so by itself.
+    pub author: Option<Author>,
+    /// The table's columns that the statement gives values.
+    pub columns: Vec<usize>,
     /// Their room in the node's memory. A write goes on when its statement is cancelled.
     pub room: Option<Box<dyn Send + Sync>>,
     /// The number of rows, the bytes of text and the span of time of each part of `earlier`.
@@ -118,6 +122,16 @@ impl Gathered {
         }
         self.rows += rows.len();
         self.tag_bytes += distinct_tag_bytes(rows);
+        Ok(())
+    }
+
+    /// Adds the earlier rows of another.
+    pub fn append(&mut self, other: Self) -> Result<()> {
+        other.earlier.into_iter().try_for_each(|part| self.earlier.push(part))?;
+        self.spans.extend(other.spans);
+        self.rows += other.rows;
+        self.text_bytes += other.text_bytes;
+        self.tag_bytes += other.tag_bytes;
         Ok(())
     }
 

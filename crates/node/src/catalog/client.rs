@@ -18,7 +18,7 @@ use trefoil_model::{Error, ErrorKind, MemberId, NodeId, Result, Stamp, TableId, 
 
 use super::batch::{self, Batcher, Waiter};
 use super::copy::CatalogCopy;
-use super::oracle::{CatalogOp, CatalogRequest, StampsWanted, Watch};
+use super::oracle::{CatalogOp, CatalogRequest, StampsWanted, Unwritten, Watch};
 use super::voter::Seat;
 use crate::net::call::{Call, Handlers};
 use crate::net::connection::TrafficClass;
@@ -257,6 +257,12 @@ impl CatalogClient {
     /// Changes the catalog, and the copy with it.
     pub async fn change(&self, change: Change) -> Result<()> {
         self.request(change.subjects(), |request| CatalogOp::Change(request, change.clone())).await
+    }
+
+    /// The same, on a condition.
+    pub async fn change_if(&self, change: Change, condition: Unwritten) -> Result<()> {
+        let op = |request| CatalogOp::ChangeIf(request, change.clone(), condition.clone());
+        self.request(change.subjects(), op).await
     }
 
     /// Closes, seals or reopens partitions.

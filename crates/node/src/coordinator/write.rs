@@ -2,7 +2,7 @@
 //!
 //! The rows are split into one write for each partition, and all are sent at once, as far as the memory allows. A write is sent
 //! again until a leader confirms it, always under the same [`WriteId`], so that a late copy can never
-//! undo a correction that came after it.
+//! undo a correction that came after it. One whose statement has given up is bounded by the deadline of its [`Premise`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use trefoil_catalog::{Partition, TableEntry};
 use trefoil_model::{
-    Attempt, EncodedRows, Error, ErrorKind, Expectation, Gathered, MAX_ENCODED_BYTES,
+    Attempt, Author, EncodedRows, Error, ErrorKind, Expectation, Gathered, MAX_ENCODED_BYTES,
     MAX_KEPT_TEXT_BYTES, OnConflict, PART_BYTES, Parts, Result, Rows, Saved, Stamp, TableId,
     WriteId, too_large_for_the_log,
 };
@@ -27,8 +27,9 @@ use crate::catalog::client::CatalogClient;
 use crate::net::leaders::{GroupMembers, Leaders, Unconfirmed, log_is_overloaded};
 use crate::replica::backpressure::stores_are_catching_up;
 use crate::replica::deduplication::may_be_duplicates;
-use crate::replica::delete::LogDelete;
-use crate::replica::lead::{AwaitApplying, LARGE_WRITE, Logged, Save};
+use crate::replica::delete::{LogDelete, LogDeleteIf};
+use crate::replica::lead::{AwaitApplying, LARGE_WRITE, Logged, Save, SaveIf, into_message};
+use crate::replica::premise::Premise;
 use crate::replica::verdict::{GetVerdict, attempt_is_stale};
 use crate::runtime::threads::blocking;
 
@@ -42,6 +43,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// The parts of a write that keeps too much text are cut into so many each, until there are too many.
 const CUT_INTO: usize = 8;
 const MOST_CUT_PARTS: usize = 4096;
+/// A deadline is counted from a stamp that is no older than this.
+const STAMP_LASTS: Duration = Duration::from_secs(1);
 
 pub(crate) struct Writer {
     catalog: Arc<CatalogClient>,
@@ -68,10 +71,18 @@ impl Writer {
         abandoned: CancellationToken,
     ) -> Result<Saved> {
         let _room = rows.room.take();
+        let (author, columns) = (rows.author, std::mem::take(&mut rows.columns));
+        let premise = Premise { author, seen: stamp, columns, deadline: stamp };
+        // Only a connection keeps its snapshot fresh.
+        let origin =
+            Origin { attempt: rows.attempt, premise, seen_at: author.map(|_| Instant::now()) };
         let now = self.catalog.copy.get().time.at(stamp);
         let (entry, rows) = self.opener.open_for(table, rows, (stamp, now)).await?;
 
-        let (total, attempt) = (rows.rows(), rows.attempt);
+        let catalog = self.catalog.copy.get();
+        origin.premise.check_table(&catalog, table, catalog.changed)?;
+
+        let total = rows.rows();
         let writes = if total < ENCODE_IN_PLACE_BELOW && rows.earlier.is_empty() {
             encode(&entry, rows, now)?
         } else {
@@ -79,7 +90,7 @@ impl Writer {
         };
         // Each is copied several times on its way, also by this node if it has a replica.
         let most = (Share::Log.bytes() / 2) as usize;
-        outcome_of_writes(self.save_all(writes, most, attempt, &abandoned).await, total)
+        outcome_of_writes(self.save_all(writes, most, &origin, &abandoned).await, total)
     }
 
     /// Has `most` bytes on their way at a time, or one write.
@@ -87,13 +98,13 @@ impl Writer {
         self: &Arc<Self>,
         writes: Vec<Write>,
         most: usize,
-        attempt: Option<Attempt>,
+        origin: &Origin,
         abandoned: &CancellationToken,
     ) -> Vec<Result<Saved, Unconfirmed>> {
         let in_flight = &Semaphore::new(most);
         let save = |write: Write| async move {
             let _room = in_flight.acquire_many(write.rows.size().min(most) as u32).await;
-            self.clone().save(write, attempt, abandoned).await
+            self.clone().save(write, origin, abandoned).await
         };
         let saving = futures::stream::iter(writes).map(save).buffer_unordered(WRITES_AT_ONCE);
         self.still_done(saving.collect().await)
@@ -122,14 +133,24 @@ impl Writer {
     async fn save(
         self: Arc<Self>,
         mut write: Write,
-        attempt: Option<Attempt>,
+        origin: &Origin,
         abandoned: &CancellationToken,
     ) -> Result<(Saved, Stamp), Unconfirmed> {
         let (partition, group_members) =
             (write.partition.id, GroupMembers::from(&*write.partition));
         let (saved, recovered) = loop {
             let own = self.in_flight.lock().begin();
-            let outcome = self.save_as(own, &mut write, attempt, &group_members, abandoned).await;
+            // Replicas then ignore it if it comes after this node's next write.
+            let giving_up = async {
+                abandoned.cancelled().await;
+                self.in_flight.lock().settle(own);
+                std::future::pending().await
+            };
+            let outcome = tokio::select! {
+                biased;
+                never = giving_up => never,
+                outcome = self.save_as(own, &mut write, origin, &group_members, abandoned) => outcome,
+            };
             self.in_flight.lock().settle(own);
             match outcome? {
                 (Verdict::Applied { added }, recovered) => {
@@ -167,32 +188,15 @@ impl Writer {
         &self,
         own: WriteId,
         write: &mut Write,
-        attempt: Option<Attempt>,
+        origin: &Origin,
         group_members: &GroupMembers,
         abandoned: &CancellationToken,
     ) -> Result<(Verdict, Stamp), Unconfirmed> {
-        let &mut Write { ref partition, may_be_duplicates, .. } = write;
+        let (partition, attempt) = (&write.partition.clone(), origin.attempt);
         let id =
             attempt.map_or(own, |it| it.write_id(own.writer.wrapping_add(own.sequence) as u32));
-        let (is_attempt, rows) = (attempt.is_some(), write.rows.clone());
-        let wants_verdict = is_attempt
-            || write.counts_new_rows
-            || write.may_be_refused
-            || write.expectation.is_some();
-        let mut save = Save {
-            partition: partition.id,
-            id,
-            rows,
-            may_be_duplicates,
-            is_attempt,
-            wants_verdict,
-            message: None,
-        };
-        if save.rows.size() >= LARGE_WRITE {
-            save = save.into_message();
-            write.rows = save.rows.clone();
-        }
-        let logged = self.send(group_members, &save, abandoned).await?;
+        let wants_verdict = write.wants_verdict(origin);
+        let logged = self.send(group_members, (id, write), origin, abandoned).await?;
         let recovered = self.last_recovery();
         if let Some(verdict) = logged.verdict {
             return Ok((verdict, recovered));
@@ -219,19 +223,20 @@ impl Writer {
     async fn send(
         &self,
         group_members: &GroupMembers,
-        save: &Save,
+        (id, write): (WriteId, &mut Write),
+        origin: &Origin,
         abandoned: &CancellationToken,
     ) -> Result<Logged, Unconfirmed> {
         let (began, mut pause, mut maybe_done) = (Instant::now(), FIRST_PAUSE, false);
         loop {
-            let outcome = self.leaders.ask_unless(Some(abandoned), group_members, save).await;
+            let outcome = self.send_once(group_members, (id, write), origin, abandoned).await;
             let Err(failure) = outcome else { return outcome };
             maybe_done |= failure.maybe_done;
             if failure.error == stores_are_catching_up() {
                 continue;
             }
             if failure.error != log_is_overloaded()
-                || save.rows.size() < LARGE_WRITE
+                || write.rows.size() < LARGE_WRITE
                 || began.elapsed() > OVERLOAD_PATIENCE
             {
                 return Err(Unconfirmed { maybe_done, ..failure });
@@ -241,18 +246,70 @@ impl Writer {
         }
     }
 
+    async fn send_once(
+        &self,
+        group_members: &GroupMembers,
+        (id, write): (WriteId, &mut Write),
+        origin: &Origin,
+        abandoned: &CancellationToken,
+    ) -> Result<Logged, Unconfirmed> {
+        let size = write.rows.size();
+        let premise = self.premise_now(origin, size).await?;
+        let mut save = Save {
+            partition: write.partition.id,
+            id,
+            may_be_duplicates: write.may_be_duplicates,
+            is_attempt: origin.attempt.is_some(),
+            wants_verdict: write.wants_verdict(origin),
+            message: None,
+            rows: std::mem::take(&mut write.rows),
+        };
+        let Some(premise) = premise else {
+            save.message = (size >= LARGE_WRITE).then(|| into_message(&mut save));
+            write.rows = save.rows.clone();
+            return self.leaders.ask_unless(Some(abandoned), group_members, &save).await;
+        };
+        let mut save = SaveIf(premise, save);
+        save.1.message = (size >= LARGE_WRITE).then(|| into_message(&mut save));
+        write.rows = save.1.rows.clone();
+        self.leaders.ask_unless(Some(abandoned), group_members, &save).await
+    }
+
+    /// The premise of a write of so many bytes that is sent now, if every leader knows of premises.
+    async fn premise_now(
+        &self,
+        origin: &Origin,
+        bytes: usize,
+    ) -> Result<Option<Premise>, Unconfirmed> {
+        if !self.catalog.copy.get().has_format_17() {
+            return Ok(None);
+        }
+        let now = match origin.seen_at.is_some_and(|it| it.elapsed() < STAMP_LASTS) {
+            true => Ok(origin.premise.seen),
+            false => self.catalog.write_stamps(None, 1).await,
+        };
+        let now = now.map_err(|error| Unconfirmed { maybe_done: false, error })?;
+        Ok(Some(origin.premise.sent_at(now, bytes)))
+    }
+
     /// Has a partition log a deletion, given the content that its rows had at a stamp.
     pub async fn log_delete(
         &self,
         partition: &Partition,
         rows: trefoil_model::Deletion,
         counted: (Stamp, trefoil_model::Content),
+        author: Option<Author>,
         abandoned: Option<&CancellationToken>,
     ) -> Result<(), Unconfirmed> {
+        let premise = Premise { author, seen: counted.0, ..Premise::default() };
+        let premise = self.premise_now(&Origin { premise, ..Origin::default() }, 0).await?;
+        let members = &GroupMembers::from(partition);
         let id = self.in_flight.lock().begin();
         let call = LogDelete(partition.id, trefoil_store::Delete { id, rows, counted });
-        let outcome =
-            self.leaders.ask_unless(abandoned, &GroupMembers::from(partition), &call).await;
+        let outcome = match premise {
+            Some(it) => self.leaders.ask_unless(abandoned, members, &LogDeleteIf(it, call)).await,
+            None => self.leaders.ask_unless(abandoned, members, &call).await,
+        };
         self.in_flight.lock().settle(id);
         outcome
     }
@@ -281,6 +338,15 @@ fn is_long(rows: &Parts) -> bool {
     rows.decoded_bytes() > 4 * PART_BYTES || rows.size() as u64 > Share::Loads.bytes()
 }
 
+/// What the writes of one statement have in common.
+#[derive(Default)]
+struct Origin {
+    attempt: Option<Attempt>,
+    premise: Premise,
+    /// When the premise's snapshot was fresh, if that is known.
+    seen_at: Option<Instant>,
+}
+
 /// The rows of a statement that fall in one partition.
 struct Write {
     partition: Arc<Partition>,
@@ -298,6 +364,13 @@ struct Write {
 }
 
 impl Write {
+    fn wants_verdict(&self, origin: &Origin) -> bool {
+        origin.attempt.is_some()
+            || self.counts_new_rows
+            || self.may_be_refused
+            || self.expectation.is_some()
+    }
+
     fn empty(partition: Arc<Partition>) -> Self {
         let (count, rows, may_be_duplicates, values) = Default::default();
         let (counts_new_rows, may_be_refused, skips_collisions) = Default::default();
@@ -340,7 +413,7 @@ fn encode(entry: &TableEntry, rows: Gathered, now: i64) -> Result<Vec<Write>> {
             write.may_be_duplicates |= may_be_duplicates(&rows, now);
             write.may_be_refused |= rows.may_keep_text() || !rows.rounded.is_empty();
             write.skips_collisions |= rows.rounded.skips_collisions;
-            write.expectation = rows.on_conflict.expectation();
+            write.expectation = write.expectation.or(rows.on_conflict.expectation());
             write.values = rows.values.len();
             write.counts_new_rows = rows.on_conflict == OnConflict::Nothing;
         }
@@ -468,7 +541,7 @@ mod tests {
             most: usize,
             first: usize,
         ) -> usize {
-            let abandoned = CancellationToken::new();
+            let (origin, abandoned) = (Origin::default(), CancellationToken::new());
             let abandon = async {
                 self.has_had(first).await;
                 abandoned.cancel();
@@ -476,7 +549,7 @@ mod tests {
                 self.has_had(first + 1).await;
             };
             tokio::select! {
-                _ = writer.save_all(some_writes(writes), most, None, &abandoned) => {}
+                _ = writer.save_all(some_writes(writes), most, &origin, &abandoned) => {}
                 () = abandon => {}
             }
             *self.calls.borrow()
@@ -536,7 +609,8 @@ mod tests {
         let (leader, writer) = Leader::with_writer(Ok(()));
         let partitions = (0..LOGGED_AT_ONCE + 5).map(|it| (partition(it), Content::default()));
         let rows = Deletion::of_nothing().into();
-        let counted = Counted { rows, stamp: Stamp(0), partitions: partitions.collect() };
+        let counted =
+            Counted { rows, stamp: Stamp(0), partitions: partitions.collect(), author: None };
         tokio::select! {
             _ = crate::coordinator::delete::delete_rows(writer.clone(), counted) => unreachable!("none is answered"),
             () = leader.has_had(LOGGED_AT_ONCE) => {}
@@ -554,8 +628,8 @@ mod tests {
         let full = LeaderError::Refused(ErrorKind::DiskFull.error("no room"));
         let (leader, writer) = Leader::with_writer(Err(full));
         leader.replies.add_permits(3);
-        let waiting = CancellationToken::new();
-        let saving = writer.save_all(some_writes(3), 1, None, &waiting);
+        let (origin, waiting) = (Origin::default(), CancellationToken::new());
+        let saving = writer.save_all(some_writes(3), 1, &origin, &waiting);
         let outcomes = tokio::time::timeout(Duration::from_secs(60), saving).await;
         let outcome = outcome_of_writes(outcomes.expect("a turn was kept"), 3);
         assert_eq!((outcome.unwrap_err().kind, *leader.calls.borrow()), (ErrorKind::DiskFull, 3));
@@ -575,8 +649,8 @@ mod tests {
                 writer.catalog.copy.accept(Update::Changes { after: 0, base: None, changes });
                 leader.replies.add_permits(2);
             };
-            let waiting = CancellationToken::new();
-            let saving = writer.save_all(some_writes(2), 1, None, &waiting);
+            let (origin, waiting) = (Origin::default(), CancellationToken::new());
+            let saving = writer.save_all(some_writes(2), 1, &origin, &waiting);
             let (outcomes, ()) = tokio::join!(saving, recover);
             let outcome = outcome_of_writes(outcomes, 2);
             assert_eq!(outcome.err().map(|error| error.kind), expected);
@@ -599,7 +673,7 @@ mod tests {
             };
             let one_row = |shard| (partition(shard), Content { rows: 1, ..Content::default() });
             let (rows, partitions) = (Deletion::of_nothing().into(), (0..2).map(one_row).collect());
-            let counted = Counted { rows, stamp: Stamp(0), partitions };
+            let counted = Counted { rows, stamp: Stamp(0), partitions, author: None };
             let deleting = crate::coordinator::delete::delete_rows(writer.clone(), counted);
             let (outcome, ()) = tokio::join!(deleting, recover);
             assert_eq!(outcome.err().map(|error| error.kind), expected);

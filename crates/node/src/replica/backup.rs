@@ -204,7 +204,11 @@ pub(crate) fn serve(
     handlers.serve(&service, |it, call| it.clone().aside(it.upload(call)));
     handlers.serve(&service, |it, call| it.clone().aside(it.download(call)));
     handlers.serve(local, |local, Install { partition, content }| async move {
-        local.member_of(partition)?.append(Payload::Install(content)).await.map(|(index, _)| index)
+        local
+            .member_of(partition)?
+            .append(Payload::Install(content), None)
+            .await
+            .map(|(index, _)| index)
     });
     handlers.serve(local, |local, Installed { partition, index }| async move {
         local.replica(partition).await?.installed(index).await

@@ -2,7 +2,7 @@
 //! their space is given back.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
@@ -11,6 +11,7 @@ use trefoil_store::Delete;
 
 use super::lead::Payload;
 use super::local::LocalReplicas;
+use super::premise::Premise;
 use crate::net::call::{Call, Handlers};
 use crate::net::connection::TrafficClass;
 use crate::net::leaders::{LeaderError, Leaders, leading_term};
@@ -44,6 +45,17 @@ impl Call for LogDelete {
     const TIMEOUT: Duration = Duration::from_secs(30);
 }
 
+/// The same, if its premise holds. Since format 17.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LogDeleteIf(pub Premise, pub LogDelete);
+
+impl Call for LogDeleteIf {
+    type Reply = <LogDelete as Call>::Reply;
+    const NAME: &'static str = "delete-if";
+    const TRAFFIC_CLASS: TrafficClass = LogDelete::TRAFFIC_CLASS;
+    const TIMEOUT: Duration = LogDelete::TIMEOUT;
+}
+
 pub(crate) fn serve(local: &Arc<LocalReplicas>, leaders: &Arc<Leaders>, handlers: &mut Handlers) {
     let both = Arc::new((local.clone(), leaders.clone()));
     handlers.serve(&both, |both, Count { partition, rows, stamp, threshold }| async move {
@@ -58,13 +70,21 @@ pub(crate) fn serve(local: &Arc<LocalReplicas>, leaders: &Arc<Leaders>, handlers
         let count = move || view.content_of(&rows, stamp, || !hung_up.is_cancelled());
         local.context.counts.run(count).await
     });
-    handlers.serve(local, |local, LogDelete(partition, delete)| async move {
-        let replica = local.member_of(partition)?;
-        leading_term(&replica.group)?;
-        replica
-            .hold_back(&Default::default(), &local.context.peers)
-            .await
-            .map_err(LeaderError::Refused)?;
-        replica.append(Payload::Delete(delete)).await.map(drop)
-    });
+    handlers.serve(local, |local, delete| log(local, delete, None));
+    handlers.serve(local, |local, LogDeleteIf(premise, delete)| log(local, delete, Some(premise)));
+}
+
+async fn log(
+    local: Arc<LocalReplicas>,
+    LogDelete(partition, delete): LogDelete,
+    premise: Option<Premise>,
+) -> Result<(), LeaderError> {
+    let (replica, arrived) = (local.member_of(partition)?, Instant::now());
+    leading_term(&replica.group)?;
+    replica
+        .hold_back(&Default::default(), &local.context.peers)
+        .await
+        .map_err(LeaderError::Refused)?;
+    let premise = premise.map(|it| it.held_for(arrived.elapsed()));
+    replica.append(Payload::Delete(delete), premise).await.map(drop)
 }

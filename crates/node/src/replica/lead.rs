@@ -33,6 +33,7 @@ use trefoil_model::{
 
 use super::cardinality::Claim;
 use super::local::{LocalReplicas, ReplicaContext};
+use super::premise::{self, Premise, Run};
 use super::{Command, Replica, verdict};
 use crate::catalog::client::CatalogClient;
 use crate::net::call::{Call, Handlers, encode};
@@ -75,13 +76,15 @@ pub(crate) struct Save {
     pub rows: Parts,
 }
 
-impl Save {
-    /// The same, with the rows moved into its message, so that to send it takes no second copy of them.
-    pub fn into_message(self) -> Self {
-        let message = encode(&self);
-        let shared = trefoil_model::decode_sharing(&message).expect("it has just been encoded");
-        Self { message: Some(message), ..shared }
-    }
+/// The same, if its premise holds. Since format 17.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SaveIf(pub Premise, pub Save);
+
+/// Moves a call's rows into its message, so that to send it takes no second copy of them.
+pub(crate) fn into_message<C: Call>(call: &mut C) -> Bytes {
+    let message = encode(call);
+    *call = trefoil_model::decode_sharing(&message).expect("it has just been encoded");
+    message
 }
 
 /// Where a write was logged.
@@ -102,6 +105,17 @@ impl Call for Save {
 
     fn encoded(&self) -> Bytes {
         self.message.clone().unwrap_or_else(|| encode(self))
+    }
+}
+
+impl Call for SaveIf {
+    type Reply = <Save as Call>::Reply;
+    const NAME: &'static str = "save-if";
+    const TRAFFIC_CLASS: TrafficClass = Save::TRAFFIC_CLASS;
+    const TIMEOUT: Duration = Save::TIMEOUT;
+
+    fn encoded(&self) -> Bytes {
+        self.1.message.clone().unwrap_or_else(|| encode(self))
     }
 }
 
@@ -166,32 +180,14 @@ pub(super) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
     }
 
     verdict::serve(local, handlers);
+    premise::serve(local, handlers);
     handlers.serve(local, fence);
     handlers.serve(local, |local, PlaceFences(partitions, firmness)| {
         let fence = |id| fence(local.clone(), PlaceFence(id, firmness)).map(Result::ok);
         join_all(partitions.into_iter().map(fence))
     });
-    handlers.serve(local, |local, save: Save| async move {
-        let replica = local.member_of(save.partition)?;
-        leading_term(&replica.group)?;
-        replica.hold_back(&save.rows, &local.context.peers).await.map_err(LeaderError::Refused)?;
-        if save.is_attempt && verdict::is_superseded(&replica, save.id).await {
-            return Err(LeaderError::Refused(verdict::attempt_is_stale()));
-        }
-        let rows = match save.may_be_duplicates {
-            true => replica.unless_held(save.rows, &local.context).await,
-            false => save.rows,
-        };
-        let table = replica.partition.lock().table;
-        let index = replica.clone().save(save.id, rows, &local.context).await?;
-        let verdict = match save.wants_verdict {
-            true => verdict::if_prompt(&replica, save.id, index).await,
-            false => None,
-        };
-        let values =
-            local.catalog.copy.get().tables.get(&table).map_or(0, |it| it.table.values.len());
-        Ok(Logged { index, values, verdict })
-    });
+    handlers.serve(local, |local, write| save(local, write, None));
+    handlers.serve(local, |local, SaveIf(premise, write)| save(local, write, Some(premise)));
     handlers.serve(local, |local, AwaitApplying(partition)| async move {
         let replica = local.member_of(partition)?;
         let fence = replica.committed_fence().await?;
@@ -209,6 +205,32 @@ pub(super) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
     });
 }
 
+async fn save(
+    local: Arc<LocalReplicas>,
+    save: Save,
+    premise: Option<Premise>,
+) -> Result<Logged, LeaderError> {
+    let arrived = Instant::now();
+    let replica = local.member_of(save.partition)?;
+    leading_term(&replica.group)?;
+    replica.hold_back(&save.rows, &local.context.peers).await.map_err(LeaderError::Refused)?;
+    if save.is_attempt && verdict::is_superseded(&replica, save.id).await {
+        return Err(LeaderError::Refused(verdict::attempt_is_stale()));
+    }
+    let rows = match save.may_be_duplicates {
+        true => replica.unless_held(save.rows, &local.context).await,
+        false => save.rows,
+    };
+    let table = replica.partition.lock().table;
+    let index = replica.clone().save(save.id, rows, (premise, arrived), &local.context).await?;
+    let verdict = match save.wants_verdict {
+        true => verdict::if_prompt(&replica, save.id, index).await,
+        false => None,
+    };
+    let values = local.catalog.copy.get().tables.get(&table).map_or(0, |it| it.table.values.len());
+    Ok(Logged { index, values, verdict })
+}
+
 /// Receives a request's future once the log has it, so that the task need not wait for the outcome.
 type Ticket<T> = oneshot::Sender<Result<BoxFuture<'static, Result<T, Failure>>, LeaderError>>;
 
@@ -219,6 +241,7 @@ pub(super) enum Request {
 
 pub(super) struct PendingWrite {
     payload: Payload,
+    premise: Option<Premise>,
     may_add_tags: bool,
     ticket: Ticket<(LogIndex, Stamp)>,
 }
@@ -275,6 +298,7 @@ pub(super) struct Inbox {
     /// Whether it waits for a turn that a stuck replica of its node has, while a peer goes on.
     lacks_turn: AtomicBool,
     last_activity: Mutex<Instant>,
+    pub run: Mutex<Option<Run>>,
 }
 
 impl Inbox {
@@ -292,6 +316,7 @@ impl Inbox {
             is_stuck,
             lacks_turn,
             last_activity,
+            run: Mutex::default(),
         };
         (inbox, waiting)
     }
@@ -311,6 +336,7 @@ impl Replica {
         self: Arc<Self>,
         id: WriteId,
         rows: Parts,
+        (premise, arrived): (Option<Premise>, Instant),
         context: &ReplicaContext,
     ) -> Result<LogIndex, LeaderError> {
         // Damaged rows would stop every replica that tried to apply them.
@@ -331,7 +357,8 @@ impl Replica {
             self.claim_room_for_series(&rows, context).await.map_err(LeaderError::Refused)?;
 
         let sizes = Vec::from_iter(rows.iter().map(EncodedRows::decoded_bytes));
-        let (index, stamp) = self.append(Payload::Rows(id, rows)).await?;
+        let premise = premise.map(|it| it.held_for(arrived.elapsed()));
+        let (index, stamp) = self.append(Payload::Rows(id, rows), premise).await?;
         self.backlogs.lock().note(stamp, &sizes);
         self.inbox.shares.lock().push((index, share, claim));
         self.readmit();
@@ -339,13 +366,20 @@ impl Replica {
     }
 
     /// Stamps a change and logs it. Returns its index and its last stamp once a majority holds it durably.
-    pub(super) async fn append(&self, payload: Payload) -> Result<(LogIndex, Stamp), LeaderError> {
+    pub(super) async fn append(
+        &self,
+        payload: Payload,
+        premise: Option<Premise>,
+    ) -> Result<(LogIndex, Stamp), LeaderError> {
         let may_add_tags = match &payload {
             Payload::Rows(_, parts) => !self.store.view().lists_tags_of(parts),
             Payload::Install(_) => true,
             Payload::Delete(_) => false,
         };
-        self.request(|ticket| Request::Write(PendingWrite { payload, may_add_tags, ticket })).await
+        self.request(|ticket| {
+            Request::Write(PendingWrite { payload, premise, may_add_tags, ticket })
+        })
+        .await
     }
 
     /// Gives back the shares of the writes that have been applied, or all if the store has stopped.
@@ -467,16 +501,23 @@ impl Replica {
             let stamped =
                 async { self.stamp_while_open(term?, wanted, &times, catalog, peers).await }.await;
             let mut taken = 0;
-            for (PendingWrite { payload, ticket, .. }, footprint) in zip(writes, footprints) {
+            for (PendingWrite { payload, premise, ticket, .. }, footprint) in
+                zip(writes, footprints)
+            {
                 taken += i64::from(payload.stamps());
                 let checked = stamped.clone().and_then(|(term, first)| {
                     payload.check(catalog)?;
+                    if let Some(premise) = &premise {
+                        let holds = premise.check(&catalog.copy.get(), partition.table, first);
+                        holds.map_err(LeaderError::Refused)?;
+                    }
                     let fits =
                         catalog.copy.get().check_footprint(partition.table, &footprint, first);
                     fits.map(|()| (term, first)).map_err(LeaderError::Refused)
                 });
                 let append = |(term, first): (Term, Stamp)| {
                     let stamp = Stamp(first.0 + taken - 1);
+                    self.note_author(term, premise.and_then(|it| it.author), stamp);
                     let proposal = self.group.propose(term, payload.stamped(stamp).encode());
                     proposal.map_ok(move |index| (index, stamp)).boxed()
                 };

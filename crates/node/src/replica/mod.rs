@@ -47,6 +47,7 @@ pub(crate) mod maintenance;
 mod memtables;
 pub(crate) mod overdue;
 mod pace;
+pub(crate) mod premise;
 mod priority_lock;
 mod quorum;
 mod relayout;

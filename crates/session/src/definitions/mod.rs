@@ -20,7 +20,7 @@ use trefoil_sql::statement::{Definition, Noun};
 pub(crate) use self::materialized::policy_answer;
 pub(crate) use self::names::find;
 pub(crate) use self::uncommitted::{Uncommitted, never_seen};
-use crate::{Access, Outcome, Session};
+use crate::{Access, Outcome, Replacements, Session};
 
 /// How often a statement is decided, if others keep changing what it depends on.
 const MAX_TRIES: usize = 3;
@@ -125,8 +125,9 @@ impl Session {
         Catalog::clone(&catalog).redefine(stamp, &changes.list())?;
         changes.check_room_beside(&self.variables.settings.uncommitted)?;
         if !self.defers() {
-            return self.commit_definitions(changes, false).await;
+            return self.commit_definitions(changes, None).await;
         }
+        self.current().replacements.note(&changes.list(), stamp);
         self.current().definitions.append(changes);
         Ok(())
     }
@@ -137,14 +138,15 @@ impl Session {
             return Ok(());
         };
         let changes = std::mem::take(&mut open.definitions);
-        Box::pin(self.commit_definitions(changes, true)).await
+        let replacements = std::mem::take(&mut open.replacements);
+        Box::pin(self.commit_definitions(changes, Some(replacements))).await
     }
 
     /// Makes changes at one stamp. If they have `waited`, that is an event of its own in the audit log.
     pub(crate) async fn commit_definitions(
         &mut self,
         changes: Uncommitted,
-        waited: bool,
+        waited: Option<Replacements>,
     ) -> Result<()> {
         let (lasting, temporary) = changes.split_by(&self.temporary);
         let outcome = self.commit_lasting(lasting, waited).await;
@@ -155,21 +157,26 @@ impl Session {
         outcome
     }
 
-    async fn commit_lasting(&self, changes: Uncommitted, waited: bool) -> Result<()> {
+    async fn commit_lasting(
+        &self,
+        changes: Uncommitted,
+        waited: Option<Replacements>,
+    ) -> Result<()> {
         if changes.is_empty() {
             return Ok(());
         }
         let (cluster, audit) = (self.engine.cluster(), self.engine.audit());
         let summary = format!("COMMIT of {}", changes.summary(&cluster.catalog()));
-        let entry = match waited {
+        let entry = match waited.is_some() {
             true => Some(audit.begin(EventKind::Statement, &self.client, &summary).await?),
             false => None,
         };
         let list = changes.list();
         // A replica turns away queries of a column that its node has yet to hear of.
         let must_spread = list.iter().any(|it| matches!(it, Redefinition::Edit(..)));
+        let replaced = waited.map_or(Vec::new(), |it| it.of(&list, &cluster.catalog()));
         let commit = async {
-            cluster.change(Change::Redefine(list)).await?;
+            cluster.replace(Change::Redefine(list), self.author, replaced).await?;
             changes.keep();
             if must_spread {
                 cluster.spread_catalog().await;

@@ -54,13 +54,18 @@ impl Batch {
         self.load.memory = loads.reservation();
     }
 
+    /// Whether a statement has its table, its columns and its rule.
+    pub fn is_for(&self, target: &Target, values: &Values) -> bool {
+        (target, values.width) == (&self.target, self.columns.len())
+    }
+
     /// Whether another statement may be added. One with an expression may not, since that has to
     /// see the rows before it, and a later `now()`.
     pub fn takes(&self, target: &Target, values: &Values) -> bool {
         self.is_whole
             && !self.load.rules.as_ref().is_some_and(|it| it.has_computed)
             && self.bytes + values.bytes() < FULL_BYTES
-            && (target, values.width) == (&self.target, self.columns.len())
+            && self.is_for(target, values)
             && insert::is_plain(values, &self.load.table, &self.columns)
     }
 

@@ -114,6 +114,18 @@ impl Ingest {
         self.load.finish(rows).await
     }
 
+    /// Takes the next batch of a [round](super::rounds), and saves nothing.
+    pub(super) async fn add_to_round(&mut self, batch: &RecordBatch) -> Result<()> {
+        self.waiting.extend(self.slices(batch)?);
+        self.take_in(true).await
+    }
+
+    /// Saves a round, and says whether another must follow.
+    pub(super) async fn end_round(&mut self) -> Result<bool> {
+        let rows = self.take()?;
+        self.load.end_round(rows).await
+    }
+
     /// Whether appending this many bytes would save a batch.
     pub(super) fn would_save(&self, bytes: usize) -> bool {
         self.sent_bytes + bytes > BATCH_BYTES || !self.waiting.is_empty()

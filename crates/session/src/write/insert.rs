@@ -287,7 +287,7 @@ pub(crate) async fn query(
     save(ingest, answer, Box::pin(engine.run(query, parameters, &settings))).await
 }
 
-/// The same for the query of an `UPDATE` or a `DELETE`, which gives these columns of the table.
+/// Runs the query of an `UPDATE` or a `DELETE`, which gives these columns of the table, and saves its rows in [rounds](super::rounds).
 pub(crate) async fn of_stored_rows(
     load: Load,
     engine: &Arc<Engine>,
@@ -297,13 +297,17 @@ pub(crate) async fn of_stored_rows(
     parameters: Vec<ScalarValue>,
 ) -> Result<usize> {
     let settings = at_snapshot_of(&load, settings);
-    let answer = engine.run(query, parameters.clone(), &settings).await?;
-    save(
-        Ingest::of_columns(load, columns),
-        answer,
-        Box::pin(engine.run(query, parameters, &settings)),
-    )
-    .await
+    let mut ingest = Ingest::of_columns(load, columns);
+    loop {
+        let mut answer = engine.run(query, parameters.clone(), &settings).await?;
+        while let Some(batch) = answer.batches.try_next().await? {
+            ingest.add_to_round(&batch).await?;
+        }
+        drop(answer);
+        if !ingest.end_round().await? {
+            return ingest.finish().await;
+        }
+    }
 }
 
 async fn save(

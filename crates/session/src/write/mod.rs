@@ -20,6 +20,7 @@ mod copy;
 mod declared;
 mod delimited;
 mod growth;
+mod guard;
 mod ingest;
 pub(super) mod insert;
 mod keyless;
@@ -29,6 +30,7 @@ mod points;
 mod refusals;
 mod repeat;
 mod rounding;
+mod rounds;
 mod slices;
 
 use std::borrow::Cow;
@@ -41,6 +43,7 @@ pub(crate) use buckets::store_buckets;
 use chrono::DateTime;
 pub use conform::convert;
 pub use copy::CopyIn;
+pub(super) use guard::Guard;
 pub use ingest::Ingest;
 pub use line_protocol::Precision;
 pub use memory::{Budget, Reservation};
@@ -51,7 +54,7 @@ pub use rounding::{RoundedOff, nanoseconds_in};
 use trefoil_catalog::Redefinition;
 use trefoil_cluster::{Cluster, Recency, Settings, Snapshot, require_on};
 use trefoil_model::{
-    Attempt, Client, Collisions, Error, ErrorKind, Expectation, Gathered, MAX_PART_BYTES,
+    Attempt, Author, Client, Collisions, Error, ErrorKind, Expectation, Gathered, MAX_PART_BYTES,
     OnConflict, PART_BYTES, Privilege, Result, Rows, Saved, Scope, SearchPath, Stamp, Table,
     TableId, TableKind,
 };
@@ -62,6 +65,7 @@ use trefoil_sql::statement::{TableName, Target};
 use self::builder::RowsBuilder;
 use self::collisions::Trace;
 use self::declared::Rules;
+use self::rounds::Rounds;
 use super::Session;
 
 /// Input beyond this many bytes is saved in batches of this size.
@@ -94,6 +98,10 @@ struct Tally {
 }
 
 impl Progress {
+    pub fn is_loading(&self) -> bool {
+        self.unfinished.is_some()
+    }
+
     /// Whether the load that has just failed was refused whole.
     pub fn has_saved_nothing(&self) -> bool {
         self.unfinished.is_none_or(|it| it.saved + it.in_doubt == 0)
@@ -156,6 +164,7 @@ impl Numbering {
 pub(super) struct Load {
     cluster: Arc<dyn Cluster>,
     client: Arc<Client>,
+    author: Author,
     snapshot: Snapshot,
     snapshot_taken: Instant,
     finals: buckets::Finals,
@@ -164,16 +173,21 @@ pub(super) struct Load {
     id: TableId,
     /// With its columns' names as they are written.
     table: Arc<Table>,
+    /// Those of its columns that the rows may have values for.
+    columns: Vec<usize>,
     rules: Option<Arc<Rules>>,
     style: TimeStyle,
     numbering: Numbering,
     attempt: Option<Attempt>,
     /// What its rows do to those that exist.
     on_conflict: OnConflict,
+    guard: Option<Arc<Guard>>,
     memory: Reservation,
     /// The rows that are checked and not yet saved, and the time and the number of the oldest of them.
     held: Gathered,
     oldest: Option<(i64, usize)>,
+    /// Holds them instead, if they are stored ones.
+    rounds: Option<Rounds>,
     /// Of the rows that it is given next.
     rounded_off: RoundedOff,
     /// Of the rows that are held, if a time among them was rounded.
@@ -207,20 +221,24 @@ impl Load {
         Ok(Self {
             cluster: session.engine.cluster().clone(),
             client: session.client.clone(),
+            author: session.author,
             snapshot,
             snapshot_taken,
             finals: Default::default(),
             name: TableName::new(table.schema(), table.own_name()),
             id,
             rules: Rules::of(&table, session.time_style()).map(Arc::new),
+            columns: shown_columns(&table).collect(),
             table,
             style: session.time_style(),
             numbering,
             attempt: None,
             on_conflict: OnConflict::Replace,
+            guard: session.guard(),
             memory: session.loads.reservation(),
             held: Gathered::default(),
             oldest: None,
+            rounds: None,
             rounded_off: RoundedOff::default(),
             traces: Vec::new(),
             keys: Default::default(),
@@ -269,6 +287,8 @@ impl Load {
             }
             _ => OnConflict::DeleteAsRead(self.snapshot.stamp),
         };
+        let entry = self.snapshot.catalog.tables[&self.id].as_of(self.snapshot.stamp);
+        (self.columns, self.rounds) = (columns.into(), Some(Rounds::new(entry, BATCH_BYTES)));
         self
     }
 
@@ -282,6 +302,7 @@ impl Load {
 
     /// Has each of its rows change these columns of a row with the same key. An ordinary table refuses such a row.
     fn assign(&mut self, columns: &[usize]) {
+        self.columns = columns.into();
         self.on_conflict = match self.table.declaration.kind {
             TableKind::Keyed if self.attempt.is_none() => OnConflict::Fail,
             TableKind::Keyless if self.may_only_append() => OnConflict::Nothing,
@@ -369,8 +390,9 @@ impl Load {
         Some((row, builder::in_column(error, &self.table.columns[self.table.time].name)))
     }
 
-    /// Takes a fresh snapshot, in which the table must still have its name, and the user its right.
+    /// Takes a fresh snapshot, in which the table must still have its name and these columns, and the user its right.
     async fn refresh(&mut self) -> Result<()> {
+        let before = self.snapshot.catalog.tables[&self.id].table_as_of(self.snapshot.stamp);
         self.snapshot = self.cluster.snapshot_to_write().await?.with_uncommitted(&self.uncommitted);
         self.snapshot_taken = Instant::now();
         self.finals = Default::default();
@@ -378,6 +400,8 @@ impl Load {
             let message = format!("table \"{}\" was dropped meanwhile", self.name);
             return Err(ErrorKind::UndefinedTable.error(message));
         }
+        let now = self.snapshot.catalog.tables[&self.id].table_as_of(self.snapshot.stamp);
+        now.check_takes_rows_of(&before, &self.columns)?;
         self.scopes().map(drop)
     }
 
@@ -417,9 +441,12 @@ impl Load {
 
     /// Waits for the memory for what it holds, and for so many bytes of its source's.
     async fn reserve(&mut self, bytes: usize) -> Result<()> {
-        let own =
-            if self.held.earlier.is_empty() { 0 } else { self.held.earlier.size() + PART_BYTES };
+        let own = if self.held_bytes() == 0 { 0 } else { self.held_bytes() + PART_BYTES };
         self.memory.grow_to(own + size_of_val(&self.traces[..]) + bytes).await
+    }
+
+    fn held_bytes(&self) -> usize {
+        self.held.earlier.size() + self.rounds.as_ref().map_or(0, Rounds::bytes)
     }
 
     /// The number in the statement of the next row that it is given.
@@ -450,7 +477,7 @@ impl Load {
             off_the_reactor(rows.len(), || self.check_unique(rows))?;
         }
         let keys = self.keys.capacity() * size_of::<[u64; 2]>();
-        let own = self.held.earlier.size() + size_of_val(&self.traces[..]) + keys;
+        let own = self.held_bytes() + size_of_val(&self.traces[..]) + keys;
         self.memory.grow_to(own + bytes.min(MAX_PART_BYTES)).await?;
         self.keep_fresh().await?;
         self.check_scope(rows)?;
@@ -509,10 +536,29 @@ impl Load {
         self.admit(&mut rows).await?;
         let number = |(burst, &time)| (time, self.next_row() + rows.keys.rows_of(burst).start);
         self.oldest = rows.keys.times.iter().enumerate().map(number).chain(self.oldest).min();
-        off_the_reactor(usize::MAX, || self.held.push(&rows))?;
+        off_the_reactor(usize::MAX, || self.keep(rows))?;
         // Nothing else here need wait, and a time-out must be seen.
         tokio::task::yield_now().await;
         Ok(())
+    }
+
+    fn keep(&mut self, mut rows: Rows) -> Result<()> {
+        if let Some(rounds) = &mut self.rounds {
+            return rounds.push(rows);
+        }
+        let guard = self.guard.as_ref().filter(|_| !self.is_keyless());
+        let own = guard.and_then(|it| it.protect(self.id, &mut rows));
+        [rows].iter().chain(&own).filter(|it| !it.is_empty()).try_for_each(|it| self.held.push(it))
+    }
+
+    /// Saves a [round](Rounds), given its last rows. Says whether another must follow.
+    async fn end_round(&mut self, rows: Rows) -> Result<bool> {
+        self.hold(rows).await?;
+        let has_more;
+        (self.held, has_more) = self.rounds.as_mut().expect("its rows are stored ones").end()?;
+        let saved = self.save_held().await;
+        self.memory.release();
+        saved.map(|()| has_more)
     }
 
     /// Saves a batch, given its last rows, and gives back its memory.
@@ -523,12 +569,16 @@ impl Load {
     }
 
     async fn save_keeping_memory(&mut self, mut rows: Rows) -> Result<()> {
-        if !off_the_reactor(rows.len() / 4, || rows.is_one_part()) {
+        if self.guard.is_some() || !off_the_reactor(rows.len() / 4, || rows.is_one_part()) {
             self.hold(rows).await?;
         } else if !rows.is_empty() {
             self.admit(&mut rows).await?;
             self.held.last = Some(rows);
         }
+        self.save_held().await
+    }
+
+    async fn save_held(&mut self) -> Result<()> {
         // It may have passed out of the retention since it was checked.
         if let Some((time, row)) = self.oldest.take() {
             self.keep_fresh().await?;
@@ -544,6 +594,7 @@ impl Load {
                 .map_err(trefoil_cluster::recency::for_unpinned)?;
         }
         (self.held.attempt, self.held.room) = (self.attempt, Some(self.memory.pin()));
+        (self.held.author, self.held.columns) = (Some(self.author), self.columns.clone());
         let rows = std::mem::take(&mut self.held);
         if rows.rows() > 0 {
             self.write(rows).await?;

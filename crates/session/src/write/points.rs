@@ -143,7 +143,7 @@ impl Session {
 /// line is refused by itself.
 fn worth_resending(error: Error) -> Error {
     match error.kind {
-        ErrorKind::TimeOutOfRange | ErrorKind::UndefinedTable => {
+        ErrorKind::TimeOutOfRange | ErrorKind::UndefinedTable | ErrorKind::Conflict => {
             Error { kind: ErrorKind::Unavailable, ..error }.with_hint("Send it again.")
         }
         _ => recency::for_unpinned(error),

@@ -1,0 +1,113 @@
+//! What a write takes for granted, which its leader checks once the write has its stamp.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use trefoil_catalog::Catalog;
+use trefoil_model::{Author, ErrorKind, PartitionId, Result, Stamp, TableId, Term};
+
+use super::Replica;
+use super::lead::APPLYING_PATIENCE;
+use super::local::LocalReplicas;
+use crate::net::call::{Call, Handlers};
+use crate::net::leaders::{LeaderError, leading_term};
+
+/// For how long after it is sent a write may be logged: enough for an election in its partition, and one in the catalog.
+const LIFETIME: Duration = Duration::from_secs(10);
+/// A large write gets the time to cross a link that is this slow.
+const SLOWEST_BYTES_A_SECOND: usize = 4 << 20;
+/// The most that a leader adds to that for the time that it has held the write back.
+const LONGEST_HOLD: Duration = Duration::from_secs(20);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Premise {
+    pub author: Option<Author>,
+    /// The snapshot in which its statement found the table, and the columns that it gives values.
+    pub seen: Stamp,
+    pub columns: Vec<usize>,
+    /// It is not logged at a later stamp, since its client may have given up, and corrected the rows.
+    pub deadline: Stamp,
+}
+
+impl Premise {
+    /// The same, for a write of so many bytes that is sent at this stamp.
+    pub fn sent_at(&self, stamp: Stamp, bytes: usize) -> Self {
+        let on_its_way = Duration::from_secs((bytes / SLOWEST_BYTES_A_SECOND) as u64);
+        Self { deadline: stamp.plus(LIFETIME + on_its_way), ..self.clone() }
+    }
+
+    pub(super) fn held_for(self, time: Duration) -> Self {
+        Self { deadline: self.deadline.plus(time.min(LONGEST_HOLD)), ..self }
+    }
+
+    /// Fails unless the write may be logged at `stamp`. The catalog must have every change below that.
+    pub(super) fn check(&self, catalog: &Catalog, table: TableId, stamp: Stamp) -> Result<()> {
+        if stamp > self.deadline {
+            return Err(ErrorKind::Unavailable.error("the write was too long on its way"));
+        }
+        self.check_table(catalog, table, stamp)
+    }
+
+    /// Fails if the statement's names no longer mean at `stamp` what they meant to it.
+    pub fn check_table(&self, catalog: &Catalog, table: TableId, stamp: Stamp) -> Result<()> {
+        let entry = catalog.tables.get(&table).filter(|_| catalog.changed > self.seen);
+        // The cluster's own writes go by ids.
+        let Some(entry) = entry.filter(|_| self.author.is_some()) else { return Ok(()) };
+        if let Some((old, new)) = entry.name_at(self.seen).zip(entry.name_at(stamp))
+            && old != new
+        {
+            let error = ErrorKind::Conflict.error(format!("table \"{old}\" was renamed meanwhile"));
+            return Err(error.with_hint("Run the statement again."));
+        }
+        entry.table_as_of(stamp).check_takes_rows_of(&entry.table_as_of(self.seen), &self.columns)
+    }
+}
+
+/// The last writes that a leader has appended, as far back as they have one author.
+#[derive(Clone, Copy)]
+pub(super) struct Run {
+    term: Term,
+    author: Option<Author>,
+    /// No earlier write is stamped above this.
+    after: Stamp,
+    last: Stamp,
+}
+
+/// Asks a leader for a stamp that no write is above, but for this author's.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LastOthersWrite(pub PartitionId, pub Author);
+
+impl Call for LastOthersWrite {
+    type Reply = Result<Stamp, LeaderError>;
+    const NAME: &'static str = "last-others-write";
+    const TIMEOUT: Duration = Duration::from_secs(30);
+}
+
+pub(super) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
+    handlers.serve(local, |local, LastOthersWrite(partition, author)| async move {
+        let replica = local.member_of(partition)?;
+        leading_term(&replica.group)?;
+        let fence = replica.committed_fence().await?;
+        let view = replica.view(Some(fence), APPLYING_PATIENCE).await;
+        let last = view.map_err(LeaderError::Refused)?.last_write();
+        let run =
+            replica.inbox.run.lock().filter(|it| it.author == Some(author) && last <= it.last);
+        Ok(run.map_or(last, |it| it.after.min(last)))
+    });
+}
+
+impl Replica {
+    /// Takes note of a write that is about to be appended.
+    pub(super) fn note_author(&self, term: Term, author: Option<Author>, stamp: Stamp) {
+        let mut run = self.inbox.run.lock();
+        let after = match run.filter(|it| it.term == term) {
+            Some(run) if run.author == author => run.after,
+            Some(run) => run.last,
+            None if self.progress.borrow().applied.term == term => self.store.view().last_write(),
+            // It has yet to apply what earlier leaders logged.
+            None => stamp,
+        };
+        *run = Some(Run { term, author, after, last: stamp });
+    }
+}

@@ -1,0 +1,9 @@
+# An INSERT went into the wrong table
+
+Found by an independent test of the clients. After a time-out, refused rows were saved, and the next INSERT joined them.
+
+**Cause.** The time-out was polled before the saving had taken the batch.
+
+**Fix.** `save_batch` takes it at once, and a batch refuses another target.
+
+**Test.** `test_an_insert_that_times_out_leaves_no_rows_for_the_next` seldom meets the race, so it also passes without the fix.

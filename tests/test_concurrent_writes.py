@@ -1,0 +1,109 @@
+"""A write is whole, lands where its statement meant it to, and undoes nothing that others saved meanwhile."""
+
+import struct
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from psycopg import errors
+
+from harness.wire import Wire, message, query
+
+
+@pytest.fixture
+def one(shared_cluster):
+    shared_cluster.sql("DROP TABLE IF EXISTS t, u, old")
+    with shared_cluster.node(1).connect() as connection:
+        connection.execute("CREATE TABLE t (k int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 10)")
+        yield connection
+
+
+@pytest.fixture
+def other(shared_cluster):
+    return shared_cluster.node(2)
+
+
+@pytest.mark.parametrize(
+    "replace",
+    [
+        "ALTER TABLE t ADD w bigint; UPDATE t SET w = v; ALTER TABLE t DROP v; ALTER TABLE t RENAME w TO v",
+        "CREATE TABLE u AS TABLE t; DROP TABLE t; ALTER TABLE u RENAME TO t",
+        "CREATE TABLE u AS TABLE t; ALTER TABLE t RENAME TO old; ALTER TABLE u RENAME TO t",
+    ],
+)
+def test_a_replacement_commits_only_if_nobody_else_has_written(one, other, replace):
+    one.execute(f"BEGIN; {replace}")
+    other.sql("INSERT INTO t (k, v) VALUES (2, 20)")
+    with pytest.raises(errors.SerializationFailure):
+        one.execute("COMMIT")
+    one.execute(f"BEGIN; {replace}; COMMIT")
+    assert other.sql("SELECT k, v FROM t ORDER BY k") == [(1, 10), (2, 20)]
+
+
+def test_a_copy_is_refused_if_its_column_was_replaced(one, other):
+    with pytest.raises(errors.SerializationFailure), one.cursor().copy("COPY t (k, v) FROM STDIN") as copy:
+        other.sql("ALTER TABLE t DROP v; ALTER TABLE t ADD v bigint")
+        copy.write_row([2, 20])
+    assert other.sql("SELECT k FROM t") == [(1,)]
+
+
+def test_writers_and_the_drop_of_another_column_do_not_fail_one_another(one, other):
+    one.execute("BEGIN; ALTER TABLE t DROP v")
+    other.sql("INSERT INTO t (k) VALUES (2)")
+    with other.connect() as writer, writer.cursor().copy("COPY t (k) FROM STDIN") as copy:
+        one.execute("COMMIT")
+        copy.write_row([3])
+    assert other.sql("SELECT * FROM t ORDER BY k") == [(1,), (2,), (3,)]
+
+
+def test_repeatable_read_overwrites_its_own_rows_but_not_anothers(one, other):
+    upsert = "INSERT INTO t VALUES (%s, %s) ON CONFLICT (k) DO UPDATE SET v = excluded.v"
+    one.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM t")
+    other.sql("UPDATE t SET v = 50")
+    one.execute(upsert, [2, 20])
+    one.execute(upsert, [2, 21])
+    with pytest.raises(errors.SerializationFailure):
+        one.execute(upsert, [1, 11])
+    assert other.sql("SELECT k, v FROM t ORDER BY k") == [(1, 50), (2, 21)]
+
+
+def test_a_portal_reads_the_snapshot_of_its_binding(one, other):
+    with Wire(other) as wire:
+        wire.send(query("BEGIN"))
+        wire.tags()
+        wire.send(message(b"P", b"\0SELECT k FROM t\0\0\0"), message(b"B", b"c\0\0" + bytes(6)), message(b"S"))
+        assert wire.tags() == b"12Z"
+        one.execute("DELETE FROM t")
+        wire.send(message(b"E", b"c\0" + struct.pack("!I", 0)), message(b"S"))
+        assert wire.tags() == b"DCZ"
+
+
+@pytest.mark.parametrize("change", ["UPDATE u SET v = 2", "DELETE FROM u WHERE v = 1"])
+def test_a_large_change_of_one_partition_is_never_seen_in_part(one, other, change):
+    rows = 200_000
+    one.execute("CREATE TABLE u (time timestamptz, tag text, v int, PRIMARY KEY (time, tag)) WITH (shards = 1)")
+    one.execute(
+        "INSERT INTO u SELECT timestamptz '2026-03-01Z' + g * interval '1 ms', repeat('x', 900), 1 "
+        f"FROM generate_series(1, {rows}) g"
+    )
+    unchanged, seen = "SELECT count(*) FROM u WHERE v = 1", {rows}
+    with ThreadPoolExecutor(1) as pool:
+        changing = pool.submit(one.execute, change)
+        while not changing.done():
+            seen.add(other.value(unchanged))
+        assert changing.result().rowcount == rows
+    assert seen | {other.value(unchanged)} == {0, rows}
+
+
+def test_an_insert_that_times_out_leaves_no_rows_for_the_next(one, other):
+    one.execute("CREATE TABLE u (k int PRIMARY KEY, v int)")
+    one.execute("SET statement_timeout = 1")
+    refused = set()
+    for k in range(2, 1000):
+        try:
+            one.execute(f"INSERT INTO {'ut'[k % 2]} VALUES ({k}, 0) ON CONFLICT DO NOTHING")
+        except errors.QueryCanceled:
+            refused.add(k)
+        except errors.StatementCompletionUnknown:
+            pass
+    for parity, table in enumerate("ut"):
+        assert not [k for (k,) in other.sql(f"SELECT k FROM {table}") if k % 2 != parity or k in refused]
