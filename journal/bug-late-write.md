@@ -6,4 +6,4 @@ Found by an independent test of faults. A write that was stuck on a link landed 
 
 **Fix.** From format 17 a write has a deadline of 10 s, so a longer stall refuses it. A correction within that time can still be undone.
 
-**Test.** None yet. It was checked with a link that dropped large packets.
+**Test.** `test_a_write_that_was_stuck_on_a_link_does_not_undo_a_later_correction`.

@@ -6,4 +6,4 @@ Found by an independent test of the clients. After a time-out, refused rows were
 
 **Fix.** `save_batch` takes it at once, and a batch refuses another target.
 
-**Test.** `test_an_insert_that_times_out_leaves_no_rows_for_the_next` seldom meets the race, so it also passes without the fix.
+**Test.** `test_an_insert_that_times_out_leaves_no_rows_for_the_next`, which crowds a node onto one core to meet the race.

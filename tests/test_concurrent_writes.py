@@ -1,11 +1,18 @@
 """A write is whole, lands where its statement meant it to, and undoes nothing that others saved meanwhile."""
 
+import contextlib
+import itertools
+import os
 import struct
+import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from psycopg import errors
 
+from harness import PATIENCE, eventually, wait_until
+from harness.relays import Relays
 from harness.wire import Wire, message, query
 
 
@@ -22,14 +29,53 @@ def other(shared_cluster):
     return shared_cluster.node(2)
 
 
-@pytest.mark.parametrize(
-    "replace",
-    [
-        "ALTER TABLE t ADD w bigint; UPDATE t SET w = v; ALTER TABLE t DROP v; ALTER TABLE t RENAME w TO v",
-        "CREATE TABLE u AS TABLE t; DROP TABLE t; ALTER TABLE u RENAME TO t",
-        "CREATE TABLE u AS TABLE t; ALTER TABLE t RENAME TO old; ALTER TABLE u RENAME TO t",
-    ],
-)
+REPLACEMENTS = [
+    "ALTER TABLE t ADD w bigint; UPDATE t SET w = v; ALTER TABLE t DROP v; ALTER TABLE t RENAME w TO v",
+    "ALTER TABLE t RENAME TO old; CREATE TABLE t AS TABLE old; DROP TABLE old",
+]
+SWAPS = [
+    "CREATE TABLE u AS TABLE t; DROP TABLE t; ALTER TABLE u RENAME TO t",
+    "CREATE TABLE u AS TABLE t; ALTER TABLE t RENAME TO old; ALTER TABLE u RENAME TO t",
+]
+
+
+@pytest.mark.parametrize("replace", REPLACEMENTS)
+def test_a_replacement_among_steady_writers_commits_and_loses_none_of_their_rows(one, shared_cluster, replace):
+    keys, saved, done = itertools.count(2), [1], threading.Event()
+
+    def write(node):
+        with node.connect() as connection:
+            while not done.is_set():
+                k = next(keys)
+                try:
+                    connection.execute(f"INSERT INTO t (k, v) VALUES ({k}, {10 * k})")
+                    saved.append(k)
+                except (errors.SerializationFailure, errors.UndefinedTable):
+                    pass
+
+    def commits():
+        before = len(saved)
+        wait_until(lambda: len(saved) > before + 5, "rows are being written")
+        try:
+            for statement in ["BEGIN", *replace.split(";"), "COMMIT"]:
+                one.execute(statement)
+        except errors.SerializationFailure:
+            return False
+        return True
+
+    with ThreadPoolExecutor() as pool:
+        writers = [pool.submit(write, node) for node in shared_cluster.nodes]
+        try:
+            for _ in range(3):
+                # A stall of the host can let a writer through.
+                assert any(commits() for _ in range(5))
+        finally:
+            done.set()
+    assert [writer.result() for writer in writers]
+    assert one.execute("SELECT k, v FROM t ORDER BY k").fetchall() == [(k, 10 * k) for k in sorted(saved)]
+
+
+@pytest.mark.parametrize("replace", REPLACEMENTS + SWAPS)
 def test_a_replacement_commits_only_if_nobody_else_has_written(one, other, replace):
     one.execute(f"BEGIN; {replace}")
     other.sql("INSERT INTO t (k, v) VALUES (2, 20)")
@@ -94,16 +140,45 @@ def test_a_large_change_of_one_partition_is_never_seen_in_part(one, other, chang
     assert seen | {other.value(unchanged)} == {0, rows}
 
 
-def test_an_insert_that_times_out_leaves_no_rows_for_the_next(one, other):
-    one.execute("CREATE TABLE u (k int PRIMARY KEY, v int)")
-    one.execute("SET statement_timeout = 1")
-    refused = set()
-    for k in range(2, 1000):
-        try:
-            one.execute(f"INSERT INTO {'ut'[k % 2]} VALUES ({k}, 0) ON CONFLICT DO NOTHING")
-        except errors.QueryCanceled:
-            refused.add(k)
-        except errors.StatementCompletionUnknown:
-            pass
+def test_an_insert_that_times_out_leaves_no_rows_for_the_next(up):
+    """A time-out must come just as the saving begins, so the node has far more threads than cores."""
+    node = up(1).node(1)
+    node.sql("CREATE TABLE u (k int PRIMARY KEY); CREATE TABLE t (k int PRIMARY KEY)")
+    for thread in os.listdir(f"/proc/{node.pid}/task"):
+        with contextlib.suppress(ProcessLookupError):
+            os.sched_setaffinity(int(thread), sorted(os.sched_getaffinity(0))[-1:])
+    keys, refused, end = itertools.count(), set(), time.monotonic() + 15
+
+    def insert_in_turn(_):
+        with node.connect(options="-c statement_timeout=1") as connection:
+            while time.monotonic() < end:
+                k = next(keys)
+                result = connection.pgconn.exec_(f"INSERT INTO {'ut'[k % 2]} VALUES ({k}) ON CONFLICT DO NOTHING".encode())
+                if result.error_field(ord("C")) == b"57014":
+                    refused.add(k)
+
+    with ThreadPoolExecutor(12) as pool:
+        list(pool.map(insert_in_turn, range(12)))
     for parity, table in enumerate("ut"):
-        assert not [k for (k,) in other.sql(f"SELECT k FROM {table}") if k % 2 != parity or k in refused]
+        assert not [k for (k,) in node.sql(f"SELECT k FROM {table}") if k % 2 != parity or k in refused]
+
+
+def test_a_write_that_was_stuck_on_a_link_does_not_undo_a_later_correction(unstarted):
+    cluster = unstarted()
+    with Relays(cluster) as relays:
+        cluster.sql("CREATE TABLE t (time timestamptz PRIMARY KEY, v text) WITH (shards = 1)")
+        write = "INSERT INTO t VALUES ('2026-03-01', '{}')".format
+        cluster.sql(write("first"))
+        [[leader]] = wait_until(lambda: cluster.sql("SELECT node FROM system.replicas WHERE leader"), "it has a leader")
+        leader, sender = cluster.node(leader), cluster.node(leader % 3 + 1)
+        relays.held_from = b"save"
+        with Wire(sender) as wire:
+            wire.send(query(write("stuck")))
+            assert relays.has_held.wait(PATIENCE)
+            with sender.paused():
+                sent = eventually(lambda: leader.value("SELECT now()"))
+                is_late = "SELECT now() > %s + interval '12 s'"
+                wait_until(lambda: eventually(lambda: leader.value(is_late, [sent])), "its deadline has passed")
+                eventually(lambda: leader.sql(write("corrected")))
+                relays.goes_on.set()
+                assert {eventually(lambda: leader.value("SELECT v FROM t")) for _ in range(50)} == {"corrected"}

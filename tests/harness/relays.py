@@ -51,6 +51,8 @@ class Relays:
         self.reset = set()
         #: Nodes whose links behave as if they lost one packet in five.
         self.lossy = set()
+        #: What follows these bytes on a connection is delivered only once `goes_on` is set.
+        self.held_from, self.has_held, self.goes_on = None, threading.Event(), threading.Event()
         self._listeners = []
 
     def __enter__(self):
@@ -99,6 +101,10 @@ class Relays:
             with contextlib.suppress(OSError):
                 for due, data in iter(line.get, None):
                     time.sleep(max(0, due - time.monotonic()))
+                    if self.held_from and self.held_from in data:
+                        self.held_from = None
+                        self.has_held.set()
+                        self.goes_on.wait()
                     sink.sendall(data)
                 sink.shutdown(socket.SHUT_WR)
 

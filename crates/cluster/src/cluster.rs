@@ -15,6 +15,7 @@ use trefoil_model::{
 use trefoil_router::Class;
 use trefoil_store::View;
 
+use crate::turnstile::{Hold, Turnstile};
 use crate::{MonitorRequest, NodeReport, NodeStatus, QueriesRequest, QueryReport};
 
 /// One consistent cut across all partitions.
@@ -164,6 +165,16 @@ pub trait Cluster: Send + Sync + 'static {
         _tables: Vec<(TableId, Stamp)>,
     ) -> BoxFuture<'_, Result<()>> {
         self.change(change)
+    }
+
+    /// Where this node's writers wait for the transactions that redefine their tables.
+    fn turnstile(&self) -> Arc<Turnstile> {
+        Arc::default()
+    }
+
+    /// Gives a hold to the turnstile of every node that answers.
+    fn hold_back(&self, _: Hold) -> BoxFuture<'_, ()> {
+        Box::pin(async {})
     }
 
     /// Waits until every node that answers has all that this node's copy of the catalog has.

@@ -16,6 +16,7 @@ mod report;
 mod rights;
 mod service;
 mod settings;
+pub mod turnstile;
 
 pub use answer::Answer;
 pub use audit::Audit;

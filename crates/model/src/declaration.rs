@@ -348,10 +348,12 @@ impl Table {
             return Ok(());
         }
         let changed = |at: usize| match (before.declared_at(at), self.declared_at(at)) {
-            (old, new) if columns.contains(&at) => {
-                old.filter(|old| new.is_none_or(|new| new.name != old.name))
+            (Some(old), new) if columns.contains(&at) => {
+                let has_heir = self.declared_named(&old.name).is_ok_and(|heir| heir != at);
+                (new.is_none() || has_heir).then_some(old)
             }
-            (old, new) => new.filter(|new| new.default != old.and_then(|old| old.default)),
+            (None, new) if !columns.contains(&at) => new.filter(|it| it.default.is_some()),
+            _ => None,
         };
         let Some(column) = (0..self.columns.len()).find_map(changed) else { return Ok(()) };
         Err(ErrorKind::Conflict

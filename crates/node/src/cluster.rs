@@ -10,6 +10,7 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use tonic::transport::Channel;
 use trefoil_catalog::{Catalog, Change, Partition, own_shortcoming};
+use trefoil_cluster::turnstile::{Hold, Turnstile};
 use trefoil_cluster::{
     Cluster, MonitorRequest, NodeReport, NodeStatus, QueriesRequest, QueryReport, Snapshot,
     StaleReadLease, StaleSnapshot,
@@ -49,6 +50,7 @@ pub(crate) struct ClusterHandle {
     pub leaders: Arc<Leaders>,
     pub local: Arc<LocalReplicas>,
     pub writer: Arc<Writer>,
+    pub turnstile: Arc<Turnstile>,
     pub stale_snapshots: Arc<StaleSnapshots>,
     pub engine: Arc<LateEngine>,
     pub reporter: Arc<Reporter>,
@@ -163,6 +165,14 @@ impl Cluster for ClusterHandle {
         tables: Vec<(TableId, Stamp)>,
     ) -> BoxFuture<'_, Result<()>> {
         Box::pin(self.change_unless_written(change, author, tables))
+    }
+
+    fn turnstile(&self) -> Arc<Turnstile> {
+        self.turnstile.clone()
+    }
+
+    fn hold_back(&self, hold: Hold) -> BoxFuture<'_, ()> {
+        Box::pin(self.spread_hold(hold))
     }
 
     fn spread_catalog(&self) -> BoxFuture<'_, ()> {

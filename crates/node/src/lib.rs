@@ -361,6 +361,7 @@ async fn start_services(
         applicant: applicant.clone(),
     };
     let recovery = Recovery::serve(parts, suspension, &mut handlers);
+    let turnstile = coordinator::replace::serve(&mut handlers);
     upgrade::serve(&disk, &mut handlers);
     supervisor.spawn("the format", upgrade::follow(copy.watch(), disk.clone()));
     rejoin::serve(&log, &mut handlers);
@@ -424,6 +425,7 @@ async fn start_services(
             leaders,
             local,
             writer,
+            turnstile,
             stale_snapshots,
             reporter,
             recovery,

@@ -6,6 +6,7 @@
 
 mod backup;
 mod definitions;
+mod holding;
 mod isolation;
 mod message;
 mod modification;
@@ -388,6 +389,7 @@ impl Session {
     ) -> Result<Outcome> {
         self.check_transaction(statement)?;
         let access = self.authorize(statement)?;
+        self.set_busy(true);
         self.variables.settings.clear_by(&self.engine.cluster().catalog());
         self.check_temporary(access)?;
         self.truncate_before(statement).await?;
@@ -738,8 +740,18 @@ impl Session {
 
     async fn load(&self, table: &TableName) -> Result<Load> {
         self.check_writable()?;
-        let snapshot = self.engine.cluster().snapshot_to_write().await?;
-        self.load_at(snapshot, table, Privilege::Insert)?.with_defaults(self).await
+        self.load_in_turn(table, Privilege::Insert).await?.with_defaults(self).await
+    }
+
+    /// Begins a write once no other transaction holds its table. The name may mean another by then.
+    async fn load_in_turn(&self, table: &TableName, privilege: Privilege) -> Result<Load> {
+        loop {
+            let snapshot = self.engine.cluster().snapshot_to_write().await?;
+            let load = self.load_at(snapshot, table, privilege)?;
+            let Some(turn) = load.next_turn() else { return Ok(load) };
+            drop(load);
+            turn.await;
+        }
     }
 
     fn load_at(&self, snapshot: Snapshot, table: &TableName, privilege: Privilege) -> Result<Load> {

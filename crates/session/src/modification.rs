@@ -76,6 +76,7 @@ impl Session {
     ) -> Result<Settings> {
         let (settings, snapshot) = (self.variables.settings.clone(), self.fresh_snapshot().await?);
         let entry = self.find_as(&snapshot, &statement.table, None)?;
+        self.engine.cluster().turnstile().until_open(entry.id, self.author).await;
         if entry.table.continuous().is_none() || !statement.assignments.is_empty() {
             return check_not_materialized(&entry.table).map(|()| settings);
         }
@@ -113,8 +114,7 @@ impl Session {
         parameters: Vec<ScalarValue>,
         settings: &Settings,
     ) -> Result<usize> {
-        let snapshot = self.engine.cluster().snapshot_to_write().await?;
-        let load = self.load_at(snapshot, &statement.table, privilege_for(statement))?;
+        let load = self.load_in_turn(&statement.table, privilege_for(statement)).await?;
         let (query, columns) = new_rows(statement, load.table())?;
         let load = load.of_stored_rows(&columns, statement.assignments.is_empty());
         insert::of_stored_rows(load, &self.engine, settings, columns, &query, parameters).await

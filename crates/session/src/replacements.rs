@@ -1,23 +1,27 @@
 //! Which of a transaction's definitions would lose what others write before its end.
 //!
 //! PostgreSQL makes those writers wait, and they then write to what has taken the place of the table or the column.
-//! Here they go on, so the commit fails instead. A drop or a renaming that puts nothing in its place needs no such
-//! care: the outcome is that of the writes having come first.
+//! Here they are [held back](super::holding) only for a while, and the commit fails if one got through. A drop or a renaming
+//! that puts nothing in its place needs no such care: the outcome is that of the writes having come first.
 
 use std::collections::BTreeMap;
 
 use trefoil_catalog::{Catalog, Redefinition};
-use trefoil_model::{Stamp, TableId};
+use trefoil_model::{ColumnEdit, Edit, Result, Stamp, TableId};
 use trefoil_sql::statement::Command;
+
+use super::Session;
+use super::holding::Holding;
 
 #[derive(Default)]
 pub(super) struct Replacements {
-    /// When each table's definition was first changed, which is when PostgreSQL would have locked it.
+    /// When each table's name or columns were first changed, which is when PostgreSQL would have locked it.
     since: BTreeMap<TableId, Stamp>,
     /// Whether the transaction has written rows that may come from a table.
     has_copied: bool,
     /// Whether its client may have been told of a change before the commit.
     pub is_interactive: bool,
+    holding: Holding,
 }
 
 impl Replacements {
@@ -32,12 +36,6 @@ impl Replacements {
 
     pub fn note_copy(&mut self) {
         self.has_copied = true;
-    }
-
-    pub fn note(&mut self, changes: &[Redefinition], stamp: Stamp) {
-        for table in changes.iter().filter_map(Redefinition::table) {
-            self.since.entry(table).or_insert(stamp);
-        }
     }
 
     /// The tables that nobody else may have written to, and since when, if these changes are to be made.
@@ -64,5 +62,44 @@ impl Replacements {
         };
         let replaced = self.since.iter().filter(|it| is_replaced(it.0) == Some(true));
         replaced.map(|(&id, &since)| (id, since)).collect()
+    }
+}
+
+/// Whether it can be a step in replacing a table or a column.
+fn may_replace(change: &Redefinition) -> bool {
+    use ColumnEdit::{Drop, Rename};
+    match change {
+        Redefinition::Edit(_, edit) => {
+            matches!(edit, Edit::Move(..) | Edit::Show(..) | Edit::Column(_, Drop | Rename(_)))
+        }
+        other => matches!(other, Redefinition::Drop(_)),
+    }
+}
+
+impl Session {
+    /// Holds back others' writes to the tables of changes that will wait for their commit.
+    pub(super) async fn reserve_tables(&mut self, changes: &[Redefinition]) -> Result<()> {
+        let (cluster, author) = (self.engine.cluster().clone(), self.author);
+        let (catalog, own) = (cluster.catalog(), &mut self.current().replacements);
+        let takes_writes = |id: &TableId| {
+            let entry = catalog.tables.get(id);
+            entry.is_some_and(|it| it.restoring.is_none() && it.table.query().is_none())
+        };
+        let tables = changes.iter().filter(|it| may_replace(it)).filter_map(Redefinition::table);
+        let new =
+            Vec::from_iter(tables.filter(|it| takes_writes(it) && !own.since.contains_key(it)));
+        if !new.is_empty() {
+            own.holding.add(cluster.clone(), author, new.clone()).await;
+            let stamp = cluster.snapshot(None).await?.stamp;
+            own.since.extend(new.into_iter().map(|table| (table, stamp)));
+        }
+        Ok(())
+    }
+
+    /// Says whether the connection is at work. Others do not wait for a client that is idle.
+    pub(super) fn set_busy(&self, is_busy: bool) {
+        if let Some(open) = self.open().filter(|it| !it.replacements.since.is_empty()) {
+            open.replacements.holding.set_busy(is_busy);
+        }
     }
 }

@@ -163,6 +163,7 @@ impl Session {
     /// Ends the implicit transaction, if there is one. A door calls this before it says that it is ready.
     pub fn end_implicit(&mut self, commits: bool) {
         self.has_queried &= self.transaction.is_some();
+        self.set_busy(false);
         if let Some(ended) = self.implicit.take() {
             if !commits {
                 self.last_cursor_kept = Some(ended.cursors);

@@ -4,20 +4,45 @@
 //! the change only if it has stamped no write for them since. Later writes fail by their [premise](crate::replica::premise).
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use trefoil_catalog::{Change, Partition};
+use trefoil_cluster::turnstile::{DRAIN_PATIENCE, Hold, Turnstile};
 use trefoil_cluster::{Cluster, Snapshot};
 use trefoil_model::{Author, Result, Stamp, TableId};
 
 use crate::catalog::oracle::{Unwritten, was_written_meanwhile};
 use crate::cluster::ClusterHandle;
+use crate::net::call::{Call, Handlers};
 use crate::net::leaders::GroupMembers;
 use crate::replica::premise::LastOthersWrite;
 
 const ASKED_AT_ONCE: usize = 64;
 
+impl Call for Hold {
+    type Reply = ();
+    const NAME: &'static str = "hold-back";
+    const TIMEOUT: Duration = DRAIN_PATIENCE.saturating_add(Duration::from_millis(500));
+    const IS_AWAITED: bool = false;
+}
+
+pub(crate) fn serve(handlers: &mut Handlers) -> Arc<Turnstile> {
+    let turnstile = Arc::<Turnstile>::default();
+    handlers.serve(&turnstile, |turnstile, hold: Hold| async move { turnstile.hold(hold).await });
+    turnstile
+}
+
 impl ClusterHandle {
+    pub(crate) async fn spread_hold(&self, hold: Hold) {
+        let (catalog, peers) = (self.catalog(), &self.leaders.peers);
+        if catalog.has_format_17() {
+            let nodes = catalog.nodes.keys().filter(|&&node| !peers.is_suspect(node));
+            join_all(nodes.map(|&node| peers.call(node, &hold))).await;
+        }
+    }
+
     pub(crate) async fn change_unless_written(
         &self,
         change: Change,

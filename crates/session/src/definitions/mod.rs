@@ -127,7 +127,7 @@ impl Session {
         if !self.defers() {
             return self.commit_definitions(changes, None).await;
         }
-        self.current().replacements.note(&changes.list(), stamp);
+        self.reserve_tables(&changes.list()).await?;
         self.current().definitions.append(changes);
         Ok(())
     }

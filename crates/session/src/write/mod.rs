@@ -52,6 +52,7 @@ pub use refusals::Refusals;
 pub use repeat::{Argument, Repeat};
 pub use rounding::{RoundedOff, nanoseconds_in};
 use trefoil_catalog::Redefinition;
+use trefoil_cluster::turnstile::{DRAIN_PATIENCE, Pass};
 use trefoil_cluster::{Cluster, Recency, Settings, Snapshot, require_on};
 use trefoil_model::{
     Attempt, Author, Client, Collisions, Error, ErrorKind, Expectation, Gathered, MAX_PART_BYTES,
@@ -165,6 +166,8 @@ pub(super) struct Load {
     cluster: Arc<dyn Cluster>,
     client: Arc<Client>,
     author: Author,
+    /// With when it was given.
+    pass: Option<(Pass, Instant)>,
     snapshot: Snapshot,
     snapshot_taken: Instant,
     finals: buckets::Finals,
@@ -222,6 +225,7 @@ impl Load {
             cluster: session.engine.cluster().clone(),
             client: session.client.clone(),
             author: session.author,
+            pass: Some((session.engine.cluster().turnstile().enter(id), snapshot_taken)),
             snapshot,
             snapshot_taken,
             finals: Default::default(),
@@ -266,6 +270,27 @@ impl Load {
     pub fn unrecorded(self) -> Self {
         self.progress.lock().unfinished = None;
         Self { progress: Arc::default(), ..self }
+    }
+
+    /// What it must wait for, if another transaction holds its table.
+    pub fn next_turn(&self) -> Option<impl Future<Output = ()> + use<>> {
+        let (turnstile, id, author) = (self.cluster.turnstile(), self.id, self.author);
+        let is_closed = turnstile.is_closed(id, author);
+        is_closed.then(|| Box::pin(async move { turnstile.until_open(id, author).await }))
+    }
+
+    /// Lets a transaction that holds its table go first, unless that is still waiting for this load.
+    async fn give_way(&mut self) -> Result<()> {
+        let Some(&(_, began)) = self.pass.as_ref() else { return Ok(()) };
+        if began.elapsed() > DRAIN_PATIENCE / 2
+            && let Some(turn) = self.next_turn()
+        {
+            self.pass = None;
+            turn.await;
+            self.pass = Some((self.cluster.turnstile().enter(self.id), began));
+            self.refresh().await?;
+        }
+        Ok(())
     }
 
     /// For rows that have these columns.
@@ -579,6 +604,7 @@ impl Load {
     }
 
     async fn save_held(&mut self) -> Result<()> {
+        self.give_way().await?;
         // It may have passed out of the retention since it was checked.
         if let Some((time, row)) = self.oldest.take() {
             self.keep_fresh().await?;

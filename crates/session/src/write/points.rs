@@ -83,6 +83,12 @@ impl Session {
         let (mut growth, mut readings) = (Growth::new(self), 0);
         let (targets, mut refusals, mut memory) = loop {
             let read = self.read_points(text, precision, &mut growth).await?;
+            if let Some(turn) = read.0.iter().find_map(|target| target.load.next_turn()) {
+                drop(read);
+                turn.await;
+                growth = Growth::new(self);
+                continue;
+            }
             readings += 1;
             if !growth.is_wanted() || readings == MOST_READINGS {
                 break read;
