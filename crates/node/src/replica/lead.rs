@@ -241,7 +241,7 @@ pub(super) enum Request {
 
 pub(super) struct PendingWrite {
     payload: Payload,
-    premise: Option<Premise>,
+    premise: Option<Box<Premise>>,
     may_add_tags: bool,
     ticket: Ticket<(LogIndex, Stamp)>,
 }
@@ -376,6 +376,7 @@ impl Replica {
             Payload::Install(_) => true,
             Payload::Delete(_) => false,
         };
+        let premise = premise.map(Box::new);
         self.request(|ticket| {
             Request::Write(PendingWrite { payload, premise, may_add_tags, ticket })
         })

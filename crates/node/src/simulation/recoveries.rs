@@ -540,6 +540,7 @@ impl Story {
                     Deletion::of_nothing(),
                     counted,
                     None,
+                    None,
                 );
                 Some(logged.await.is_ok())
             };
