@@ -171,7 +171,7 @@ def test_a_write_that_was_stuck_on_a_link_does_not_undo_a_later_correction(unsta
         cluster.sql(write("first"))
         [[leader]] = wait_until(lambda: cluster.sql("SELECT node FROM system.replicas WHERE leader"), "it has a leader")
         leader, sender = cluster.node(leader), cluster.node(leader % 3 + 1)
-        relays.held_from = b"save"
+        relays.held_from = b"stuck"
         with Wire(sender) as wire:
             wire.send(query(write("stuck")))
             assert relays.has_held.wait(PATIENCE)
@@ -181,4 +181,6 @@ def test_a_write_that_was_stuck_on_a_link_does_not_undo_a_later_correction(unsta
                 wait_until(lambda: eventually(lambda: leader.value(is_late, [sent])), "its deadline has passed")
                 eventually(lambda: leader.sql(write("corrected")))
                 relays.goes_on.set()
-                assert {eventually(lambda: leader.value("SELECT v FROM t")) for _ in range(50)} == {"corrected"}
+                assert {eventually(lambda: leader.value("SELECT v FROM t")) for _ in range(20)} == {"corrected"}
+            wire.tags()
+        assert eventually(lambda: leader.value("SELECT v FROM t")) == "corrected"

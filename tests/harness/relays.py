@@ -102,7 +102,6 @@ class Relays:
                 for due, data in iter(line.get, None):
                     time.sleep(max(0, due - time.monotonic()))
                     if self.held_from and self.held_from in data:
-                        self.held_from = None
                         self.has_held.set()
                         self.goes_on.wait()
                     sink.sendall(data)

@@ -38,8 +38,7 @@ impl ClusterHandle {
     pub(crate) async fn spread_hold(&self, hold: Hold) {
         let (catalog, peers) = (self.catalog(), &self.leaders.peers);
         if catalog.has_format_17() {
-            let nodes = catalog.nodes.keys().filter(|&&node| !peers.is_suspect(node));
-            join_all(nodes.map(|&node| peers.call(node, &hold))).await;
+            join_all(catalog.nodes.keys().map(|&node| peers.call(node, &hold))).await;
         }
     }
 

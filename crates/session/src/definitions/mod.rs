@@ -174,7 +174,8 @@ impl Session {
         let list = changes.list();
         // A replica turns away queries of a column that its node has yet to hear of.
         let must_spread = list.iter().any(|it| matches!(it, Redefinition::Edit(..)));
-        let replaced = waited.map_or(Vec::new(), |it| it.of(&list, &cluster.catalog()));
+        // Others are held back until `waited` is dropped.
+        let replaced = waited.as_ref().map_or(Vec::new(), |it| it.of(&list, &cluster.catalog()));
         let commit = async {
             cluster.replace(Change::Redefine(list), self.author, replaced).await?;
             changes.keep();
