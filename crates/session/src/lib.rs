@@ -6,10 +6,12 @@
 
 mod backup;
 mod definitions;
+mod holding;
 mod isolation;
 mod message;
 mod modification;
 mod parameters;
+mod replacements;
 mod rights;
 mod setting_functions;
 mod transaction;
@@ -29,13 +31,14 @@ use definitions::Uncommitted;
 use futures::{StreamExt, TryStreamExt};
 use parameters::coerce;
 use parking_lot::Mutex;
+use replacements::Replacements;
 use rights::Access;
 use transaction::Transaction;
 pub use transaction::TransactionStatus;
 use trefoil_catalog::{Change, EventKind, Redefinition};
 use trefoil_cluster::{Answer, Snapshot, StaleReadLease, recency};
 use trefoil_model::{
-    Client, Error, ErrorKind, InventoryItem, NodeId, Privilege, Result, Table, cut_name,
+    Author, Client, Error, ErrorKind, InventoryItem, NodeId, Privilege, Result, Table, cut_name,
 };
 use trefoil_query::Engine;
 use trefoil_scalar::{TimeStyle, Zone};
@@ -56,6 +59,7 @@ use write::{Batch, Load, Progress, insert};
 pub struct Session {
     engine: Arc<Engine>,
     client: Arc<Client>,
+    author: Author,
     loads: Budget,
     variables: Variables,
     /// What `RESET` goes back to.
@@ -124,6 +128,7 @@ impl Session {
         let mut session = Self {
             engine,
             client,
+            author: Author(rand::random()),
             loads,
             variables,
             initial,
@@ -182,10 +187,15 @@ impl Session {
     }
 
     /// Saves the batch, and returns the number of its rows.
-    pub async fn save_batch(&mut self) -> Result<usize> {
-        match self.batch.take() {
-            Some(batch) => batch.save().await,
-            None => Ok(0),
+    ///
+    /// The future owns the batch before it is first polled, so one that is stopped leaves no rows behind.
+    pub fn save_batch(&mut self) -> impl Future<Output = Result<usize>> + use<> {
+        let batch = self.batch.take();
+        async move {
+            match batch {
+                Some(batch) => batch.save().await,
+                None => Ok(0),
+            }
         }
     }
 
@@ -266,6 +276,9 @@ impl Session {
 
     /// Records that a statement has failed or was stopped, and returns the error for the client.
     pub fn fail(&mut self, error: Error) -> Error {
+        if self.progress.lock().is_loading() {
+            self.guard().inspect(|guard| guard.forget());
+        }
         let mut error = self.progress.lock().account_for(error);
         if let Some(implicit) = &self.implicit {
             implicit.deletions.own_up(&mut error);
@@ -376,6 +389,7 @@ impl Session {
     ) -> Result<Outcome> {
         self.check_transaction(statement)?;
         let access = self.authorize(statement)?;
+        self.set_busy(true);
         self.variables.settings.clear_by(&self.engine.cluster().catalog());
         self.check_temporary(access)?;
         self.truncate_before(statement).await?;
@@ -386,6 +400,11 @@ impl Session {
         }
         if self.transaction.is_some() && !matches!(access, Access::Anyone | Access::Read) {
             self.current().has_gone_further |= !self.would_undo(&statement.0);
+        }
+        if (self.transaction.is_some() || self.is_in_message)
+            && Replacements::may_copy(&statement.0)
+        {
+            self.current().replacements.note_copy();
         }
         let outcome = match &*statement.0 {
             Command::Query(query) => Outcome::Rows(
@@ -413,7 +432,8 @@ impl Session {
         bound: (&[ScalarValue], &[DataType]),
     ) -> Result<Outcome> {
         let batch = match self.batch.take() {
-            Some(batch) => batch,
+            Some(batch) if batch.is_for(target, values) => batch,
+            Some(_) => return Err(ErrorKind::Internal.error("an earlier batch was left unsaved")),
             None => {
                 Box::new(Batch::new(Box::pin(self.load(&target.table)).await?, target, values)?)
             }
@@ -720,8 +740,18 @@ impl Session {
 
     async fn load(&self, table: &TableName) -> Result<Load> {
         self.check_writable()?;
-        let snapshot = self.engine.cluster().snapshot_to_write().await?;
-        self.load_at(snapshot, table, Privilege::Insert)?.with_defaults(self).await
+        self.load_in_turn(table, Privilege::Insert).await?.with_defaults(self).await
+    }
+
+    /// Begins a write once no other transaction holds its table. The name may mean another by then.
+    async fn load_in_turn(&self, table: &TableName, privilege: Privilege) -> Result<Load> {
+        loop {
+            let snapshot = self.engine.cluster().snapshot_to_write().await?;
+            let load = self.load_at(snapshot, table, privilege)?;
+            let Some(turn) = load.next_turn() else { return Ok(load) };
+            drop(load);
+            turn.await;
+        }
     }
 
     fn load_at(&self, snapshot: Snapshot, table: &TableName, privilege: Privilege) -> Result<Load> {
