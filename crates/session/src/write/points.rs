@@ -83,6 +83,12 @@ impl Session {
         let (mut growth, mut readings) = (Growth::new(self), 0);
         let (targets, mut refusals, mut memory) = loop {
             let read = self.read_points(text, precision, &mut growth).await?;
+            if let Some(turn) = read.0.iter().find_map(|target| target.load.next_turn()) {
+                drop(read);
+                turn.await;
+                growth = Growth::new(self);
+                continue;
+            }
             readings += 1;
             if !growth.is_wanted() || readings == MOST_READINGS {
                 break read;
@@ -143,7 +149,7 @@ impl Session {
 /// line is refused by itself.
 fn worth_resending(error: Error) -> Error {
     match error.kind {
-        ErrorKind::TimeOutOfRange | ErrorKind::UndefinedTable => {
+        ErrorKind::TimeOutOfRange | ErrorKind::UndefinedTable | ErrorKind::Conflict => {
             Error { kind: ErrorKind::Unavailable, ..error }.with_hint("Send it again.")
         }
         _ => recency::for_unpinned(error),
