@@ -85,6 +85,11 @@ def postgres():
     return shared()
 
 
+@pytest.fixture(scope="session", autouse=True)
+def _state_of_commands(tmp_path_factory):
+    os.environ["XDG_STATE_HOME"] = str(tmp_path_factory.mktemp("state"))
+
+
 def pytest_xdist_auto_num_workers():
     """Each test runs a cluster of its own, which mostly waits."""
     return max(2, len(os.sched_getaffinity(0)) * 3 // 4) if hasattr(os, "sched_getaffinity") else 2

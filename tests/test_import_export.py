@@ -210,8 +210,9 @@ def test_a_list_is_not_flattened_into_text(shared_cluster, table, tmp_path):
     assert done.returncode != 0 and 'column "note"' in done.stderr, done
 
 
-def test_a_numeric_goes_to_parquet_as_a_double_unless_an_integer_would_lose_digits(shared_cluster, tmp_path):
+def test_a_numeric_goes_to_parquet_as_a_double_unless_it_would_lose_digits(shared_cluster, tmp_path):
     file = tmp_path / "out.parquet"
     run(shared_cluster, "export", "SELECT unnest(ARRAY[100.0 / 8, -3 * 0.1, 0, -7, NULL, '-Infinity']) AS x", file)
     assert pq.read_table(file)["x"].to_pylist() == [12.5, -0.3, 0, -7, None, -math.inf]
-    assert "no double holds" in run(shared_cluster, "export", f"SELECT sum({2**53 + 1})", file, check=False).stderr
+    run(shared_cluster, "export", f"SELECT sum({2**53 + 1})", file)
+    assert pq.read_table(file)["sum"].to_pylist() == [2**53 + 1]

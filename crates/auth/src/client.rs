@@ -5,6 +5,7 @@
 //! `PGSSLROOTCERT`. So whatever connects `psql` to a cluster connects `trefoil status` too.
 
 use std::collections::HashMap;
+use std::hash::{BuildHasher, RandomState};
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -19,7 +20,7 @@ use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::ParsedCertificate;
 use rustls::{ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme};
 use tokio::net::TcpStream;
-use tokio_postgres::config::{ChannelBinding, Host, SslMode};
+use tokio_postgres::config::{ChannelBinding, Host, LoadBalanceHosts, SslMode};
 use tokio_rustls::TlsConnector;
 use trefoil_model::{Error, ErrorKind, FIRST_USER, Result};
 
@@ -102,6 +103,47 @@ impl Login {
             .with_custom_certificate_verifier(Arc::new(check))
             .with_no_client_auth();
         Ok(Self { postgres, tls: Arc::new(tls), is_verified })
+    }
+
+    /// One login for each of the URL's hosts, in the order in which they are to be tried.
+    pub fn each_host(&self) -> Vec<Self> {
+        let all = &self.postgres;
+        if all.get_hosts().len() < 2 {
+            return vec![self.clone()];
+        }
+        // The driver cannot take a host out of a list.
+        let mut bare = tokio_postgres::Config::new();
+        all.get_user().map(|it| bare.user(it));
+        all.get_password().map(|it| bare.password(it));
+        all.get_dbname().map(|it| bare.dbname(it));
+        all.get_options().map(|it| bare.options(it));
+        all.get_application_name().map(|it| bare.application_name(it));
+        all.get_connect_timeout().map(|&it| bare.connect_timeout(it));
+        all.get_tcp_user_timeout().map(|&it| bare.tcp_user_timeout(it));
+        all.get_keepalives_interval().map(|it| bare.keepalives_interval(it));
+        all.get_keepalives_retries().map(|it| bare.keepalives_retries(it));
+        bare.keepalives(all.get_keepalives())
+            .keepalives_idle(all.get_keepalives_idle())
+            .ssl_mode(all.get_ssl_mode())
+            .ssl_negotiation(all.get_ssl_negotiation())
+            .channel_binding(all.get_channel_binding())
+            .target_session_attrs(all.get_target_session_attrs());
+        let one = |(at, host): (usize, &Host)| {
+            let mut postgres = bare.clone();
+            match host {
+                Host::Tcp(name) => postgres.host(name),
+                Host::Unix(path) => postgres.host_path(path),
+            };
+            all.get_hostaddrs().get(at).map(|&it| postgres.hostaddr(it));
+            all.get_ports().get(at).or(all.get_ports().first()).map(|&it| postgres.port(it));
+            Self { postgres, ..self.clone() }
+        };
+        let mut logins = Vec::from_iter(all.get_hosts().iter().enumerate().map(one));
+        if all.get_load_balance_hosts() == LoadBalanceHosts::Random {
+            let random = RandomState::new();
+            logins.sort_by_key(|it| random.hash_one(it.address().ok()));
+        }
+        logins
     }
 
     /// The URL's first host and port, as `host:port`.

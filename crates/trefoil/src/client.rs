@@ -7,6 +7,8 @@ use anyhow::{Context, Result, anyhow};
 use futures::{Stream, TryStreamExt};
 use serde::de::DeserializeOwned;
 use serde_json::Value;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio_postgres::types::Type;
 use tokio_postgres::{AsyncMessage, SimpleQueryMessage};
 use tokio_postgres_rustls::MakeRustlsConnect;
@@ -14,6 +16,8 @@ use trefoil_auth::Login;
 
 /// Covers the handshake too: the port of a paused node still accepts connections.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// How often a node is asked for a sign of life.
+const PROBE_EVERY: Duration = Duration::from_secs(5);
 
 const NEEDS_PASSWORD: &str = "it needs a password: set PGPASSWORD, or put it in --url";
 
@@ -45,7 +49,7 @@ pub struct Answer {
 }
 
 /// A connection to one node.
-pub struct Client(tokio_postgres::Client, MakeRustlsConnect);
+pub struct Client(tokio_postgres::Client, MakeRustlsConnect, Login);
 
 impl Client {
     /// Connects, as user `trefoil` unless the URL names another.
@@ -53,8 +57,29 @@ impl Client {
         Self::log_in(&Login::from_url(url)?).await
     }
 
-    /// The same, with a URL that has been read already.
+    /// The same, with a URL that has been read already. It takes the first of its hosts that answers.
     pub async fn log_in(login: &Login) -> Result<Self> {
+        let mut errors = Vec::new();
+        for host in login.each_host() {
+            match Self::log_in_at(host).await {
+                Ok(client) => return Ok(client),
+                Err(error) => errors.push(error),
+            }
+        }
+        Err(errors.swap_remove(errors.iter().position(is_lasting).unwrap_or(0)))
+    }
+
+    /// A second connection to the same node.
+    pub async fn another(&self) -> Result<Self> {
+        Self::log_in_at(self.2.clone()).await
+    }
+
+    /// Ends once the node's process hangs, or cannot be reached. A statement may take any time while it does not.
+    pub async fn falls_silent(&self) -> anyhow::Error {
+        silence(self.2.address().unwrap_or_default()).await
+    }
+
+    async fn log_in_at(login: Login) -> Result<Self> {
         // The URL may hold a password, so errors name only the place.
         let place = login.address()?;
         let tls = MakeRustlsConnect::new((*login.tls).clone());
@@ -64,6 +89,7 @@ impl Client {
             .map_err(|_| anyhow!("no answer in {CONNECT_TIMEOUT:?}"))
             .and_then(|connected| connected.map_err(explain))
             .with_context(|| format!("cannot reach a node at {place}"))?;
+        let watching = tokio::spawn(async { eprintln!("warning: {}", silence(place).await) });
         tokio::spawn(async move {
             while let Some(Ok(message)) = poll_fn(|context| connection.poll_message(context)).await
             {
@@ -72,8 +98,9 @@ impl Client {
                     eprintln!("{}: {message}", notice.severity().to_lowercase());
                 }
             }
+            watching.abort();
         });
-        Ok(Self(client, tls))
+        Ok(Self(client, tls, login))
     }
 
     /// Sends statements, and gives their answers as they arrive.
@@ -130,6 +157,21 @@ impl Client {
             fields.map(|(column, text)| (column.name(), to_json(column.type_(), text))).collect()
         };
         Ok(self.run(sql).await?.rows.into_iter().map(record).collect())
+    }
+}
+
+/// The kernel accepts connections for a process that hangs, but only one that runs closes them.
+async fn silence(place: String) -> anyhow::Error {
+    let probe = || async {
+        let mut socket = TcpStream::connect(&place).await?;
+        socket.shutdown().await?;
+        socket.read_u8().await
+    };
+    loop {
+        tokio::time::sleep(PROBE_EVERY).await;
+        if tokio::time::timeout(CONNECT_TIMEOUT, probe()).await.is_err() {
+            return anyhow!("the node at {place} has given no answer in {CONNECT_TIMEOUT:?}");
+        }
     }
 }
 

@@ -30,10 +30,10 @@ impl<R: BufRead> Rows<R> {
         Ok(())
     }
 
-    /// Appends the next row to `out`, without its line's end, and returns the line that it begins on. Empty lines
-    /// are passed over.
+    /// Appends the next row to `out`, without its line's end, and returns the line that it begins on. An empty line
+    /// is a row.
     pub fn next(&mut self, out: &mut Vec<u8>) -> Result<Option<u64>> {
-        let (start, mut line, mut is_quoted) = (out.len(), self.lines + 1, false);
+        let (start, line, mut is_quoted) = (out.len(), self.lines + 1, false);
         loop {
             let mark = self.read_to_mark(out)?;
             ensure!(
@@ -44,8 +44,10 @@ impl<R: BufRead> Rows<R> {
             match mark {
                 None if is_quoted => bail!("line {line}: a quotation is never closed"),
                 Some(mark) if is_quoted || mark == b'"' => out.push(mark),
-                Some(_) if out.len() == start => line = self.lines + 1,
-                _ => return Ok((out.len() > start).then_some(line)),
+                // The LF of a CR LF.
+                Some(_) if self.lines < line => {}
+                Some(_) => return Ok(Some(line)),
+                None => return Ok((out.len() > start).then_some(line)),
             }
         }
     }
@@ -151,7 +153,10 @@ mod tests {
         let text = "a,b\r\n\n\"x\ny\"\"\n\",1\n\r\nold\rlast,2";
         let (mut rows, mut out) = (Rows::new(text.as_bytes()), Vec::new());
         let lines = Vec::from_iter(std::iter::from_fn(|| rows.next(&mut out).unwrap()));
-        assert_eq!((lines, &out[..]), (vec![1, 3, 7, 8], &b"a,b\"x\ny\"\"\n\",1oldlast,2"[..]));
+        assert_eq!(
+            (lines, &out[..]),
+            (vec![1, 2, 3, 6, 7, 8], &b"a,b\"x\ny\"\"\n\",1oldlast,2"[..])
+        );
     }
 
     #[test]

@@ -6,10 +6,12 @@ use tokio_postgres::types::Type;
 use trefoil_model::{ColumnType, cut_name};
 
 use crate::client::{Client, explain, quoted_list, quoted_name, quoted_text, typed};
+use crate::table_name::TableName;
 
 pub struct Definition {
-    pub name: String,
+    pub name: TableName,
     pub columns: Vec<String>,
+    pub sql_types: Vec<Type>,
     /// For a column of another type, the nearest of these.
     pub types: Vec<ColumnType>,
     /// The type of each such column.
@@ -40,7 +42,7 @@ pub struct Listed {
 
 impl Definition {
     /// Fails if a column is of none of the stored types.
-    pub async fn read(client: &Client, name: &str) -> Result<Self> {
+    pub async fn read(client: &Client, name: &TableName) -> Result<Self> {
         let table = Self::read_any(client, name).await?;
         if let Some(ty) = table.declared.iter().flatten().next() {
             bail!("rows cannot be loaded into a column of type {ty}");
@@ -48,22 +50,23 @@ impl Definition {
         Ok(table)
     }
 
-    pub async fn read_any(client: &Client, name: &str) -> Result<Self> {
-        let query = format!("SELECT * FROM {}", quoted_name(name));
+    pub async fn read_any(client: &Client, name: &TableName) -> Result<Self> {
+        let query = format!("SELECT * FROM {}", name.quoted());
         let described = client.driver().prepare(&query).await.map_err(explain)?;
         let columns = Vec::from_iter(described.columns().iter().map(|it| it.name().to_owned()));
         let (types, declared) =
             described.columns().iter().map(|it| column_type(it.type_())).unzip();
         let query = format!(
             "SELECT * FROM system.tables WHERE table_name IN ({}, {}) ORDER BY table_name",
-            quoted_text(name),
-            quoted_text(cut_name(name))
+            quoted_text(&name.listed()),
+            quoted_text(cut_name(&name.listed()))
         );
         let options: Listed = typed(&client.records(&query).await?)?
             .pop()
             .context("it is a view, or the table has been dropped")?;
         Ok(Self {
-            name: name.into(),
+            name: name.clone(),
+            sql_types: described.columns().iter().map(|it| it.type_().clone()).collect(),
             types,
             declared,
             time: options.time_column.clone().unwrap_or_default(),
@@ -71,6 +74,12 @@ impl Definition {
             columns,
             options,
         })
+    }
+
+    /// The types of some of its columns.
+    pub fn sql_types_of(&self, columns: &[String]) -> Vec<Type> {
+        let place = |name| self.columns.iter().position(|it| it == name);
+        columns.iter().filter_map(place).map(|at| self.sql_types[at].clone()).collect()
     }
 
     pub fn has_key(&self) -> bool {
@@ -106,7 +115,7 @@ impl Definition {
         let columns = columns.map(|(name, ty)| format!("{} {}", quoted_name(name), ty.sql_name()));
         Ok(format!(
             "CREATE TABLE IF NOT EXISTS {} ({}, PRIMARY KEY ({})) WITH ({})",
-            quoted_name(&self.name),
+            self.name.quoted(),
             Vec::from_iter(columns).join(", "),
             quoted_list(&[std::slice::from_ref(&self.time), &self.tags].concat()),
             Vec::from_iter(options.into_iter().filter_map(option)).join(", ")

@@ -2,7 +2,8 @@
 //!
 //! The rows come as Arrow, and are spelt here. The file gets its name only when it is whole.
 
-use std::io::{BufWriter, Write};
+use std::collections::HashMap;
+use std::io::{BufWriter, Seek, Write};
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::time::Instant;
@@ -10,7 +11,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::compute::{CastOptions, cast_with_options, concat_batches};
-use arrow::datatypes::{DataType, Field, FieldRef, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow::ipc::reader::StreamDecoder;
 use bytes::BytesMut;
 use console::style;
@@ -22,18 +23,24 @@ use parquet::basic::Compression;
 use parquet::file::properties::WriterProperties;
 use serde_json::json;
 use tokio_postgres::Column;
+use tokio_postgres::types::Type;
 use trefoil_gateway::{csv_head, csv_rows};
 
-use crate::client::{self, Client, explain, quoted_name, without_schema};
+use crate::client::{self, Client, explain};
 use crate::csv::with_spaces_quoted;
 use crate::display::{self, count};
-use crate::file_format::{Format, arrow_type, doubles_of, is_gzip, is_standard_stream};
+use crate::exact_numbers::{exactly, wider};
+use crate::file_format::{Format, arrow_type, is_gzip, is_standard_stream};
+use crate::table_name::TableName;
 
 /// A Parquet row group is in memory until it ends, which it does at this size if not before.
 const ROW_GROUP_BYTES: usize = 128 << 20;
 /// Each column's dictionary is to stay in the processor's cache for a while. So batches are joined, up to either of these.
 const JOINED_ROWS: usize = 6000;
 const JOINED_BYTES: usize = 16 << 20;
+
+/// The types of those `numeric` columns that have turned out not to fit a double.
+type Widened = HashMap<usize, DataType>;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -53,15 +60,16 @@ pub struct Options {
 
 pub async fn run(Options { source, file, format, client: options }: Options) -> Result<()> {
     let format = Format::of(&file, format)?;
-    let query = match source.trim().contains(char::is_whitespace) {
-        true => source.trim().trim_end_matches(';').to_owned(),
-        false => format!("SELECT * FROM {}", quoted_name(without_schema(&source))),
-    };
     let login = client::login_with_settings(&options.url)?;
     let (client, started) = (Client::log_in(&login).await?, Instant::now());
+    let query = match source.trim().contains(char::is_whitespace) {
+        true => source.trim().trim_end_matches(';').to_owned(),
+        false => format!("SELECT * FROM {}", TableName::meant_by(&source, &client).await?.quoted()),
+    };
     client.run("SET TIME ZONE 'UTC'; SET statement_timeout = 0").await?;
     if is_standard_stream(&file) {
-        return write(&client, &query, format, BufWriter::new(std::io::stdout())).await.map(drop);
+        let out = BufWriter::new(std::io::stdout());
+        return write(&client, &query, format, &mut Widened::new(), out).await.map(drop);
     }
 
     // Renaming over a device or a pipe would destroy it, and write nothing to it. So it is with
@@ -79,15 +87,27 @@ pub async fn run(Options { source, file, format, client: options }: Options) -> 
         replaced.map_or(std::os::unix::fs::PermissionsExt::from_mode(0o666), |it| it.permissions());
     let draft = tempfile::Builder::new().permissions(permissions).tempfile_in(folder);
     let draft = draft.with_context(|| format!("cannot write {}", file.display()))?;
-    let out = BufWriter::new(draft.as_file());
-    let writing = async {
+    let attempt = async |widened: &mut Widened| {
+        draft.as_file().set_len(0)?;
+        draft.as_file().rewind()?;
+        let out = BufWriter::new(draft.as_file());
         if !is_gzip(&file) {
-            return write(&client, &query, format, out).await;
+            return write(&client, &query, format, widened, out).await;
         }
         let mut out = flate2::write::GzEncoder::new(out, flate2::Compression::fast());
-        let rows = write(&client, &query, format, BufWriter::new(&mut out)).await?;
+        let rows = write(&client, &query, format, widened, BufWriter::new(&mut out)).await?;
         out.finish()?.flush()?;
         Ok(rows)
+    };
+    let writing = async {
+        let mut widened = Widened::new();
+        loop {
+            let before = widened.clone();
+            match attempt(&mut widened).await {
+                Err(_) if widened != before => {}
+                outcome => return outcome,
+            }
+        }
     };
     let rows = tokio::select! {
         rows = writing => rows?,
@@ -110,16 +130,17 @@ pub async fn run(Options { source, file, format, client: options }: Options) -> 
     Ok(())
 }
 
-/// Returns the number of rows.
+/// Returns the number of rows. If it fails and has changed `widened`, it may be run again.
 async fn write(
     client: &Client,
     query: &str,
     format: Format,
+    widened: &mut Widened,
     out: impl Write + Send,
 ) -> Result<u64> {
     match format {
         Format::Csv => write_csv(client, query, out).await,
-        Format::Parquet => write_parquet(client, query, out).await,
+        Format::Parquet => write_parquet(client, query, widened, out).await,
     }
 }
 
@@ -163,10 +184,17 @@ async fn write_csv(client: &Client, query: &str, mut out: impl Write) -> Result<
     Ok(rows)
 }
 
-async fn write_parquet(client: &Client, query: &str, out: impl Write + Send) -> Result<u64> {
+async fn write_parquet(
+    client: &Client,
+    query: &str,
+    widened: &mut Widened,
+    out: impl Write + Send,
+) -> Result<u64> {
     let described = client.driver().prepare(query).await.map_err(explain)?;
-    let field = |it: &Column| Ok(Field::new(it.name(), arrow_type(it)?, true));
-    let fields = described.columns().iter().map(field).collect::<Result<Vec<_>>>()?;
+    let field = |(at, it): (usize, &Column)| {
+        Ok(Field::new(it.name(), widened.get(&at).cloned().unwrap_or(arrow_type(it)?), true))
+    };
+    let fields = described.columns().iter().enumerate().map(field).collect::<Result<Vec<_>>>()?;
     let schema = SchemaRef::new(Schema::new(fields));
     let properties =
         WriterProperties::builder().set_compression(Compression::ZSTD(Default::default()));
@@ -178,10 +206,28 @@ async fn write_parquet(client: &Client, query: &str, out: impl Write + Send) -> 
     let (mut waiting, mut waiting_bytes) = (Vec::new(), 0);
     let write = |batch: RecordBatch, bytes| {
         let names = [batch.schema_ref(), &schema].map(|it| it.fields().iter().map(|it| it.name()));
-        let [sent, described] = names;
-        ensure!(sent.eq(described), "the table was altered as the export began: try again");
-        let columns = batch.columns().iter().zip(schema.fields()).map(as_written);
-        waiting.push(RecordBatch::try_new(schema.clone(), columns.collect::<Result<_>>()?)?);
+        let [sent, expected] = names;
+        ensure!(sent.eq(expected), "the table was altered as the export began: try again");
+        let as_written = |(at, array): (usize, &ArrayRef)| {
+            let (name, ty) = (schema.field(at).name(), schema.field(at).data_type());
+            if *described.columns()[at].type_() != Type::NUMERIC || array.data_type().is_floating()
+            {
+                let strictly = CastOptions { safe: false, ..CastOptions::default() };
+                return cast_with_options(array, ty, &strictly)
+                    .with_context(|| format!("column \"{name}\""));
+            }
+            let texts = arrow::compute::cast(array, &DataType::Utf8)?;
+            exactly(texts.as_string(), ty).with_context(|| {
+                widened.insert(at, wider(ty));
+                format!("no double holds all the digits of column \"{name}\": export to a file, or cast it to double precision or text")
+            })
+        };
+        // Every column has its turn, so that one more run does for all.
+        let columns = Vec::from_iter(batch.columns().iter().enumerate().map(as_written));
+        waiting.push(RecordBatch::try_new(
+            schema.clone(),
+            columns.into_iter().collect::<Result<_>>()?,
+        )?);
         waiting_bytes += bytes;
         let rows: usize = waiting.iter().map(RecordBatch::num_rows).sum();
         if rows >= JOINED_ROWS || waiting_bytes >= JOINED_BYTES {
@@ -197,18 +243,4 @@ async fn write_parquet(client: &Client, query: &str, out: impl Write + Send) -> 
     writer.write(&concat_batches(&schema, &waiting)?)?;
     writer.into_inner()?.flush()?;
     Ok(rows)
-}
-
-fn as_written((array, field): (&ArrayRef, &FieldRef)) -> Result<ArrayRef> {
-    let written = match field.data_type() {
-        DataType::Float64 if !array.data_type().is_floating() => {
-            doubles_of(arrow::compute::cast(array, &DataType::Utf8)?.as_string())
-        }
-        ty => Ok(cast_with_options(
-            array,
-            ty,
-            &CastOptions { safe: false, ..CastOptions::default() },
-        )?),
-    };
-    written.with_context(|| format!("column \"{}\"", field.name()))
 }

@@ -1,23 +1,21 @@
 //! The files that `import` and `export` know, and their columns in Parquet and in binary `COPY`.
 
 use std::path::Path;
-use std::sync::Arc;
 
-use anyhow::{Result, bail, ensure};
-use arrow::array::{Array, ArrayRef, AsArray, Float64Array, StringArray};
+use anyhow::{Result, bail};
+use arrow::array::{Array, AsArray};
 use arrow::datatypes::{
     ArrowPrimitiveType, DataType, Float32Type, Float64Type, Int16Type, Int32Type, Int64Type,
     TimeUnit,
 };
 use tokio_postgres::types::Type;
+use trefoil_scalar::time::is_finite;
+use trefoil_sql::literal::POSTGRES_EPOCH;
 
 /// What binary `COPY` begins with: a signature, no flags and no extension.
 pub const COPY_HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
 /// And what it ends with, in place of a row's count of fields.
 pub const COPY_TRAILER: [u8; 2] = [0xff; 2];
-/// PostgreSQL counts time from 2000, and Arrow from 1970.
-const EPOCH_DAYS: i32 = 10_957;
-const EPOCH_MICROS: i64 = EPOCH_DAYS as i64 * 86_400_000_000;
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum Format {
@@ -78,11 +76,16 @@ fn put_bytes(bytes: Option<&[u8]>, out: &mut Vec<u8>) {
     out.extend(bytes.unwrap_or_default());
 }
 
+/// PostgreSQL counts time from 2000, and Arrow from 1970. No finite time becomes an infinity.
+pub fn since_2000(time: i64) -> i64 {
+    if is_finite(time) { time.saturating_sub(POSTGRES_EPOCH).max(i64::MIN + 1) } else { time }
+}
+
 /// Appends a row's time, with any nanoseconds that were rounded off it.
 pub fn put_time(time: Option<i64>, nanoseconds: i16, out: &mut Vec<u8>) {
     let Some(time) = time else { return put_bytes(None, out) };
     let mut bytes = [0; 10];
-    bytes[..8].copy_from_slice(&time.saturating_sub(EPOCH_MICROS).to_be_bytes());
+    bytes[..8].copy_from_slice(&since_2000(time).to_be_bytes());
     bytes[8..].copy_from_slice(&nanoseconds.to_be_bytes());
     put_bytes(Some(&bytes[..if nanoseconds == 0 { 8 } else { 10 }]), out);
 }
@@ -125,23 +128,4 @@ pub fn field_writer(array: &dyn Array) -> PutField<'_> {
             })
         }
     }
-}
-
-/// Makes doubles of the texts of a `numeric`, as Flight SQL does. But no digit of an integer may be lost.
-pub fn doubles_of(texts: &StringArray) -> Result<ArrayRef> {
-    let double = |text: &str| {
-        let (double, digits) = (text.parse::<f64>()?, text.trim_start_matches('-'));
-        let fits = match digits.bytes().position(|it| !it.is_ascii_digit()) {
-            None => format!("{double:.0}") == text,
-            Some(at) => at == 0 || double.is_finite(),
-        };
-        ensure!(
-            fits,
-            "no double holds {}: cast it to bigint, double precision or text",
-            trefoil_scalar::text::excerpt(text)
-        );
-        Ok(double)
-    };
-    let doubles = texts.iter().map(|text| text.map(double).transpose());
-    Ok(Arc::new(doubles.collect::<Result<Float64Array>>()?))
 }

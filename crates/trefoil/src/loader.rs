@@ -8,9 +8,10 @@ use std::hash::{BuildHasher, RandomState};
 use std::pin::pin;
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use bytes::Bytes;
 use futures::SinkExt;
+use tokio_postgres::types::Type;
 use trefoil_auth::Login;
 use trefoil_model::Attempt;
 
@@ -26,10 +27,46 @@ const RETRY_AFTER: Duration = Duration::from_millis(500);
 
 pub struct Loader {
     pub client: Client,
+    /// To the same node, for asking while a `COPY` is open.
+    second: Option<Client>,
     login: Login,
     attempt: Attempt,
     /// The columns of the table's key. A row that leaves one to its default may not replace itself.
     pub key: Vec<String>,
+}
+
+/// What some rows were encoded for.
+pub struct Shape<'a> {
+    /// As SQL writes it.
+    pub table: &'a str,
+    pub columns: &'a [String],
+    pub types: &'a [Type],
+}
+
+/// How one `COPY` has failed.
+struct Failure {
+    error: anyhow::Error,
+    may_pass: bool,
+    may_be_saved: bool,
+}
+
+impl From<tokio_postgres::Error> for Failure {
+    fn from(error: tokio_postgres::Error) -> Self {
+        let is_any = |codes: &[&str]| error.code().is_none_or(|it| codes.contains(&it.code()));
+        // A row can be refused although other partitions have saved theirs.
+        let names_a_row = error.as_db_error().is_some_and(|it| it.message().starts_with("line "));
+        Self {
+            may_pass: !names_a_row && is_any(&["57P01", "57P03", "53000", "53200", "40003"]),
+            may_be_saved: is_any(&["57P01", "40003"]),
+            error: explain(error),
+        }
+    }
+}
+
+impl Failure {
+    fn before_any_row(error: tokio_postgres::Error) -> Self {
+        Self { may_be_saved: false, ..error.into() }
+    }
 }
 
 /// A row that cannot be saved.
@@ -59,60 +96,86 @@ impl Loader {
     pub async fn connect(login: Login) -> Result<Self> {
         let attempt =
             Attempt { client: RandomState::new().hash_one(()), number: 0, first_row: Some(0) };
-        Ok(Self { client: Client::log_in(&login).await?, login, attempt, key: Vec::new() })
+        let client = Client::log_in(&login).await?;
+        Ok(Self { client, second: None, login, attempt, key: Vec::new() })
     }
 
-    /// Saves some rows of binary `COPY`, which have these columns, and returns their number. `table` is as SQL writes it.
-    pub async fn send(&mut self, table: &str, columns: &[String], rows: &Bytes) -> Result<u64> {
-        let into = format!("{table} ({})", quoted_list(columns));
+    /// Saves some rows of binary `COPY`, and returns their number.
+    pub async fn send(&mut self, shape: &Shape<'_>, rows: &Bytes) -> Result<u64> {
         let mut first_failure = None;
         loop {
             self.attempt.number += 1;
-            let error = match self.copy(&into, rows).await {
+            let (outcome, is_silent) = tokio::select! {
+                outcome = copy(&self.client, &mut self.second, self.attempt, shape, rows) => (outcome, false),
+                error = self.client.falls_silent() => {
+                    (Err(Failure { error, may_pass: true, may_be_saved: true }), true)
+                }
+            };
+            let Failure { error, may_pass, may_be_saved } = match outcome {
                 Ok(rows) => {
                     self.attempt.first_row = self.attempt.first_row.map(|first| first + rows);
                     return Ok(rows);
                 }
-                Err(error) => error,
+                Err(failure) => failure,
             };
-            let may_pass = error.code().is_none_or(|code| {
-                ["57P01", "57P03", "53000", "53200", "40003"].contains(&code.code())
-            });
-            // A row can be refused although other partitions have saved theirs.
-            let names_a_row =
-                error.as_db_error().is_some_and(|it| it.message().starts_with("line "));
-            if !may_pass
-                || names_a_row
-                || first_failure.get_or_insert_with(Instant::now).elapsed() > RETRY_TIMEOUT
+            if !may_pass || first_failure.get_or_insert_with(Instant::now).elapsed() > RETRY_TIMEOUT
             {
-                return Err(explain(error));
+                return Err(error);
             }
-            let may_be_saved =
-                error.code().is_none_or(|it| ["57P01", "40003"].contains(&it.code()));
-            if may_be_saved && let Some(left_out) = self.key.iter().find(|it| !columns.contains(it))
+            if may_be_saved
+                && let Some(left_out) = self.key.iter().find(|it| !shape.columns.contains(it))
             {
-                return Err(explain(error).context(format!(
+                return Err(error.context(format!(
                     "the last batch may have been saved, and was not sent again, since it leaves \"{left_out}\" of the key to its default"
                 )));
             }
             tokio::time::sleep(RETRY_AFTER).await;
-            if self.client.is_closed()
+            if (is_silent || self.client.is_closed())
                 && let Ok(client) = Client::log_in(&self.login).await
             {
                 self.client = client;
             }
+            self.second = None;
         }
     }
+}
 
-    async fn copy(&self, into: &str, rows: &Bytes) -> Result<u64, tokio_postgres::Error> {
-        let statement =
-            format!("COPY {into} FROM STDIN (FORMAT binary, ATTEMPT '{}')", self.attempt);
-        let mut sink = pin!(self.client.driver().copy_in(&statement).await?);
-        sink.feed(Bytes::from_static(COPY_HEADER)).await?;
-        for piece in rows.chunks(MESSAGE_BYTES) {
-            sink.send(rows.slice_ref(piece)).await?;
-        }
-        sink.feed(Bytes::from_static(&COPY_TRAILER)).await?;
-        sink.finish().await
+/// Binary `COPY` checks only the length of a field, and would take an integer's bits for a double. So the types
+/// are looked at again, once the `COPY` has settled which columns it fills.
+async fn check_types(second: &Client, shape: &Shape<'_>) -> Result<(), Failure> {
+    let query = format!("SELECT {} FROM {}", quoted_list(shape.columns), shape.table);
+    let now = second.driver().prepare(&query).await.map_err(Failure::before_any_row)?;
+    let Some((now, was)) = now.columns().iter().zip(shape.types).find(|it| it.0.type_() != it.1)
+    else {
+        return Ok(());
+    };
+    let error =
+        anyhow!("column \"{}\" has changed from {was} to {} meanwhile", now.name(), now.type_());
+    Err(Failure { error, may_pass: false, may_be_saved: false })
+}
+
+async fn copy(
+    client: &Client,
+    second: &mut Option<Client>,
+    attempt: Attempt,
+    shape @ Shape { table, columns, .. }: &Shape<'_>,
+    rows: &Bytes,
+) -> Result<u64, Failure> {
+    let unreached = |error| Failure { error, may_pass: true, may_be_saved: false };
+    let second = match second {
+        Some(second) => second,
+        None => second.insert(client.another().await.map_err(unreached)?),
+    };
+    let columns = quoted_list(columns);
+    let statement =
+        format!("COPY {table} ({columns}) FROM STDIN (FORMAT binary, ATTEMPT '{attempt}')");
+    let mut sink =
+        pin!(client.driver().copy_in(&statement).await.map_err(Failure::before_any_row)?);
+    check_types(second, shape).await?;
+    sink.feed(Bytes::from_static(COPY_HEADER)).await?;
+    for piece in rows.chunks(MESSAGE_BYTES) {
+        sink.send(rows.slice_ref(piece)).await?;
     }
+    sink.feed(Bytes::from_static(&COPY_TRAILER)).await?;
+    Ok(sink.finish().await?)
 }

@@ -17,6 +17,7 @@ mod csv;
 mod definition;
 mod demo;
 mod drain;
+mod exact_numbers;
 mod export;
 mod file_format;
 mod import;
@@ -35,6 +36,7 @@ mod settings;
 mod shell;
 mod signal;
 mod status;
+mod table_name;
 mod up;
 mod verify;
 

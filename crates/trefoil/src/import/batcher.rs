@@ -33,6 +33,7 @@ pub struct Batcher {
     table: Arc<Definition>,
     repeats: Repeats,
     batches: mpsc::Sender<Batch>,
+    batches_sent: u128,
     file: OpenFile,
 }
 
@@ -40,8 +41,8 @@ pub struct Batcher {
 struct OpenFile {
     columns: Vec<String>,
     unit: &'static str,
-    /// Whether its rows have the whole key, and so may replace one another.
-    has_key: bool,
+    /// Whether it leaves the key's time to a default, which each batch works out anew.
+    lacks_time: bool,
     /// The keys that it has had with a time that comes twice.
     seen_once: HashSet<u128>,
     rows: Vec<u8>,
@@ -50,16 +51,15 @@ struct OpenFile {
 
 impl Batcher {
     pub fn new(table: Arc<Definition>, batches: mpsc::Sender<Batch>) -> Self {
-        Self { table, batches, repeats: Repeats::new(), file: OpenFile::default() }
+        Self { table, batches, batches_sent: 0, repeats: Repeats::new(), file: OpenFile::default() }
     }
 
     /// For a thread that may block.
     pub fn add_file(&mut self, mut source: Source, encoder: Encoder) -> Result<()> {
         let (table, columns) = (&self.table, encoder.columns());
         self.repeats.begin(columns.iter().filter(|it| !table.is_key(it)).cloned().collect());
-        let key = Vec::from_iter(table.columns.iter().filter(|it| table.is_key(it)));
-        let has_key = !key.is_empty() && key.iter().all(|it| columns.contains(it));
-        self.file = OpenFile { columns, unit: source.unit, has_key, ..OpenFile::default() };
+        let lacks_time = !table.time.is_empty() && !columns.contains(&table.time);
+        self.file = OpenFile { columns, unit: source.unit, lacks_time, ..OpenFile::default() };
 
         let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MOST_THREADS);
         let (runtime, encoder, mut jobs) = (Handle::current(), Arc::new(encoder), VecDeque::new());
@@ -86,8 +86,12 @@ impl Batcher {
                 _ => (&bytes[start..row.end], row.key),
             };
             start = row.end;
-            if self.file.has_key {
-                self.repeats.add(key).context(NO_ROOM)?;
+            if bytes.is_empty() {
+                continue;
+            }
+            if self.table.has_key() {
+                let batch = if self.file.lacks_time { self.batches_sent } else { 0 };
+                self.repeats.add(key ^ batch).context(NO_ROOM)?;
             }
             if self.file.rows.is_empty() {
                 self.file.rows.reserve(BATCH_BYTES + BATCH_BYTES / 16);

@@ -79,17 +79,23 @@ pub struct Mapping {
 }
 
 impl ColumnOptions {
-    /// What a file's column is called here, unless it is to be left out.
-    pub fn name_of<'a>(&'a self, name: &'a str) -> Option<&'a str> {
-        let is_it = |given: &str| given.trim().to_lowercase() == name.to_lowercase();
+    /// What one of `all` a file's columns is called here, unless it is to be left out. A flag may give its name in
+    /// another case, if that is no other column's.
+    pub fn name_of<'a>(&'a self, name: &'a str, all: &[String]) -> Option<&'a str> {
+        let is_it = |given: &str| {
+            let bare = given.trim();
+            given == name
+                || bare == name
+                || bare.to_lowercase() == name.to_lowercase() && !all.iter().any(|it| it == bare)
+        };
         let exact = self.rename.iter().find(|it| it.0 == name);
         let renamed = exact.or_else(|| self.rename.iter().find(|it| is_it(&it.0)));
         (!self.ignore.iter().any(|it| is_it(it))).then(|| renamed.map_or(name, |it| &it.1))
     }
 
-    /// The table's column that a file's goes to.
-    pub fn find(&self, table: &Definition, name: &str) -> Option<usize> {
-        find(table, self.name_of(name)?)
+    /// The table's column that one of `all` a file's goes to.
+    pub fn find(&self, table: &Definition, name: &str, all: &[String]) -> Option<usize> {
+        find(table, self.name_of(name, all)?)
     }
 
     /// `not_a_header` says what to do if no name is known.
@@ -111,7 +117,7 @@ impl ColumnOptions {
         let constants =
             self.set.iter().map(|(name, value)| Ok((of_flag("--set", name)?, value.clone())));
         let constants = constants.collect::<Result<Vec<_>>>()?;
-        if !names.iter().any(|name| self.find(table, name).is_some()) {
+        if !names.iter().any(|name| self.find(table, name, names).is_some()) {
             let (first, all) =
                 (excerpt(names.first().map_or("", |it| it)), table.columns.join(", "));
             bail!(
@@ -122,7 +128,7 @@ impl ColumnOptions {
         }
 
         let column = |name: &String| {
-            let fate = match (self.name_of(name), self.find(table, name)) {
+            let fate = match (self.name_of(name, names), self.find(table, name, names)) {
                 (_, Some(column)) => Fate::Saved(column),
                 (None, _) => Fate::Ignored,
                 (Some(""), _) if !self.ignore_unknown => Fate::Blank,

@@ -11,9 +11,11 @@ use trefoil_model::ColumnType;
 
 use super::columns::{Column, ColumnOptions, Fate, plain_name};
 use super::encoder::Conventions;
+use super::numbers::lack_a_flag;
 use super::source::{Source, Values};
 use super::values::plain;
 use crate::client::{quoted_list, quoted_name};
+use crate::table_name::TableName;
 
 /// So many chunks are looked at.
 const SAMPLED: usize = 16;
@@ -39,11 +41,18 @@ struct Draft {
     ty: ColumnType,
 }
 
+impl Draft {
+    fn sql_type(&self) -> &str {
+        let is_decimal = self.sample.iter().any(|it| it.data_type().is_decimal());
+        if is_decimal && self.ty == ColumnType::Float64 { "numeric" } else { self.ty.sql_name() }
+    }
+}
+
 impl CreateOptions {
     /// The statement that makes the table. It leaves the `source` as it was.
     pub fn statement(
         &self,
-        table: &str,
+        table: &TableName,
         source: &mut Source,
         flags: &ColumnOptions,
         conventions: &Conventions,
@@ -52,7 +61,7 @@ impl CreateOptions {
         let mut drafts = Vec::<Draft>::new();
         for (name, values) in source.names.iter().zip(sample) {
             let (Some(own), Some(values)) =
-                (flags.name_of(name).filter(|it| !it.is_empty()), values)
+                (flags.name_of(name, &source.names).filter(|it| !it.is_empty()), values)
             else {
                 continue;
             };
@@ -70,8 +79,25 @@ impl CreateOptions {
             }
         }
 
-        let mut key =
-            Vec::from_iter(self.key.iter().map(|it| plain_name(flags.name_of(it).unwrap_or(it))));
+        let mut key = Vec::from_iter(
+            self.key.iter().map(|it| plain_name(flags.name_of(it, &source.names).unwrap_or(it))),
+        );
+        // As texts they would sort wrongly, and might be taken for tags.
+        for draft in drafts.iter().filter(|it| it.ty == ColumnType::Text && !key.contains(&it.name))
+        {
+            if let [texts] = &draft.sample[..]
+                && !source.has_types
+                && draft.name != "time"
+                && let Err((_, error)) = conventions.numbers.convert(texts, ColumnType::Float64)
+                && lack_a_flag(texts.as_string_view().iter().flatten().map(str::trim))
+            {
+                bail!(
+                    "column \"{}\": {error}\n{}\nIf it is a text, name it in --key, or create the table first.",
+                    draft.name,
+                    error.advice()
+                );
+            }
+        }
         if key.is_empty() {
             let is_time = |it: &&Draft| it.ty == ColumnType::Timestamp || it.name == "time";
             let time = drafts.iter().find(is_time).with_context(|| {
@@ -122,11 +148,11 @@ impl CreateOptions {
             check_tells_apart(&Vec::from_iter(drafts.iter().filter(|it| key.contains(&it.name))))?;
         }
         let columns =
-            drafts.iter().map(|it| format!("{} {}", quoted_name(&it.name), it.ty.sql_name()));
+            drafts.iter().map(|it| format!("{} {}", quoted_name(&it.name), it.sql_type()));
         let columns = Vec::from_iter(columns).join(", ");
         Ok(format!(
             "CREATE TABLE IF NOT EXISTS {} ({columns}, PRIMARY KEY ({}))",
-            quoted_name(table),
+            table.quoted(),
             quoted_list(&key)
         ))
     }
@@ -135,7 +161,7 @@ impl CreateOptions {
 /// The first values of each column that is not left out.
 fn sample(source: &mut Source, flags: &ColumnOptions) -> Result<Vec<Option<ArrayRef>>> {
     let column = |name: &String| {
-        let fate = if flags.name_of(name).is_some_and(|it| !it.is_empty()) {
+        let fate = if flags.name_of(name, &source.names).is_some_and(|it| !it.is_empty()) {
             Fate::Saved(0)
         } else {
             Fate::Ignored
@@ -178,6 +204,8 @@ fn type_of(
     let all = || texts.as_string_view().iter().flatten().map(str::trim);
     let is_code = |text: &str| matches!(text.as_bytes(), [b'0', b'0'..=b'9', ..]);
     let is_flag = |text: &str| ["true", "false"].iter().any(|it| it.eq_ignore_ascii_case(text));
+    let is_integer =
+        |text: &str| text.trim_start_matches(['-', '+']).bytes().all(|it| it.is_ascii_digit());
     let is_long = |it: i64| it.unsigned_abs() > 1 << f64::MANTISSA_DIGITS;
     if numbers.convert(&texts, ColumnType::Float64).is_ok() {
         return match numbers.convert(&texts, ColumnType::Int64) {
@@ -185,6 +213,7 @@ fn type_of(
             Ok(whole) if whole.as_primitive::<Int64Type>().iter().flatten().any(is_long) => {
                 ColumnType::Int64
             }
+            Err(_) if all().all(is_integer) => ColumnType::Text,
             _ => ColumnType::Float64,
         };
     }

@@ -35,11 +35,11 @@ pub struct CsvOptions {
     #[arg(long, default_value_t = 0, value_name = "LINES")]
     skip: u64,
 
-    /// Passes over so many rows below the header, such as one of units
+    /// Passes over so many rows below the header, such as one of units. Empty ones count
     #[arg(long, default_value_t = 0, value_name = "ROWS")]
     skip_after_header: u16,
 
-    /// Leaves out so many rows at the end, such as one of totals
+    /// Leaves out so many rows at the end, such as one of totals. Empty ones count, but for the file's last empty lines
     #[arg(long, default_value_t = 0, value_name = "ROWS")]
     skip_footer: u16,
 
@@ -95,14 +95,22 @@ pub fn open(
         "the file is empty"
     };
     // In a table without a time, a row may well have no value.
-    let needs_value = table.is_none_or(|table| table.columns.contains(&table.time));
+    let mut least = match table.is_none_or(|table| table.columns.contains(&table.time)) {
+        true => Content::Value,
+        false => Content::Delimiters,
+    };
+    // An empty line is how `COPY` and an export write a null, if there is only one column.
+    let takes_empty_lines = |columns| columns == 1 && table.is_some_and(|it| !it.has_key());
+    if options.no_header && takes_empty_lines(table.map_or(0, |it| it.columns.len())) {
+        least = Content::Nothing;
+    }
     let in_title =
         |error| anyhow!("{error}\nIf that is a title, give --skip with the number of such lines.");
-    ensure!(waiting.read(&mut rows, needs_value).map_err(in_title)?, is_empty);
+    ensure!(waiting.read(&mut rows, least).map_err(in_title)?, is_empty);
     let names = if options.no_header {
         table.context("a table cannot be made without a header")?.columns.clone()
     } else {
-        let Lines { text, rows } = std::mem::take(&mut waiting);
+        let Lines { text, rows, .. } = std::mem::take(&mut waiting);
         let line = rows[0].1;
         let header =
             options.text(&text).map_err(|(_, why)| anyhow!("line {line}: the header {why}"))?;
@@ -113,7 +121,10 @@ pub fn open(
         };
         let fit = |&delimiter: &u8| {
             let names = names(delimiter);
-            (names.iter().filter_map(|name| columns.find(table?, name)).count(), names.len())
+            (
+                names.iter().filter_map(|name| columns.find(table?, name, &names)).count(),
+                names.len(),
+            )
         };
         options.delimiter = options.delimiter.or_else(|| DELIMITERS.into_iter().max_by_key(fit));
         let is_padded = fields(&text, options.delimiter()).any(is_padded);
@@ -123,6 +134,9 @@ pub fn open(
         );
         names(options.delimiter())
     };
+    if takes_empty_lines(names.len()) {
+        least = Content::Nothing;
+    }
     for _ in 0..options.skip_after_header {
         rows.next(&mut Vec::new())?;
     }
@@ -131,7 +145,7 @@ pub fn open(
     let mut next = move || -> Result<Option<Chunk>> {
         let footer = usize::from(options.skip_footer);
         while !has_ended && (waiting.text.len() < CHUNK_BYTES || waiting.rows.len() <= footer) {
-            has_ended = !waiting.read(&mut rows, needs_value)?;
+            has_ended = !waiting.read(&mut rows, least)?;
         }
         let (lines, options) = (waiting.take_all_but(footer), options.clone());
         Ok((!lines.rows.is_empty())
@@ -162,6 +176,27 @@ fn rows_of(
     Ok(Rows::new(BufReader::with_capacity(1 << 20, decoder.build(source))))
 }
 
+/// What a row has in it.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Content {
+    Nothing,
+    Delimiters,
+    Value,
+}
+
+impl Content {
+    fn of(row: &[u8]) -> Self {
+        let mut marks = row.iter().filter(|it| !it.is_ascii_whitespace() && **it != b'"');
+        match marks.next() {
+            _ if row.is_empty() => Self::Nothing,
+            Some(first) if !DELIMITERS.contains(first) || marks.any(|it| it != first) => {
+                Self::Value
+            }
+            _ => Self::Delimiters,
+        }
+    }
+}
+
 /// Some rows as they are written.
 #[derive(Default)]
 struct Lines {
@@ -169,21 +204,26 @@ struct Lines {
     text: Vec<u8>,
     /// Where each is in that, and the line that it begins on.
     rows: Vec<(Range<usize>, u64)>,
+    /// The number of each among all that have been `read`, which counts those that were passed over.
+    numbers: Vec<usize>,
+    read: usize,
+    /// The number of the row at which the footer ends, if no more come.
+    last: usize,
 }
 
 impl Lines {
-    /// Adds the next row, and says whether there was one. If it `needs_value`, rows of just delimiters do not count.
-    fn read(&mut self, rows: &mut Rows<impl BufRead>, needs_value: bool) -> Result<bool> {
+    /// Adds the next row that has at `least` so much in it, and says whether there was one.
+    fn read(&mut self, rows: &mut Rows<impl BufRead>, least: Content) -> Result<bool> {
         let start = self.text.len();
         while let Some(line) = rows.next(&mut self.text)? {
-            let mut marks =
-                self.text[start..].iter().filter(|it| !it.is_ascii_whitespace() && **it != b'"');
-            if !needs_value
-                || marks
-                    .next()
-                    .is_some_and(|first| !DELIMITERS.contains(first) || marks.any(|it| it != first))
-            {
+            let content = Content::of(&self.text[start..]);
+            self.read += 1;
+            if content >= least || content > Content::Nothing {
+                self.last = self.read;
+            }
+            if content >= least {
                 self.rows.push((start..self.text.len(), line));
+                self.numbers.push(self.read);
                 self.text.push(b'\n');
                 return Ok(true);
             }
@@ -192,13 +232,14 @@ impl Lines {
         Ok(false)
     }
 
-    fn take_all_but(&mut self, last: usize) -> Self {
-        let mut rows = self.rows.split_off(self.rows.len().saturating_sub(last));
+    fn take_all_but(&mut self, footer: usize) -> Self {
+        let taken = self.numbers.partition_point(|it| it + footer <= self.last);
+        let (mut rows, numbers) = (self.rows.split_off(taken), self.numbers.split_off(taken));
         let start = rows.first().map_or(self.text.len(), |it| it.0.start);
         rows.iter_mut().for_each(|(at, _)| *at = at.start - start..at.end - start);
         let mut text = Vec::with_capacity(CHUNK_BYTES + CHUNK_BYTES / 8);
         text.extend(self.text.drain(start..));
-        std::mem::replace(self, Self { text, rows })
+        std::mem::replace(self, Self { text, rows, numbers, ..*self })
     }
 
     fn parse(&self, options: &CsvOptions, columns: &[Column]) -> Result<Values> {

@@ -8,10 +8,11 @@ use tokio_postgres::types::Type;
 use trefoil_model::{ColumnType, ErrorKind};
 use trefoil_scalar::Numeric;
 use trefoil_scalar::time::DAY;
-use trefoil_sql::literal::{POSTGRES_EPOCH, write_numeric};
+use trefoil_sql::literal::write_numeric;
 
 use super::encoder::Conventions;
 use super::values::{Converted, plain};
+use crate::file_format::since_2000;
 
 pub fn convert(
     array: &ArrayRef,
@@ -20,14 +21,17 @@ pub fn convert(
 ) -> Converted<ArrayRef> {
     let clocks = || {
         let read = times.of_clocks().read(array)?.0.into_iter();
-        Ok(read.map(|time| time.map(|[time, _]| time.saturating_sub(POSTGRES_EPOCH))))
+        Ok(read.map(|time| time.map(|[time, _]| since_2000(time))))
+    };
+    let day = |time| match time {
+        i64::MIN => i32::MIN,
+        i64::MAX => i32::MAX,
+        _ => time.div_euclid(DAY) as i32,
     };
     Ok(match *ty {
         Type::VARCHAR => plain(array, ColumnType::Text)?,
         Type::TIMESTAMP => Arc::new(Int64Array::from_iter(clocks()?)),
-        Type::DATE => Arc::new(Int32Array::from_iter(
-            clocks()?.map(|it| it.map(|it| it.div_euclid(DAY) as i32)),
-        )),
+        Type::DATE => Arc::new(Int32Array::from_iter(clocks()?.map(|it| it.map(day)))),
         Type::NUMERIC => {
             let (texts, numbers) = (plain(array, ColumnType::Text)?, numbers.unless_typed(array));
             let binary = |text: &str| {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, anyhow};
 use arrow::array::{Array, ArrayRef, AsArray, StringViewArray};
-use trefoil_model::{ColumnType, Error};
+use trefoil_model::{ColumnType, Error, ErrorKind};
 use trefoil_session::RoundedOff;
 use xxhash_rust::xxh3::{xxh3_128, xxh3_128_with_seed};
 
@@ -44,7 +44,7 @@ pub struct Encoded {
 }
 
 pub struct Row {
-    /// Where its bytes end.
+    /// Where its bytes end. It has none if it only says that an empty cell's series has had a time.
     pub end: usize,
     /// In its file.
     pub place: u64,
@@ -152,13 +152,18 @@ impl Encoder {
 
         let mut encoded = Encoded::default();
         for (row, &place) in values.places.iter().enumerate() {
-            for column in (0..unpivoted.len().max(1))
-                .filter(|&at| unpivoted.get(at).is_none_or(|it| it.has(row)))
-            {
+            for column in 0..unpivoted.len().max(1) {
                 let cell = Cell { row, column, instant: 0 };
-                if let [earlier, later] = instants(cell)
-                    && earlier != later
-                {
+                let [earlier, later] = instants(cell);
+                if unpivoted.get(column).is_some_and(|it| !it.has(row)) {
+                    if earlier != later {
+                        let key = put(cell, &mut Vec::new());
+                        encoded.later.push((encoded.rows.len(), Vec::new(), key));
+                        encoded.rows.push(Row { end: encoded.bytes.len(), place, key });
+                    }
+                    continue;
+                }
+                if earlier != later {
                     let mut bytes = Vec::new();
                     let key = put(Cell { instant: 1, ..cell }, &mut bytes);
                     encoded.later.push((encoded.rows.len(), bytes, key));
@@ -193,9 +198,17 @@ impl Encoder {
                 };
                 let (dates, clocks) = (text(date)?, text(clock)?);
                 let both = dates.as_string_view().iter().zip(clocks.as_string_view());
-                let joined = StringViewArray::from_iter(
-                    both.map(|(date, clock)| Some(format!("{} {}", date?, clock?))),
-                );
+                let join = |(row, both)| match both {
+                    (Some(date), Some(clock)) => Ok(Some(format!("{date} {clock}"))),
+                    (None, None) => Ok(None),
+                    (first, _) => {
+                        let error = ErrorKind::InvalidText
+                            .error("it is empty, and the other part of its time is not");
+                        let empty = if first.is_none() { date } else { clock };
+                        self.located(values, empty, Err((row, error)))
+                    }
+                };
+                let joined = both.enumerate().map(join).collect::<Result<StringViewArray>>()?;
                 (self.typed_at(values, date, &(Arc::new(joined) as _))?, Pick::Row)
             }
             (_, Some((_, text))) => (of_flag("--set", &[text])?, Pick::Only),

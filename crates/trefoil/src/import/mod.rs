@@ -32,7 +32,8 @@ use crate::client;
 use crate::definition::Definition;
 use crate::display::{self, count, counted};
 use crate::file_format::{Format, is_standard_stream};
-use crate::loader::{BadRow, Loader};
+use crate::loader::{BadRow, Loader, Shape};
+use crate::table_name::TableName;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -83,7 +84,7 @@ pub async fn run(options: Options) -> Result<()> {
     let settings = login.postgres.get_options().unwrap_or_default();
     let times = Times::new(times, &loader.client, settings).await?;
     let conventions = Arc::new(Conventions { times, numbers });
-    let name = client::without_schema(&table);
+    let name = &TableName::meant_by(&table, &loader.client).await?;
     let (paths, progress) = (files.clone(), bar.clone());
     let open = move |at: usize, table: Option<&Definition>, columns: &_| match formats[at] {
         Format::Csv => csv_file::open(&paths[at], &csv, (table, columns), &progress),
@@ -110,6 +111,7 @@ pub async fn run(options: Options) -> Result<()> {
     };
     let (definition, (batches, mut ready), count_of_files) =
         (Arc::new(definition), mpsc::channel(1), files.len());
+    let (into, encoded_for) = (name.quoted(), definition.clone());
     let reading = tokio::task::spawn_blocking(move || {
         let mut batcher = Batcher::new(definition.clone(), batches);
         for at in 0..count_of_files {
@@ -127,7 +129,8 @@ pub async fn run(options: Options) -> Result<()> {
             if loader.key.iter().any(|it| !batch.columns.contains(it)) {
                 advice = "A default fills the key, so importing them again may duplicate them.";
             }
-            let sent = loader.send(&client::quoted_name(name), &batch.columns, &batch.rows).await;
+            let (columns, types) = (&batch.columns, &encoded_for.sql_types_of(&batch.columns));
+            let sent = loader.send(&Shape { table: &into, columns, types }, &batch.rows).await;
             saved += sent.map_err(|error| locate(error, &batch))?;
             files_saved += usize::from(batch.ends_file);
         }

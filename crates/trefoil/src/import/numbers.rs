@@ -74,8 +74,9 @@ impl NumberOptions {
         let mut groups = whole.unwrap_or(text).split(is_mark);
         let mut number = groups.next()?.to_owned();
         let mut lead = number.trim_start_matches(['-', '+', '−']).len();
+        let is_fraction = number.trim_start_matches(['-', '+', '−']).starts_with('0');
         for group in groups {
-            ((1..=3).contains(&lead) && group.len() == 3).then_some(())?;
+            (!is_fraction && (1..=3).contains(&lead) && group.len() == 3).then_some(())?;
             (number, lead) = (number + group, 3);
         }
         (!number.contains('.')).then_some(())?;
@@ -85,6 +86,31 @@ impl NumberOptions {
         let whole = is_integer.then(|| trefoil_sql::literal::whole(&number).ok()).flatten();
         Some(whole.map_or(number, |it| it.to_string()))
     }
+}
+
+/// What programs write where a number is missing, besides a spreadsheet's errors.
+const GAPS: [&str; 9] = ["", "-", "--", "?", "n/a", "na", "none", "null", "\\n"];
+
+/// Whether some texts are numbers for which a flag is missing: with other marks, or with words for gaps.
+pub fn lack_a_flag<'a>(texts: impl Iterator<Item = &'a str>) -> bool {
+    let is_number = |text: &str| {
+        let marks = [None, Some('.'), Some(','), Some(' '), Some('\''), Some('’')];
+        let ways =
+            ['.', ','].map(|decimal| marks.map(|thousands| NumberOptions { decimal, thousands }));
+        let ways = ways.into_iter().flatten().filter(|it| it.check().is_ok());
+        // An address such as 192.168.100.101 could pass for one too.
+        text.parse::<std::net::Ipv4Addr>().is_err()
+            && ways.filter_map(|it| it.respelt(text, false)).any(|it| it.parse::<f64>().is_ok())
+    };
+    let (mut numbers, mut has_marks, mut words) = (0, false, 0);
+    for text in texts {
+        if is_number(text) {
+            (numbers, has_marks) = (numbers + 1, has_marks || text.contains(['.', ',']));
+        } else if !text.starts_with('#') && !GAPS.iter().any(|it| it.eq_ignore_ascii_case(text)) {
+            words += 1;
+        }
+    }
+    numbers > words && (words == 0 || has_marks)
 }
 
 pub fn explained(error: Error, text: &str, ty: &str) -> Error {
@@ -115,6 +141,7 @@ mod tests {
             (',', Some('.'), "12.5", None),
             (',', Some(' '), "−1\u{a0}234", Some("-1234")),
             ('.', Some(','), "1234,567", None),
+            ('.', Some(','), "0,125", None),
             ('.', Some(','), "NaN", Some("NaN")),
         ] {
             assert_eq!(

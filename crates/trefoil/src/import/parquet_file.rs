@@ -4,7 +4,7 @@ use std::fs::File;
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use arrow::array::AsArray;
 use arrow::datatypes::{DataType, Schema, TimeUnit, TimestampMicrosecondType};
 use indicatif::ProgressBar;
@@ -23,7 +23,14 @@ pub fn open(file: &Path, bar: &ProgressBar) -> Result<Source> {
     let file = File::open(file)?;
     let (bytes, start, bar) = (file.metadata()?.len(), bar.position(), bar.clone());
     let reader = reader(file)?;
-    let total = reader.metadata().file_metadata().num_rows().max(1);
+    // The reader goes by the first of these, and other programs by the second.
+    let total = reader.metadata().file_metadata().num_rows();
+    let groups = reader.metadata().row_groups().iter();
+    let in_groups: i128 = groups.map(|it| i128::from(it.num_rows())).sum();
+    ensure!(
+        i128::from(total) == in_groups,
+        "its footer counts {total} rows, and its row groups {in_groups}; write it anew with another program"
+    );
     let names = Vec::from_iter(reader.schema().fields().iter().map(|it| it.name().clone()));
     let batches =
         reader.with_batch_size((CHUNK_VALUES / names.len().max(1)).clamp(1, 8192)).build()?;

@@ -46,6 +46,14 @@ impl TimeFormat {
         })
     }
 
+    /// The same, but it reads a clock as it is written, whatever offset follows.
+    pub fn without_offset(mut self) -> Self {
+        if let Self::Pattern { items, has_zone } = &mut self {
+            *has_zone = items.iter().any(|it| matches!(it, Item::Numeric(Numeric::Timestamp, _)));
+        }
+        self
+    }
+
     /// An array of times, which has a zone if the format says which instants they are.
     pub fn read(&self, texts: &StringViewArray) -> Converted<ArrayRef> {
         let read = |(row, text): (usize, Option<&str>)| {

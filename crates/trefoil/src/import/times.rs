@@ -1,8 +1,8 @@
 //! Reads a file's times, and refuses any that it would have to guess.
 
 use anyhow::Context;
-use arrow::array::{ArrayRef, AsArray};
-use arrow::datatypes::{DataType, TimestampMicrosecondType};
+use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::datatypes::{DataType, Int64Type, TimestampMicrosecondType};
 use trefoil_model::{ColumnType, ErrorKind, Result};
 use trefoil_scalar::text::excerpt;
 use trefoil_scalar::time::{DAY, DateOrder, Moment, Place, is_finite};
@@ -81,8 +81,8 @@ pub type Instants = [i64; 2];
 pub struct Times {
     format: Option<TimeFormat>,
     zone: Zone,
-    /// Whether a zone in a text is ignored, as it is for a `timestamp`.
-    keeps_clocks: bool,
+    /// For a `timestamp` or a `date`. As in SQL, a zone in a text is ignored, and an instant gets this one's clock.
+    clocks_of: Option<Zone>,
     order: Option<DateOrder>,
     repeated_hour: Option<RepeatedHour>,
 }
@@ -98,7 +98,7 @@ impl Times {
         let was_given = order != DateOrder::Mdy || words.any(|it| it.eq_ignore_ascii_case("mdy"));
         Ok(Self {
             format: flags.time_format,
-            keeps_clocks: false,
+            clocks_of: None,
             zone: flags.time_zone.unwrap_or(zone),
             order: flags.date_order.or(was_given.then_some(order)),
             repeated_hour: flags.repeated_hour,
@@ -107,17 +107,21 @@ impl Times {
 
     /// For times that are kept as their clocks show them.
     pub fn of_clocks(&self) -> Self {
-        Self { format: self.format.clone(), zone: Zone::UTC, keeps_clocks: true, ..*self }
+        let format = self.format.clone().map(TimeFormat::without_offset);
+        Self { format, zone: Zone::UTC, clocks_of: Some(self.zone), ..*self }
     }
 
     /// Also returns what was rounded off them.
     pub fn read(&self, array: &ArrayRef) -> Converted<(Vec<Option<Instants>>, RoundedOff)> {
-        let mut array = array.clone();
-        if let Some(format) = self.format.as_ref().filter(|_| !array.data_type().is_temporal()) {
-            array = format.read(plain(&array, ColumnType::Text)?.as_string_view())?;
-        }
-        let (plain, mut rounded_off) =
-            (plain(&array, ColumnType::Timestamp)?, RoundedOff::default());
+        let (array, plain) = match self.format.as_ref().filter(|_| !array.data_type().is_temporal())
+        {
+            Some(format) => {
+                let times = format.read(plain(array, ColumnType::Text)?.as_string_view())?;
+                (times.clone(), times)
+            }
+            None => (array.clone(), plain(array, ColumnType::Timestamp)?),
+        };
+        let mut rounded_off = RoundedOff::default();
         let times = self.read_plain(&plain).map_err(|(row, error)| {
             match plain.data_type().is_numeric() {
                 true => (
@@ -143,17 +147,29 @@ impl Times {
         }
         let has_zone = matches!(plain.data_type(), DataType::Timestamp(_, Some(_)));
         let times = convert(plain, ColumnType::Timestamp)?;
-        let read = |time| if has_zone { Ok([time; 2]) } else { self.of_clock(time, self.zone) };
-        each(times.as_primitive::<TimestampMicrosecondType>(), read)
+        let times = times.as_primitive::<TimestampMicrosecondType>();
+        let has_overflowed = |&row: &usize| {
+            times.is_valid(row) && !is_finite(times.value(row)) && !is_infinity(plain, row)
+        };
+        if let Some(row) = (0..times.len()).find(has_overflowed) {
+            return Err((row, ErrorKind::TimeOutOfRange.error("the time is out of range")));
+        }
+        let read = |time| match self.clocks_of.filter(|_| is_finite(time)) {
+            _ if !has_zone => self.of_clock(time, self.zone),
+            Some(zone) => Ok([zone.to_local(time); 2]),
+            None => Ok([time; 2]),
+        };
+        each(times, read)
     }
 
     fn of_text(&self, text: &str) -> Result<Instants> {
         match self.moment(text)? {
             moment @ Moment::At(_, _, own) => {
                 let local = moment.value(Type::Timestamp, self.zone)?;
-                let own = own.filter(|_| !self.keeps_clocks);
+                let own = own.filter(|_| self.clocks_of.is_none());
                 self.of_clock(local, own.map_or(Ok(self.zone), |own| self.meant(own, text))?)
             }
+            Moment::Infinite(time) => Ok([time; 2]),
             _ => {
                 Err(ErrorKind::InvalidText.error(format!("\"{}\" is no fixed time", excerpt(text))))
             }
@@ -188,7 +204,7 @@ impl Times {
         let text = text.trim_ascii();
         let digits = text.bytes().take_while(u8::is_ascii_digit).count();
         // SQL reads 040326 as year, month and day, whatever the order.
-        let parted = (digits == 6).then(|| {
+        let parted = (digits == 6 && !text[6..].starts_with('-')).then(|| {
             let rest = text[6..].trim_start_matches('T');
             format!("{}-{}-{} {rest}", &text[..2], &text[2..4], &text[4..6])
         });
@@ -222,7 +238,6 @@ impl Times {
 
     /// When the clocks of `zone` showed `local`.
     fn of_clock(&self, local: i64, zone: Zone) -> Result<Instants> {
-        // The table refuses a time that has overflowed.
         if !is_finite(local) {
             return Ok([local; 2]);
         }
@@ -249,6 +264,14 @@ impl Times {
             ),
         }
     }
+}
+
+/// The ends of a type's range stand for the infinities.
+fn is_infinity(times: &ArrayRef, row: usize) -> bool {
+    let end =
+        if *times.data_type() == DataType::Date32 { i32::MAX as u64 } else { i64::MAX as u64 };
+    let count = arrow::compute::cast(&times.slice(row, 1), &DataType::Int64);
+    count.is_ok_and(|it| it.as_primitive::<Int64Type>().value(0).unsigned_abs() >= end)
 }
 
 /// Whether its clock is followed by something like `UTC+1`.

@@ -1,9 +1,9 @@
 //! Copies one slice of a table, and reads it back.
 //!
 //! Releases compute their own digests differently, so both sides are compared here, by their rows in
-//! binary `COPY`. That also tells what an earlier run has done, so no state is kept anywhere.
+//! binary `COPY`. That also tells what an earlier run has done.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::pin::pin;
 use std::time::{Duration, SystemTime};
 
@@ -11,14 +11,16 @@ use anyhow::{Context, Result, ensure};
 use bytes::{Buf, Bytes};
 use chrono::{Datelike, TimeDelta};
 use futures::{Stream, TryStreamExt};
+use tokio_postgres::types::Type;
 use trefoil_auth::Login;
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 
+use super::receipts::Receipt;
 use super::slices::{Slice, Time};
 use crate::client::{Client, explain, quoted_list};
 use crate::display::count;
 use crate::file_format::COPY_HEADER;
-use crate::loader::{BATCH_BYTES, BadRow, Loader};
+use crate::loader::{BATCH_BYTES, BadRow, Loader, Shape};
 
 /// A row that is to pass its retention within this time may do so on its way.
 const ABOUT_TO_EXPIRE: Duration = Duration::from_secs(60);
@@ -31,6 +33,9 @@ pub struct Transfer {
     /// As SQL writes it, on either side.
     pub table: String,
     pub columns: Vec<String>,
+    pub types: Vec<Type>,
+    /// Whether each is in the target's key.
+    pub key: Vec<bool>,
     /// What the source is asked for to get those.
     pub selected: String,
     /// The column that its slices are of, if it is cut into any.
@@ -40,6 +45,17 @@ pub struct Transfer {
 }
 
 impl Transfer {
+    /// A hash of the key of a row that [`split`] has found, if the table has one.
+    fn key_of(&self, row: &[u8]) -> Option<u64> {
+        let (mut rest, mut hash) = (&row[2..], Xxh3Default::new());
+        for &is_key in &self.key {
+            let length = usize::try_from(i32::from_be_bytes(*rest.first_chunk()?)).unwrap_or(0);
+            let field = rest.split_off(..4 + length)?;
+            hash.update(if is_key { field } else { &[] });
+        }
+        self.key.contains(&true).then(|| hash.digest())
+    }
+
     fn select(&self, what: &str, slice: Slice) -> String {
         format!("SELECT {what} FROM {} WHERE {}", self.table, slice.condition(&self.time))
     }
@@ -86,22 +102,36 @@ impl Digest {
     }
 }
 
-/// How often the target has each row, by its hash.
-struct Present(HashMap<[u8; 16], u32>);
+/// What the target has of a slice.
+#[derive(Default)]
+struct Present {
+    /// How often it has each row, by its hash.
+    counts: HashMap<[u8; 16], u32>,
+    /// Those of the rows that are not to be overwritten.
+    keys: HashSet<u64>,
+    digest: Digest,
+}
 
 impl Present {
-    async fn of(client: &Client, query: &str) -> Result<Self> {
-        let (mut counts, mut answer) = (HashMap::new(), pin!(rows_of(client, query).await?));
+    async fn of(client: &Client, transfer: &Transfer, query: &str) -> Result<Self> {
+        let (mut present, mut answer) = (Self::default(), pin!(rows_of(client, query).await?));
         while let Some(rows) = answer.try_next().await? {
-            rows.iter()
-                .for_each(|row| *counts.entry(xxh3_128(row).to_le_bytes()).or_default() += 1);
+            present.digest.add(&rows);
+            for row in rows {
+                *present.counts.entry(xxh3_128(&row).to_le_bytes()).or_default() += 1;
+                present.keys.extend(transfer.key_of(&row));
+            }
         }
-        Ok(Self(counts))
+        Ok(present)
+    }
+
+    fn protects(&self, transfer: &Transfer, row: &[u8]) -> bool {
+        !self.keys.is_empty() && transfer.key_of(row).is_some_and(|it| self.keys.contains(&it))
     }
 
     /// Counts off one such row, if there is one left.
     fn take(&mut self, row: &[u8]) -> bool {
-        let count = self.0.get_mut(&xxh3_128(row).to_le_bytes());
+        let count = self.counts.get_mut(&xxh3_128(row).to_le_bytes());
         count.filter(|it| **it > 0).map(|it| *it -= 1).is_some()
     }
 }
@@ -110,10 +140,13 @@ impl Present {
 pub struct Copier {
     source: Client,
     target: Loader,
+    /// The target's id.
+    cluster: String,
+    overwrite: bool,
 }
 
 impl Copier {
-    pub async fn connect(source: &Login, target: &Login) -> Result<Self> {
+    pub async fn connect(source: &Login, target: &Login, overwrite: bool) -> Result<Self> {
         let (source, target) =
             (Client::log_in(source).await?, Loader::connect(target.clone()).await?);
         for client in [&source, &target.client] {
@@ -121,7 +154,8 @@ impl Copier {
         }
         // PostgreSQL then fails, where a policy would hide rows. Trefoil has no such setting, and lists no such table.
         let _ = source.run("SET row_security = off").await;
-        Ok(Self { source, target })
+        let cluster = target.client.show("trefoil.cluster").await?;
+        Ok(Self { source, target, cluster, overwrite })
     }
 
     /// Sends the rows that the target lacks. So a table without a key gets none twice.
@@ -137,11 +171,22 @@ impl Copier {
             slice.from = until;
         }
         let of_target = transfer.select(&quoted_list(&transfer.columns), slice);
-        let present = Present::of(&self.target.client, &of_target).await?;
+        let mut present = Present::of(&self.target.client, transfer, &of_target).await?;
+        let earlier = Receipt::of(&self.cluster, &transfer.table, present.digest.sum);
+        if self.overwrite || earlier.exists() {
+            present.keys = HashSet::new();
+        }
         let of_source = transfer.select(&transfer.selected, slice);
-        let sent = self.send_all(transfer, &of_source, present, &mut outcome).await?;
+        let (sent, spared) = self.send_all(transfer, &of_source, present, &mut outcome).await?;
         let there = Digest::of(&self.target.client, &of_target).await?;
-        if there == sent {
+        if spared > 0 {
+            outcome.failures.push(format!(
+                "{} rows have other values in the target, which were kept, since clients may have \
+                 written them. If the source's are the right ones, give --overwrite",
+                count(spared)
+            ));
+        } else if there == sent {
+            Receipt::of(&self.cluster, &transfer.table, there.sum).replace(&earlier);
             outcome.copied = sent.rows - outcome.already_there;
         } else {
             outcome.failures.push(format!(
@@ -183,33 +228,34 @@ impl Copier {
         Ok(soon.checked_sub_signed(TimeDelta::from_std(retention)?).filter(|it| it.year() >= 1))
     }
 
-    /// Returns the digest of the rows that were saved or `present`. The outcome gets the count of the latter, and the refusals.
+    /// Returns the digest of the rows that were saved or `present`, and how many were kept from overwriting others.
+    /// The outcome gets the count of those that were present, and the refusals.
     async fn send_all(
         &mut self,
         transfer: &Transfer,
         query: &str,
         mut present: Present,
         Outcome { already_there, failures: refusals, .. }: &mut Outcome,
-    ) -> Result<Digest> {
+    ) -> Result<(Digest, u64)> {
+        let Transfer { table, columns, types, .. } = transfer;
+        let shape = Shape { table, columns, types };
         let mut answer = pin!(rows_of(&self.source, query).await?);
-        let (mut sent, mut has_ended) = (Digest::default(), false);
+        let (mut sent, mut spared, mut has_ended) = (Digest::default(), 0, false);
         while !has_ended {
             let (mut batch, mut bytes) = (Vec::new(), 0);
             while bytes < BATCH_BYTES && !has_ended {
                 let rows = answer.try_next().await?;
                 has_ended = rows.is_none();
-                let (old, new): (Vec<_>, Vec<_>) =
+                let (old, mut new): (Vec<_>, Vec<_>) =
                     rows.into_iter().flatten().partition(|row| present.take(row));
                 sent.add(&old);
                 *already_there += old.len() as u64;
+                spared += new.extract_if(.., |row| present.protects(transfer, row)).count() as u64;
                 bytes += new.iter().map(Bytes::len).sum::<usize>();
                 batch.extend(new);
             }
             while !batch.is_empty()
-                && let Err(error) = self
-                    .target
-                    .send(&transfer.table, &transfer.columns, &batch.concat().into())
-                    .await
+                && let Err(error) = self.target.send(&shape, &batch.concat().into()).await
             {
                 let bad = BadRow::of(&error).filter(|it| it.row < batch.len());
                 let bad = bad.filter(|_| refusals.len() < MAX_REFUSED_ROWS).ok_or(error)?;
@@ -218,7 +264,7 @@ impl Copier {
             }
             sent.add(&batch);
         }
-        Ok(sent)
+        Ok((sent, spared))
     }
 }
 

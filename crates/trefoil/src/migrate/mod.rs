@@ -4,13 +4,14 @@
 
 mod copier;
 mod postgres;
+mod receipts;
 mod slices;
 mod trefoil;
 
 use std::cell::RefCell;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use console::style;
 use futures::future::join_all;
 use indicatif::{ProgressBar, ProgressStyle};
@@ -43,6 +44,10 @@ pub struct Options {
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u8).range(1..=64))]
     jobs: u8,
 
+    /// Overwrites values that differ from the source's, even if clients may have written them to the target
+    #[arg(long)]
+    overwrite: bool,
+
     #[command(flatten)]
     client: client::Options,
 }
@@ -51,11 +56,12 @@ struct Migration {
     source: Login,
     target: Login,
     jobs: u8,
+    overwrite: bool,
 }
 
-pub async fn run(Options { tables, from, jobs, client }: Options) -> Result<()> {
+pub async fn run(Options { tables, from, jobs, overwrite, client }: Options) -> Result<()> {
     let source = Login::from_url(&from).context("--from takes a URL as --url does")?;
-    let migration = Migration { source, target: Login::from_url(&client.url)?, jobs };
+    let migration = Migration { source, target: Login::from_url(&client.url)?, jobs, overwrite };
     let source = Client::log_in(&migration.source).await.context("the source")?;
     let target = Client::log_in(&migration.target).await.context("the target")?;
     check_is_another(&source, &target).await?;
@@ -64,7 +70,10 @@ pub async fn run(Options { tables, from, jobs, client }: Options) -> Result<()> 
         Err(error) if is_missing(&error) => {
             (Vec::new(), postgres::tables(&source).await.context(CANNOT_LIST)?, postgres::others())
         }
-        listed => (listed.context(CANNOT_LIST)?, Vec::new(), trefoil::others()),
+        listed => {
+            let listed = trefoil::without_views(&source, listed.context(CANNOT_LIST)?).await?;
+            (listed, Vec::new(), trefoil::others())
+        }
     };
     let is_denied = |error: anyhow::Error| error.to_string().contains("(SQLSTATE 42501)");
     ensure!(
@@ -84,7 +93,11 @@ pub async fn run(Options { tables, from, jobs, client }: Options) -> Result<()> 
         let copy = async {
             let source = Client::log_in(&migration.source).await?;
             let both = (&source, &Client::log_in(&migration.target).await?);
-            let (transfer, slices) = match foreign.iter().find(|it| it.name == name) {
+            let mut of_name = foreign.iter().filter(|it| it.name == name);
+            let (transfer, slices) = match of_name.next() {
+                Some(_) if of_name.next().is_some() => bail!(
+                    "two tables have this name, once it is joined to their schemas'; rename one of them"
+                ),
                 Some(table) => table.prepare(both, &mut left_behind).await?,
                 None => trefoil::prepare(name, &all, both, &mut left_behind).await?,
             };
@@ -156,6 +169,19 @@ async fn never_carried(source: &Client, others: Vec<(&str, String)>) -> Vec<Stri
     left_behind
 }
 
+/// Turns on a table's row security before any row arrives, so that only admins see them until it has policies.
+async fn keep_closed(target: &Client, table: &str) -> Result<()> {
+    let query = format!(
+        "SELECT 1 FROM pg_catalog.pg_class WHERE oid = to_regclass({}) AND relrowsecurity",
+        client::quoted_text(table)
+    );
+    if target.run(&query).await?.rows.is_empty() {
+        let enabled = target.run(&format!("ALTER TABLE {table} ENABLE ROW LEVEL SECURITY")).await;
+        enabled.context("it has row security, which cannot be turned on in the target")?;
+    }
+    Ok(())
+}
+
 fn is_missing(error: &anyhow::Error) -> bool {
     error.to_string().contains("(SQLSTATE 42P01)")
 }
@@ -204,7 +230,7 @@ impl Migration {
         insist(async || {
             let mut copier = match kept.take() {
                 Some(copier) => copier,
-                None => Copier::connect(&self.source, &self.target).await?,
+                None => Copier::connect(&self.source, &self.target, self.overwrite).await?,
             };
             let outcome = copier.copy(table, slice).await?;
             *kept = Some(copier);

@@ -6,8 +6,11 @@ use anyhow::{Context, Result};
 use serde::Deserialize;
 
 use super::copier::Transfer;
+use super::keep_closed;
 use super::slices::{self, Slice};
 use crate::client::{Client, explain, quoted_list, quoted_name, quoted_text, typed};
+use crate::definition::Definition;
+use crate::table_name::TableName;
 
 /// A table with a key but no time takes the memory of a series for each row.
 const MOST_KEYED_ROWS: i64 = 1_000_000;
@@ -16,11 +19,16 @@ const KEY_TYPES: &str = "timestamptz timestamp time date text varchar int2 int4 
 const VALUE_TYPES: &str = "numeric float4 float8 interval";
 
 /// Partitions, and TimescaleDB's chunks, are read through their parents.
-const RELATIONS: &str = "SELECT c.oid, relkind, nspname::text AS schema, relname::text AS own_name,
-        CASE nspname WHEN 'public' THEN '' ELSE nspname || '.' END || relname AS name
-    FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-    WHERE NOT relispartition AND nspname !~ '^(pg_|_?timescaledb_|information_schema$)'
-        AND NOT EXISTS (SELECT FROM pg_depend WHERE objid = c.oid AND deptype = 'e')";
+const RELATIONS: &str = "SELECT c.oid, relkind, relrowsecurity, relacl,
+        nspname::text AS schema, relname::text AS own_name,
+        CASE nspname WHEN 'public' THEN '' ELSE nspname || '.' END || relname AS name,
+        EXISTS (SELECT FROM pg_depend WHERE objid = c.oid AND deptype = 'e') AS is_extensions
+    FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE NOT relispartition
+        AND nspname !~ '^(pg_|_timescaledb_|timescaledb_(information|experimental)$|information_schema$)'";
+
+/// A default is read as a text, in the connection's styles.
+const PLAIN_STYLES: &str = "SET DateStyle = ISO; SET IntervalStyle = postgres;
+    SET extra_float_digits = 3; SET standard_conforming_strings = on";
 
 const INHERITS: &str = "oid IN (SELECT inhrelid FROM pg_inherits)";
 
@@ -30,6 +38,7 @@ pub struct Table {
     oid: i64,
     schema: String,
     own_name: String,
+    relrowsecurity: bool,
     /// With its schema, unless that is `public`.
     pub name: String,
 }
@@ -46,17 +55,25 @@ struct Column {
     leads_an_index: bool,
 }
 
+/// A primary key, or another unique index.
+struct Key {
+    columns: Vec<String>,
+    /// Whether it tells all rows apart, by columns that take no nulls.
+    is_usable: bool,
+}
+
 impl Column {
     fn is_known(&self) -> bool {
         let element = self.short_type.strip_prefix('_').unwrap_or(&self.short_type);
         KEY_TYPES.split(' ').chain(VALUE_TYPES.split(' ')).any(|it| it == element)
     }
 
-    fn new_type(&self) -> &str {
+    /// An array, an interval and a key's time can have no length or precision.
+    fn new_type(&self) -> String {
         match &*self.short_type {
-            "interval" => "interval",
-            _ if self.is_known() => &self.full_type,
-            _ => "text",
+            _ if !self.is_known() => "text".into(),
+            "interval" | "timestamptz" => self.short_type.clone(),
+            short => short.strip_prefix('_').map_or(self.full_type.clone(), |it| format!("{it}[]")),
         }
     }
 
@@ -72,8 +89,8 @@ impl Column {
 
 pub async fn tables(source: &Client) -> Result<Vec<Table>> {
     let query = format!(
-        "SELECT oid::bigint, schema, own_name, name FROM ({RELATIONS}) c
-        WHERE relkind IN ('r', 'p') AND NOT {INHERITS} ORDER BY name"
+        "SELECT oid::bigint, schema, own_name, name, relrowsecurity FROM ({RELATIONS}) c
+        WHERE relkind IN ('r', 'p') AND NOT is_extensions AND NOT {INHERITS} ORDER BY name"
     );
     typed(&source.records(&query).await?)
 }
@@ -85,7 +102,9 @@ pub fn others() -> Vec<(&'static str, String)> {
     let users = "SELECT rolname FROM pg_roles WHERE rolcanlogin AND rolname <> current_user";
     vec![
         ("users, who must be created again with their passwords and grants", users.into()),
-        ("views and foreign tables", which("relkind IN ('v', 'm', 'f')")),
+        ("views and foreign tables", which("relkind IN ('v', 'm', 'f') AND NOT is_extensions")),
+        ("the tables of extensions", which("relkind IN ('r', 'p') AND is_extensions")),
+        ("the grants on", which("cardinality(relacl) > 1 AND NOT is_extensions")),
         (
             "child tables, whose rows come with their parents but without their own columns",
             which(INHERITS),
@@ -96,17 +115,19 @@ pub fn others() -> Vec<(&'static str, String)> {
             which("oid IN (SELECT tgrelid FROM pg_trigger WHERE NOT tgisinternal)"),
         ),
         (
-            "checks, unique constraints and foreign keys of",
-            which(
-                "oid IN (SELECT conrelid FROM pg_constraint WHERE contype IN ('c', 'u', 'f', 'x'))",
-            ),
+            "checks and foreign keys of",
+            which("oid IN (SELECT conrelid FROM pg_constraint WHERE contype IN ('c', 'f', 'x'))"),
         ),
     ]
 }
 
 impl Table {
+    fn table_name(&self) -> TableName {
+        TableName { schema: self.schema.clone(), own: self.own_name.clone() }
+    }
+
     fn quoted(&self) -> String {
-        format!("{}.{}", quoted_name(&self.schema), quoted_name(&self.own_name))
+        self.table_name().quoted()
     }
 
     /// Makes it on the target, unless it is there, and says how its rows are to be copied.
@@ -115,13 +136,26 @@ impl Table {
         (source, target): (&Client, &Client),
         left_behind: &mut Vec<String>,
     ) -> Result<(Transfer, Vec<Slice>)> {
+        source.run(PLAIN_STYLES).await?;
         let (columns, name) = (self.columns(source).await?, &self.name);
+        let keys = self.keys(source).await?;
         let listing =
             format!("SELECT * FROM system.tables WHERE table_name = {}", quoted_text(name));
         if target.records(&listing).await?.is_empty() {
-            self.create(&columns, (source, target), left_behind).await?;
+            let key = keys.iter().find(|it| it.is_usable).map_or(&[][..], |it| &it.columns);
+            self.create(&columns, key, (source, target)).await?;
         }
-        let made = target.records(&listing).await?.pop().context("it has just been dropped")?;
+        let made = Definition::read_any(target, &self.table_name()).await.context("the target")?;
+        if self.relrowsecurity {
+            keep_closed(target, &self.quoted()).await?;
+        }
+        let is_kept = |key: &&Key| {
+            key.is_usable
+                && made.columns.iter().all(|it| made.is_key(it) == key.columns.contains(it))
+        };
+        let lost = keys.iter().filter(|it| !is_kept(it));
+        left_behind.extend(lost.map(|it| format!("the key ({}) of {name}", it.columns.join(", "))));
+        left_behind.extend(self.rules_missing_in(target, &columns).await?);
         let names = Vec::from_iter(columns.iter().map(|it| it.name.clone()));
         let query = format!("SELECT {} FROM {}", quoted_list(&names), self.quoted());
         let there = target.driver().prepare(&query).await.map_err(explain).context("the target")?;
@@ -137,11 +171,13 @@ impl Table {
         // Without an index, each slice would read the whole table.
         let time = columns.iter().find(|it| it.is_time() && it.leads_an_index).map(|it| &it.name);
         let slices = self.slices(source, time).await?;
-        let retention = made["retention_seconds"].as_u64().map(Duration::from_secs);
-        let expiring = made["time_column"].as_str().filter(|_| retention.is_some());
+        let retention = made.options.retention_seconds.map(Duration::from_secs);
+        let expiring = retention.map(|_| &*made.time);
         let is_sliced = expiring.is_none() || expiring == time.map(String::as_str);
         let transfer = Transfer {
             table: self.quoted(),
+            key: names.iter().map(|it| made.is_key(it)).collect(),
+            types: made.sql_types_of(&names),
             columns: names,
             selected: selected.join(", "),
             time: expiring.or(time.map(String::as_str)).unwrap_or_default().into(),
@@ -153,9 +189,10 @@ impl Table {
 
     async fn columns(&self, source: &Client) -> Result<Vec<Column>> {
         let query = format!(
-            "SELECT attname::text AS name, base.typname::text AS short_type, attnotnull AS not_null,
+            "SELECT attname::text AS name, base.typname::text AS short_type, attnotnull OR own.typnotnull AS not_null,
                 format_type(base.oid, greatest(atttypmod, own.typtypmod)) AS full_type,
-                CASE attidentity WHEN '' THEN pg_get_expr(adbin, adrelid) ELSE 'the next identity' END AS \"default\",
+                CASE attidentity WHEN '' THEN coalesce(pg_get_expr(adbin, adrelid), pg_get_expr(own.typdefaultbin, 0))
+                    ELSE 'the next identity' END AS \"default\",
                 col_description(attrelid, attnum) AS comment,
                 EXISTS (SELECT FROM pg_index WHERE indrelid = attrelid AND indkey[0] = attnum) AS leads_an_index
             FROM pg_attribute JOIN pg_type own ON own.oid = atttypid
@@ -167,34 +204,61 @@ impl Table {
         typed(&source.records(&query).await?)
     }
 
-    /// The columns of its primary key, or else of a unique index that could be one.
-    async fn key(&self, source: &Client) -> Result<Vec<String>> {
+    /// The defaults and `NOT NULL`s of its columns that the target's table lacks.
+    async fn rules_missing_in(&self, target: &Client, columns: &[Column]) -> Result<Vec<String>> {
         let query = format!(
-            "SELECT array_agg(attname::text ORDER BY place) FROM pg_index
+            "SELECT column_name, column_default, is_nullable FROM information_schema.columns
+            WHERE table_schema = {} AND table_name = {}",
+            quoted_text(&self.schema),
+            quoted_text(&self.own_name)
+        );
+        let mut missing = Vec::new();
+        for there in target.records(&query).await? {
+            let Some(own) = columns.iter().find(|it| there["column_name"] == it.name) else {
+                continue;
+            };
+            let default = own.default.as_ref().filter(|_| there["column_default"].is_null());
+            let rules = [
+                default.map(|it| format!("DEFAULT {it}")),
+                (own.not_null && there["is_nullable"] == "YES").then(|| "NOT NULL".into()),
+            ];
+            let place = format!("of the column {} in {}", own.name, self.name);
+            missing.extend(rules.into_iter().flatten().map(|rule| format!("{rule} {place}")));
+        }
+        Ok(missing)
+    }
+
+    /// Those with a time come first, and then the primary key.
+    async fn keys(&self, source: &Client) -> Result<Vec<Key>> {
+        let query = format!(
+            "SELECT array_agg(coalesce(attname::text, 'an expression') ORDER BY place),
+                bool_and(attnotnull IS TRUE AND indpred IS NULL) FROM pg_index
             CROSS JOIN unnest(indkey) WITH ORDINALITY AS part(number, place)
             LEFT JOIN pg_attribute ON (attrelid, attnum) = (indrelid, number)
-            WHERE indrelid = {} AND indisunique AND indisvalid AND indpred IS NULL AND place <= indnkeyatts
-            GROUP BY indexrelid, indisprimary HAVING bool_and(attnotnull IS TRUE)
-            ORDER BY bool_or(atttypid = 'timestamptz'::regtype) DESC, indisprimary DESC, indexrelid LIMIT 1",
+            WHERE indrelid = {} AND indisunique AND indisvalid AND place <= indnkeyatts
+            GROUP BY indexrelid, indisprimary
+            ORDER BY bool_or(atttypid = 'timestamptz'::regtype) DESC, indisprimary DESC, indexrelid",
             self.oid
         );
-        let row = source.driver().query_opt(&query, &[]).await.map_err(explain)?;
-        Ok(row.map(|it| it.try_get(0)).transpose()?.unwrap_or_default())
+        let rows = source.driver().query(&query, &[]).await.map_err(explain)?;
+        rows.iter()
+            .map(|it| Ok(Key { columns: it.try_get(0)?, is_usable: it.try_get(1)? }))
+            .collect()
     }
 
     /// What follows its columns in a `CREATE TABLE`.
     async fn key_and_options(
         &self,
         columns: &[Column],
+        key: &[String],
         source: &Client,
-        left_behind: &mut Vec<String>,
     ) -> Result<String> {
-        let (key, table) = (self.key(source).await?, self.quoted());
+        let table = self.quoted();
         let in_key = || key.iter().filter_map(|name| columns.iter().find(|it| it.name == *name));
         let number = async |query: String| -> Result<i64> {
             Ok(source.driver().query_one(&query, &[]).await.map_err(explain)?.try_get(0)?)
         };
-        let clause = format!(", PRIMARY KEY ({}))", quoted_list(&key));
+        let clause = format!(", PRIMARY KEY ({}))", quoted_list(key));
         let is_usable = !key.is_empty() && in_key().all(Column::suits_a_key);
         if is_usable && let Some(time) = in_key().find(|it| it.is_time()) {
             let time = quoted_name(&time.name);
@@ -212,25 +276,24 @@ impl Table {
         if is_usable && number(count).await? <= MOST_KEYED_ROWS {
             return Ok(clause);
         }
-        if !key.is_empty() {
-            left_behind.push(format!("the key ({}) of {}", key.join(", "), self.name));
-        }
         Ok(")".into())
     }
 
     async fn create(
         &self,
         columns: &[Column],
+        key: &[String],
         (source, target): (&Client, &Client),
-        left_behind: &mut Vec<String>,
     ) -> Result<()> {
         let declared = columns.iter().map(|it| {
             let rule = if it.not_null { " NOT NULL" } else { "" };
             format!("{} {}{rule}", quoted_name(&it.name), it.new_type())
         });
         let (table, declared) = (self.quoted(), Vec::from_iter(declared).join(", "));
-        let rest = self.key_and_options(columns, source, left_behind).await?;
+        let rest = self.key_and_options(columns, key, source).await?;
         target.run(&format!("CREATE SCHEMA IF NOT EXISTS {}", quoted_name(&self.schema))).await?;
+        // A later run finds it whole, or not at all.
+        target.run("BEGIN").await?;
         target.run(&format!("CREATE TABLE {table} ({declared}{rest}")).await?;
         for Column { name, default, comment, .. } in columns {
             let column = quoted_name(name);
@@ -239,16 +302,16 @@ impl Table {
                     .run(&format!("COMMENT ON COLUMN {table}.{column} IS {}", quoted_text(text)))
                     .await?;
             }
-            if let Some(it) = default
-                && target
-                    .run(&format!("ALTER TABLE {table} ALTER {column} SET DEFAULT {it}"))
-                    .await
-                    .is_err()
-            {
-                left_behind.push(format!("DEFAULT {it} of the column {name} in {}", self.name));
+            if let Some(it) = default {
+                target.run("SAVEPOINT plain").await?;
+                let set = format!("ALTER TABLE {table} ALTER {column} SET DEFAULT {it}");
+                if target.run(&set).await.is_err() {
+                    target.run("ROLLBACK TO plain").await?;
+                }
+                target.run("RELEASE plain").await?;
             }
         }
-        Ok(())
+        target.run("COMMIT").await.map(drop)
     }
 
     async fn slices(&self, source: &Client, time: Option<&String>) -> Result<Vec<Slice>> {

@@ -49,7 +49,7 @@ impl Slice {
 pub async fn of_table(source: &Client, table: &Definition) -> Result<Vec<Slice>> {
     let query = format!(
         "SELECT window_start, shard::bigint, \"rows\"::bigint FROM system.replicas WHERE table_name = {}",
-        quoted_text(&table.name)
+        quoted_text(&table.name.listed())
     );
     let mut partitions = BTreeMap::<Time, BTreeMap<i64, u64>>::new();
     for replica in source.driver().query(&query, &[]).await.map_err(explain)? {

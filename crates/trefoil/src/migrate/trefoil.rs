@@ -7,10 +7,11 @@ use serde_json::Value;
 use trefoil_model::{FIRST_USER, cut_name};
 
 use super::copier::Transfer;
-use super::is_missing;
 use super::slices::{self, Slice};
+use super::{is_missing, keep_closed};
 use crate::client::{self, Client};
 use crate::definition::Definition;
+use crate::table_name::TableName;
 
 const VIEWS: &str = "SELECT table_schema || '.' || table_name FROM information_schema.tables
     WHERE table_type = 'VIEW' AND table_schema NOT IN ('pg_catalog', 'information_schema', 'system')
@@ -18,6 +19,11 @@ const VIEWS: &str = "SELECT table_schema || '.' || table_name FROM information_s
 const COMMENTED: &str = "SELECT DISTINCT relname FROM pg_catalog.pg_description
     JOIN pg_catalog.pg_class c ON c.oid = objoid
     JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE nspname = 'public' ORDER BY 1";
+const SECURED: &str = "SELECT relname FROM pg_catalog.pg_class
+    JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace WHERE nspname = 'public' AND relrowsecurity";
+/// What a role may do with every table is listed there too.
+const GRANTED: &str = "SELECT DISTINCT table_name FROM information_schema.table_privileges
+    WHERE grantee NOT IN ('admin', 'writer') AND (grantee <> 'reader' OR privilege_type <> 'SELECT') ORDER BY 1";
 const USE_A_BACKUP: &str =
     "only tables of readings in the schema public are copied; move this one with a backup";
 
@@ -33,6 +39,7 @@ pub fn others() -> Vec<(&'static str, String)> {
         ),
         ("the trash of the tables", "SELECT DISTINCT table_name FROM system.trash".into()),
         ("the row policies of", "SELECT DISTINCT tablename FROM pg_catalog.pg_policies".into()),
+        ("the grants on", GRANTED.into()),
         ("views", VIEWS.into()),
         ("the comments on", COMMENTED.into()),
     ]
@@ -45,6 +52,21 @@ pub fn unlisted(tables: &[Value]) -> Option<String> {
     hides_some.then(|| "grains and trash_retention, if set, which the source does not show".into())
 }
 
+/// The first release has no catalog, and none of what that would list.
+async fn names(source: &Client, query: &str) -> Result<Vec<String>> {
+    match source.run(query).await {
+        Err(error) if is_missing(&error) => Ok(Vec::new()),
+        answer => Ok(answer?.rows.into_iter().flatten().flatten().collect()),
+    }
+}
+
+/// Those of its `listed` tables that hold no materialized view's rows.
+pub async fn without_views(source: &Client, mut listed: Vec<Value>) -> Result<Vec<Value>> {
+    let views = names(source, VIEWS).await?;
+    listed.retain(|it| !views.iter().any(|view| it["table_name"] == client::without_schema(view)));
+    Ok(listed)
+}
+
 /// Makes one of `all` its tables on the target, unless it is there, and says how the rows are to be copied.
 pub async fn prepare(
     name: &str,
@@ -52,34 +74,40 @@ pub async fn prepare(
     (source, target): (&Client, &Client),
     left_behind: &mut Vec<String>,
 ) -> Result<(Transfer, Vec<Slice>)> {
-    let table = match Definition::read(source, name).await {
+    let public = &TableName::public(name);
+    let table = match Definition::read(source, public).await {
         Err(error) if name.contains('.') && all.contains(&name) && is_missing(&error) => {
             bail!(USE_A_BACKUP)
         }
         table => table?,
     };
+    ensure!(all.contains(&name), "it is a view, which must be created again");
     ensure!(!table.time.is_empty(), USE_A_BACKUP);
     check_stays_apart(name, all, target).await?;
     // A writer may fill a table that an admin has made.
-    let made = match Definition::read(target, name).await {
+    let made = match Definition::read(target, public).await {
         Ok(made) => made,
         Err(_) => {
             target.run(&table.create_statement()?).await?;
-            Definition::read(target, name).await?
+            Definition::read(target, public).await?
         }
     };
     check_same_shape(&table, &made)?;
+    if names(source, SECURED).await?.iter().any(|it| it == name) {
+        keep_closed(target, &public.quoted()).await?;
+    }
     let kept = rules_of(target, &made).await?;
     let lost = rules_of(source, &table).await?.into_iter().filter(|it| !kept.contains(it));
     left_behind.extend(lost.map(|rule| format!("{rule} in {name}")));
-    let long = table.columns.iter().chain([&table.name]).filter(|it| cut_name(it) != *it);
+    let long = table.columns.iter().chain([&table.name.own]).filter(|it| cut_name(it) != *it);
     left_behind.extend(long.map(|it| format!("more than 63 bytes of the name {it}")));
 
     let slices = slices::of_table(source, &table).await?;
     let retention = made.options.retention_seconds.map(Duration::from_secs);
+    let (key, types) = (table.columns.iter().map(|it| table.is_key(it)).collect(), table.sql_types);
     let Definition { columns, time, .. } = table;
-    let (table, selected) = (client::quoted_name(name), client::quoted_list(&columns));
-    Ok((Transfer { table, columns, selected, time, retention }, slices))
+    let (table, selected) = (public.quoted(), client::quoted_list(&columns));
+    Ok((Transfer { table, columns, types, key, selected, time, retention }, slices))
 }
 
 /// Refuses a long name by which the target would find the same table as by another of `all` the source's.
@@ -99,7 +127,7 @@ async fn check_stays_apart(name: &str, all: &[&str], target: &Client) -> Result<
 async fn rules_of(client: &Client, table: &Definition) -> Result<Vec<String>> {
     let query = format!(
         "SELECT * FROM information_schema.columns WHERE table_schema = 'public' AND table_name = {}",
-        client::quoted_text(&table.name)
+        client::quoted_text(&table.name.own)
     );
     let columns = match client.records(&query).await {
         Err(error) if is_missing(&error) => Vec::new(),

@@ -49,8 +49,15 @@ impl Pending {
         self.0.push_str(line);
         self.0.push('\n');
         // Looking at every line would take quadratic time over a long INSERT.
-        let ends = line.contains(';') && tokens(&self.0)?.last() == Some(&Token::SemiColon);
-        ends.then(|| self.finish())?
+        if !line.contains(';') && !line.contains("*/") {
+            return None;
+        }
+        let rest = self.0.split_off(end_of_statements(&self.0));
+        let request = self.finish();
+        if tokens(&rest).is_none_or(|it| !it.is_empty()) {
+            self.0 = rest;
+        }
+        request
     }
 
     /// At the end of the input, the last statement needs no semicolon.
@@ -66,6 +73,17 @@ impl Pending {
             _ => Some(Request::Sql(sql)),
         }
     }
+}
+
+/// The byte after the last semicolon outside quotations and comments, or else 0.
+fn end_of_statements(sql: &str) -> usize {
+    let mut tokens = Vec::new();
+    // A quotation or a comment that is still open leaves the tokens before it.
+    let _ = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize_with_location_into_buf(&mut tokens);
+    let Some(last) = tokens.iter().rfind(|it| it.token == Token::SemiColon) else { return 0 };
+    let (mut lines, at) = (sql.split_inclusive('\n'), last.span.start);
+    let above: usize = lines.by_ref().take(at.line as usize - 1).map(str::len).sum();
+    above + lines.flat_map(str::chars).take(at.column as usize).map(char::len_utf8).sum::<usize>()
 }
 
 /// How many statements a text has, if that can be told.
@@ -121,7 +139,8 @@ mod tests {
             ("SELECT 1;\nSELECT 2;", vec![1, 1]),
             ("SELECT\n1\n; -- done", vec![3]),
             ("SELECT 'a;\n\\q\nb';", vec![3]),
-            ("SELECT $$;\n$$; SELECT\n2;", vec![3]),
+            ("SELECT $$;\n$$; SELECT\n2;", vec![2, 2]),
+            ("SELECT 'é'; /* a\nb */\n\nSELECT 2", vec![1, 1]),
             ("-- first;\n\nSELECT /* ;\n*/ 1", vec![2]),
             ("SELECT 1 -- ;\n;", vec![2]),
         ] {

@@ -100,7 +100,8 @@ impl Shell {
             let request = match line {
                 Some(line) => pending.push(
                     str::from_utf8(&line?)
-                        .with_context(|| format!("line {number} is not UTF-8"))?,
+                        .with_context(|| format!("line {number} is not UTF-8"))?
+                        .trim_start_matches(|it| number == 1 && it == '\u{feff}'),
                 ),
                 None => pending.finish(),
             };
@@ -112,6 +113,7 @@ impl Shell {
             if outcome?.is_break() {
                 break;
             }
+            first_line = number;
         }
         Ok(())
     }

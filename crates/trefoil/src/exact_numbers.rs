@@ -1,0 +1,52 @@
+//! Finds a type of Parquet that keeps every digit of a `numeric`.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Decimal128Array, Float64Array, StringArray};
+use arrow::datatypes::DataType;
+
+/// It leaves 18 digits before the point.
+const SCALE: i8 = 20;
+
+/// The type to try for a column whose values do not fit this one.
+pub fn wider(ty: &DataType) -> DataType {
+    match ty {
+        DataType::Float64 => DataType::Decimal128(38, SCALE),
+        DataType::Decimal128(_, SCALE) => DataType::Decimal128(38, 0),
+        _ => DataType::Utf8,
+    }
+}
+
+/// The texts of a `numeric` in one of those types, if each would be read back as the same number.
+pub fn exactly(texts: &StringArray, ty: &DataType) -> Option<ArrayRef> {
+    fn each<T, A: FromIterator<Option<T>>>(
+        texts: &StringArray,
+        read: impl Fn(&str) -> Option<T>,
+    ) -> Option<A> {
+        texts.iter().map(|text| text.map_or(Some(None), |it| read(it).map(Some))).collect()
+    }
+    Some(match *ty {
+        DataType::Float64 => Arc::new(each::<_, Float64Array>(texts, double)?),
+        DataType::Decimal128(_, scale) => {
+            let decimals: Decimal128Array = each(texts, |text| decimal(text, scale as usize))?;
+            Arc::new(decimals.with_data_type(ty.clone()))
+        }
+        _ => Arc::new(texts.clone()),
+    })
+}
+
+fn parts(text: &str) -> (&str, &str) {
+    text.split_once('.')
+        .map_or((text, ""), |(whole, fraction)| (whole, fraction.trim_end_matches('0')))
+}
+
+fn double(text: &str) -> Option<f64> {
+    let is_word = text.ends_with(char::is_alphabetic);
+    text.parse::<f64>().ok().filter(|it| is_word || parts(&it.to_string()) == parts(text))
+}
+
+fn decimal(text: &str, scale: usize) -> Option<i128> {
+    let (whole, fraction) = parts(text);
+    let count = format!("{whole}{fraction:0<scale$}").parse::<i128>().ok();
+    count.filter(|it| fraction.len() <= scale && it.unsigned_abs() < 10_u128.pow(38))
+}

@@ -1,0 +1,85 @@
+"""A migration carries each table that it names, lists the rest, and destroys nothing in the target."""
+
+import json
+
+import pytest
+
+from harness import Postgres, ports
+from test_migrate import migrate
+from test_migrate_postgres import migrate as migrate_postgres
+
+WIND = "CREATE TABLE wind (time timestamptz PRIMARY KEY, speed float8); INSERT INTO wind VALUES ('2026-01-01', -9999)"
+
+
+@pytest.fixture
+def database():
+    with ports.claim() as port, Postgres(port) as server:
+
+        def run(statements):
+            with server.connect() as connection:
+                connection.execute(statements)
+            return server
+
+        yield run
+
+
+def test_a_value_that_a_client_has_corrected_in_the_target_is_kept(up):
+    source, target = up(1), up(1)
+    source.sql(WIND)
+    migrate(source, target)
+    target.sql("UPDATE wind SET speed = 12.5")
+    assert "give --overwrite" in migrate(source, target, check=False).stderr
+    assert target.value("SELECT speed FROM wind") == 12.5
+    migrate(source, target, "--overwrite")
+    assert target.value("SELECT speed FROM wind") == -9999
+
+
+def test_the_search_path_of_neither_side_counts(up):
+    source, target = up(1), up(1)
+    source.sql(f"{WIND}; CREATE SCHEMA clean; CREATE VIEW clean.wind AS SELECT * FROM public.wind WHERE speed > 0")
+    target.sql("CREATE SCHEMA clean")
+    for cluster in source, target:
+        cluster.sql("ALTER USER trefoil SET search_path = clean, public")
+    migrate(source, target)
+    assert target.value("SELECT speed FROM public.wind") == -9999
+
+
+def test_rows_that_were_closed_stay_closed_and_an_aggregate_becomes_no_table(up):
+    source, target = up(1), up(1)
+    source.sql(WIND)
+    source.sql("""CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS
+        SELECT time_bucket('1 day', time) AS day, sum(speed) FROM wind GROUP BY 1""")
+    source.sql("ALTER TABLE wind ENABLE ROW LEVEL SECURITY; GRANT INSERT ON wind TO PUBLIC")
+    assert json.loads(migrate(source, target, "--json").stdout)["not_carried"] == ["the grants on: wind", "views: public.daily"]
+    assert target.sql("SELECT table_name FROM system.tables") == [("wind",)]
+    assert target.value("SELECT relrowsecurity FROM pg_class WHERE relname = 'wind'")
+
+
+def test_every_run_lists_the_keys_and_defaults_that_the_target_lacks(database, up):
+    source = database("""CREATE DOMAIN rating AS int NOT NULL DEFAULT 2000;
+        CREATE TABLE orders (id serial PRIMARY KEY, turbine text NOT NULL, due timestamptz(3) NOT NULL,
+            since date DEFAULT '2020-03-04', kw rating, labels varchar(20)[], UNIQUE (turbine, due));
+        ALTER TABLE orders ENABLE ROW LEVEL SECURITY; ALTER DATABASE trefoil SET DateStyle = 'SQL, DMY'""")
+    target = up(1)
+    for _ in range(2):
+        assert json.loads(migrate_postgres(source, target, "--json").stdout)["not_carried"] == [
+            "the key (id) of orders",
+            "DEFAULT nextval('orders_id_seq'::regclass) of the column id in orders",
+        ]
+    target.sql("INSERT INTO orders (id, turbine, due) VALUES (1, 'T1', '2026-01-01')")
+    assert target.sql("SELECT since::text, kw FROM orders") == [("2020-03-04", 2000)]
+    assert target.value("SELECT relrowsecurity FROM pg_class WHERE relname = 'orders'")
+
+
+def test_no_table_is_left_out_for_its_name_in_silence(database, up):
+    source = database("""CREATE SCHEMA scada; CREATE TABLE scada.alarms (n int); CREATE TABLE "scada.alarms" (n int);
+        CREATE SCHEMA timescaledb_old; CREATE TABLE timescaledb_old.t AS SELECT 1 AS n""")
+    assert "two tables have this name" in migrate_postgres(source, target := up(1), check=False).stderr
+    assert target.value("TABLE timescaledb_old.t") == 1
+
+
+def test_migrate_copies_a_table_that_has_the_name_of_one_of_the_catalogs(up):
+    source, target = up(1), up(1)
+    source.sql(WIND.replace("wind", "public.pg_tables"))
+    migrate(source, target)
+    assert target.value("SELECT speed FROM public.pg_tables") == -9999
