@@ -43,18 +43,18 @@ def until_catalog_is_saved(node, table):
 
 
 def test_a_recovery_does_not_pass_over_a_survivor_that_cannot_open_its_replica(unstarted, fsyncs):
-    up = lambda nodes: unstarted(nodes).start(fsyncs.env)
-    cluster, rows, holders = start_with_one_partition(up, 5)
+    cluster, rows, holders = start_with_one_partition(lambda nodes: unstarted(nodes).start(fsyncs.env), 5)
     behind, survivor, lost = holders
     other = next(node for node in cluster.nodes if node not in holders)
     behind.kill()
     eventually(lambda: other.sql("UPDATE readings SET value = -1"))
     cluster.kill([survivor, lost])
     behind.start()
-    with fsyncs.failing(f"{survivor.data}/replicas/*", "open", errno.ENFILE):
+    with fsyncs.failing(f"{survivor.data}/replicas/*", "open list", errno.ENFILE):
         survivor.start(env=fsyncs.env)
+        wait_until(lambda: "cannot start the replica" in survivor.log(), "it has tried")
         until_serving(survivor), until_serving(behind)
-        recover(other, [lost])
+        assert recover(other, [lost]).returncode != 0
     wait_until(lambda: recover(other, [lost]).returncode == 0, "the recovery is made")
     assert eventually(lambda: other.value("SELECT count(*) FROM readings WHERE value = -1")) == len(rows)
 
@@ -182,8 +182,7 @@ def test_a_retired_disk_with_the_last_copy_of_lost_writes_is_kept(up, buffer):
     (holder.data / "catalog").write_bytes(catalog)
     holder.start()
     until_serving(holder)
-    is_kept = lambda: listing(holder.data, "former-*/kept")
-    wait_until(lambda: is_kept() or not listing(holder.data, "former-*"), "it has decided")
-    if not is_kept():
+    wait_until(lambda: listing(holder.data, "former-*/kept") or not listing(holder.data, "former-*"), "it has decided")
+    if not listing(holder.data, "former-*/kept"):
         raise StillBroken("the disk was deleted")
     assert listing(holder.data, "former-*/replicas/*/*.segment")
