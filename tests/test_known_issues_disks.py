@@ -14,6 +14,7 @@ from test_old_disks import (
     back_up,
     lose_a_write_unnoticed,
     lose_one_and_reboot_the_rest,
+    lose_writes_to_two_bad_disks,
     reboot,
     wipe,
     write_in_turn,
@@ -38,6 +39,19 @@ def expect_all_or_nothing(node, rows):
         raise StillBroken(f"{len(found)} of {len(rows)} saved rows")
 
 
+def snapshot_volume(node):
+    """As `back_up`, but the log's mark keeps its inode, as all files of a volume would."""
+    restore, mark, inode = back_up(node), node.data / "log" / "mark", node.dir / "inode"
+
+    def roll_back():
+        mark.rename(inode)
+        restore()
+        inode.write_bytes(mark.read_bytes())
+        inode.rename(mark)
+
+    return roll_back
+
+
 @known_issue("the two nodes that are up hold and hear just what they would after an honest restart")
 def test_a_disk_and_mark_that_were_copied_while_a_node_was_away_lose_no_write_while_the_third_is_down(cluster):
     lose_a_write_unnoticed(cluster)
@@ -45,16 +59,27 @@ def test_a_disk_and_mark_that_were_copied_while_a_node_was_away_lose_no_write_wh
 
 
 @known_issue("all three disks are just as they would be after a power cut that emptied one")
-def test_two_bad_disks_are_noticed_even_if_the_copy_was_made_while_the_third_node_was_away(cluster):
-    emptied, old, survivor = cluster.nodes
+def test_a_volume_that_is_rolled_back_in_a_power_cut_that_empties_another_is_noticed(cluster):
+    _, _, survivor = lose_writes_to_two_bad_disks(cluster, snapshot_volume)
+    expect_all_or_nothing(survivor, grid(10))
+
+
+@known_issue("all three disks are just as they would be had two been moved during a power cut")
+def test_two_copies_that_were_made_while_the_third_node_was_away_are_noticed(cluster):
+    *copied, survivor = cluster.nodes
     cluster.sql(readings.create())
     write_in_turn(cluster, range(5))
     survivor.kill()
-    restore = back_up(old)
+    cluster.kill(copied)
+    for node in copied:
+        shutil.copytree(node.data, node.dir / "copy")
+    for node in copied:
+        node.start()
     eventually(lambda: readings.copy(cluster, grid(range(5, 10))))
-    cluster.kill([emptied, old])
-    wipe(emptied)()
-    restore()
+    cluster.kill(copied)
+    for node in copied:
+        wipe(node)()
+        (node.dir / "copy").rename(node.data)
     reboot(cluster.nodes)
     expect_all_or_nothing(survivor, grid(10))
 

@@ -144,6 +144,50 @@ def test_a_power_cut_that_empties_one_disk_needs_no_operator(cluster):
     assert "unproven_disks" in [problem.kind for problem in problems(cluster)]
 
 
+def lose_writes_to_two_bad_disks(cluster, copy):
+    """Returns the node that has lost its disk, the one that has gone back, and the one that was away."""
+    emptied, old, survivor = cluster.nodes
+    cluster.sql(readings.create())
+    write_in_turn(cluster, range(5))
+    survivor.kill()
+    restore = copy(old)
+    eventually(lambda: readings.copy(cluster, grid(range(5, 10))))
+    cluster.kill([emptied, old])
+    wipe(emptied)()
+    restore()
+    reboot(cluster.nodes)
+    return emptied, old, survivor
+
+
+def test_a_power_cut_that_empties_one_disk_and_puts_back_a_copy_of_another_waits_for_an_operator(cluster):
+    emptied, old, survivor = lose_writes_to_two_bad_disks(cluster, back_up)
+    for _ in range(2):
+        says_what_to_do = lambda: any(f"recover --lost {emptied.number}" in it.message for it in problems(survivor))
+        wait_until(says_what_to_do, "it names the command")
+        assert_refuses(survivor)
+        old.kill()
+        old.start()
+    eventually(lambda: old.connect().close())
+    trefoil("recover", "--lost", emptied.number, "--url", survivor.url)
+    assert_all_there(cluster, grid(5))
+
+
+def test_a_disk_that_was_moved_earlier_needs_no_operator_when_a_power_cut_empties_another(cluster):
+    moved, emptied, _ = cluster.nodes
+    cluster.sql(readings.create())
+    readings.copy(cluster, grid(10))
+    wait_until((moved.data / "inode").exists, "it knows its files")
+    moved.kill()
+    original = moved.data.rename(moved.dir / "original")
+    shutil.copytree(original, moved.data)
+    reboot([moved])
+    wait_until(lambda: (moved.data / "inode").read_bytes() != (original / "inode").read_bytes(), "the copy is its own")
+    cluster.kill(cluster.nodes)
+    wipe(emptied)()
+    reboot(cluster.nodes)
+    assert_all_there(cluster, grid(10))
+
+
 def test_an_emptied_node_with_no_live_seed_finds_its_cluster_and_founds_no_rival(up):
     cluster = up(nodes=1)
     founder = cluster.node(1)

@@ -29,7 +29,7 @@
 //! without an entry that it knows to be committed.
 //!
 //! A voter whose disk is known to be gone will never report. But it is then the one bad disk, so a
-//! majority is enough.
+//! majority is enough. A member whose own files [may be a copy](crate::Options::may_be_a_copy) waits for it all the same.
 //!
 //! A survey does not notice a second old or empty disk, and a sole voter has nobody to survey. Both are left
 //! to what [peers remember](crate::lineage).
@@ -322,12 +322,16 @@ impl Doubt {
             return format!("{WHY}: waiting for most of the catalog's voters to check it");
         };
         let others = missing.iter().filter(|member| **member != me);
-        let nodes: Vec<_> = others.map(|member| format!("node {}", member.node)).collect();
+        let nodes = Vec::from_iter(others.map(|member| member.node.to_string()));
         let remedy = match self.is_marked {
-            true => "a majority will do",
-            false => "`trefoil recover --lost` ends the wait for nodes that are gone for good",
+            true => "a majority will do".into(),
+            false => format!(
+                "`trefoil recover --lost {}` ends the wait for disks that are gone for good",
+                nodes.join(",")
+            ),
         };
-        format!("{WHY} ({remedy}): waiting for a leader, or to hear from {}", nodes.join(" and "))
+        let nodes = nodes.join(" and node ");
+        format!("{WHY} ({remedy}): waiting for a leader, or to hear from node {nodes}")
     }
 }
 

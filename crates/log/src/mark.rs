@@ -16,6 +16,8 @@ use trefoil_model::{ErrorKind, MemberId, Result};
 use crate::format::read_if_present;
 use crate::membership::{member_id, raft_id};
 
+/// The name of the mark that is beside the log.
+pub const MARK: &str = "mark";
 const TMPFS_MAGIC: u32 = 0x0102_1994;
 
 /// Tells this boot of the machine from its others.

@@ -41,6 +41,8 @@ pub struct Options {
     pub mark: Option<PathBuf>,
     /// Set only on the start at which this member joined, when it cannot have forgotten anything.
     pub new_disk: bool,
+    /// Whether its files may have been copied. No survey then takes an emptied disk for the only bad one.
+    pub may_be_a_copy: bool,
     /// Whether a group's only voter waits at each start until [`Group::hold`](crate::Group::hold) lets it go.
     /// Its disk may be from before the others joined, and only the caller knows where to ask.
     pub holds_sole_voters: bool,
@@ -62,6 +64,7 @@ impl Default for Options {
             wal_bytes: 512 * MIB,
             mark: None,
             new_disk: false,
+            may_be_a_copy: false,
             holds_sole_voters: false,
             lapses: None,
         }

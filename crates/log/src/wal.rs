@@ -27,7 +27,7 @@ use crate::disk::{Batch, Disk, Record, gather};
 use crate::doubt::Reboots;
 use crate::files::{Files, catch_folder_failure, catch_unwrapped_error, purging};
 use crate::format::{check_alignment, check_format, note_format};
-use crate::mark::{Mark, boot_for};
+use crate::mark::{MARK, Mark, boot_for};
 use crate::readers::{Readers, on_own_thread};
 use crate::receipt::Receipt;
 use crate::reserve::Reserve;
@@ -171,7 +171,7 @@ impl Wal {
         }
         let is_current =
             Mark { member: me, batch: sequence, boot }.is_current(found, options.new_disk)?;
-        let beside = dir.join("mark");
+        let beside = dir.join(MARK);
         let marked = Mark::read(&beside)?.map_or(0, |mark| mark.batch);
         if sequence < marked {
             return Err(ErrorKind::Corrupt.error(format!(

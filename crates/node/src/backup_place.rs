@@ -9,7 +9,7 @@ use trefoil_model::{ErrorKind, Result};
 const NODES_FOLDERS: [&str; 6] =
     ["log", trefoil_log::SET_ASIDE, "replicas", "backups", "scratch", "former-"];
 /// The small files that it may come to have. A folder in the place of one would keep the node from starting.
-const NODES_FILES: [&str; 15] = [
+const NODES_FILES: [&str; 16] = [
     "allow-recovery",
     "apply-delay",
     "catalog",
@@ -19,6 +19,7 @@ const NODES_FILES: [&str; 15] = [
     "hosted",
     "identity",
     "lapses",
+    "inode",
     "lock",
     "recovery",
     "retired",

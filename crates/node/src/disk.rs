@@ -11,6 +11,7 @@
 //! voter         on a voter of the catalog: its state machine, as of a position in its log
 //! lapses        on such a voter: the lapses of the catalog's group that it has yet to note
 //! format        present once an upgrade is being finished: the version that its program must know
+//! inode         that of the log's mark, which tells these files from copies of them
 //! log/          the write-ahead log of all its Raft groups
 //! replicas/N/   its replica of partition N, and any checkpoint that is on its way in
 //! backups/      hard links to the files that a backup has yet to send

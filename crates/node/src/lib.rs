@@ -68,7 +68,7 @@ use crate::membership::identity::{self, Identity};
 pub use crate::membership::rejoin::{finish_retiring, trust_disk};
 use crate::membership::sole_voter::Inquiry;
 use crate::membership::suspension::Suspension;
-use crate::membership::{admit, former, found, join, reinstate, rejoin, suspension};
+use crate::membership::{admit, copied, former, found, join, reinstate, rejoin, suspension};
 use crate::net::call::Handlers;
 use crate::net::leaders::Leaders;
 use crate::net::listener::PeerListener;
@@ -218,6 +218,7 @@ async fn assemble(
     let mut log_options = trefoil_log::Options {
         mark,
         new_disk,
+        may_be_a_copy: copied::may_be_a_copy(&disk),
         holds_sole_voters: true,
         lapses: Some(Default::default()),
         ..Default::default()
@@ -249,6 +250,8 @@ async fn assemble(
         bad_sector::keep_watching(config.clone(), disk.clone(), name, log.clone(), notices);
     supervisor.spawn("the disk", watching);
     let (catalog, late_engine) = (cluster.catalog.clone(), cluster.engine.clone());
+    let (voter, local) = (cluster.reporter.voter.clone(), cluster.local.clone());
+    supervisor.spawn("the disk", copied::accept(disk.clone(), catalog.clone(), voter, local));
     let options = EngineOptions {
         memory_bytes: config.query_memory_bytes.unwrap_or(Share::Queries.bytes() as usize),
         threads: cores,

@@ -174,7 +174,9 @@ impl Member {
             let report = self.report(context);
             let doubt = self.doubt.as_mut().expect("it is surveying");
             doubt.note(context.me, report);
-            doubt.emptied.clone_from(&context.emptied);
+            if is_marked || !context.options.may_be_a_copy {
+                doubt.emptied.clone_from(&context.emptied);
+            }
             match doubt.finding() {
                 Finding::Missing(mut missing) => {
                     missing.extend(&doubt.callers);

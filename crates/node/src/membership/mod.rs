@@ -4,6 +4,7 @@
 //! disk keeps that [identity]. With a disk that cannot be trusted, it must [rejoin].
 
 pub(crate) mod admit;
+pub(crate) mod copied;
 pub(crate) mod discovery;
 pub(crate) mod former;
 pub(crate) mod found;

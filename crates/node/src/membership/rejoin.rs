@@ -28,7 +28,7 @@ use trefoil_model::{Error, ErrorKind, MemberId, NodeId, Result};
 use super::admit::{Join, Wanted};
 use super::discovery::{Introduce, superseded_by};
 use super::identity::{self, Identity};
-use super::{former, join, suspension};
+use super::{copied, former, join, suspension};
 use crate::catalog::client::{Emptied, Past};
 use crate::catalog::copy::{CatalogCopy, HOSTED};
 use crate::disk::{Disk, entries_named, exists};
@@ -40,7 +40,8 @@ const FILE: &str = "retired";
 const TELL_EVERY: Duration = Duration::from_millis(500);
 const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(500);
 const MOST_PEERS: usize = 16;
-const STATE: [&str; 7] = ["identity", "disk", "catalog", HOSTED, "voter", "log", "replicas"];
+const STATE: [&str; 8] =
+    ["identity", "disk", copied::FILE, "catalog", HOSTED, "voter", "log", "replicas"];
 /// What the next incarnation takes over, unless it cannot be read.
 const INHERITED: [&str; 1] = ["format"];
 
