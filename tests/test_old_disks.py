@@ -5,7 +5,7 @@ import re
 import shutil
 import signal
 import time
-from contextlib import contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 
 import psycopg
@@ -679,3 +679,21 @@ def test_a_cluster_restored_from_copies_waits_until_an_operator_trusts_them(clus
     for node in cluster.nodes:
         node.start()
     assert_all_there(cluster, grid(5))
+
+
+def test_an_idle_cursor_does_not_keep_an_emptied_node_from_being_rebuilt(cluster):
+    reader, other, emptied = cluster.nodes
+    cluster.sql(readings.create(shards=6))
+    cluster.sql("""INSERT INTO readings SELECT '2026-01-01'::timestamptz + i / 100 * interval '1 second', 'r',
+        (i % 100)::text, 'm', (i % 100)::text, 's', random() FROM generate_series(1, 3000000) AS i""")
+    trefoil("status", "--wait", "--url", other.url)
+    with ExitStack() as connections:
+        for layout in LAYOUTS:
+            connection = connections.enter_context(closing(reader.connect()))
+            connection.execute(f"SET trefoil.layout = '{layout}'")
+            connection.execute("BEGIN; DECLARE c CURSOR FOR SELECT * FROM readings; FETCH 10 FROM c")
+        emptied.kill()
+        wipe(emptied)()
+        emptied.start()
+        wait_until(lambda: eventually(lambda: other.value("SELECT max(incarnation) FROM system.nodes")), "it has joined")
+        wait_until(lambda: "redundancy" not in [it.kind for it in problems(other)], "it is rebuilt")

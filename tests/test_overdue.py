@@ -1,12 +1,15 @@
 """A node that has been silent for `grace` loses its votes, until it is back."""
 
+import errno
 import signal
+import time
 
 import pytest
 
 from harness import eventually, readings, trefoil, wait_until
 from harness.readings import grid
 from test_old_disks import assert_all_there, assert_refuses, back_up, problems, reboot
+from test_recovery import day, write
 
 SHARDS = 6
 
@@ -80,3 +83,32 @@ def test_if_a_survivor_fails_before_the_third_votes_again_the_cluster_waits_for_
     else:
         trefoil("recover", "--lost", 2, "--url", survivor.url)
     assert eventually(lambda: readings.read(overdue)) == sorted(grid(10))
+
+
+def test_a_restart_gives_an_overdue_node_no_grace_in_a_new_window(up):
+    cluster = lose_the_third_node(up)
+    survivors = cluster.nodes[:2]
+    cluster.kill(survivors)
+    for node in survivors:
+        node.configure(grace="1h")
+    reboot(survivors)
+    write(cluster, day(1))
+    wait_until(lambda: all(it.voter == (it.node != 3) for it in cluster.replicas()), "it has no vote there either")
+
+
+@pytest.mark.parametrize("trouble", ["full", "hung"])
+def test_a_node_keeps_its_votes_while_another_cannot_save(unstarted, fsyncs, trouble):
+    cluster = unstarted(grace="2s").start(fsyncs.env)
+    sound, useless, away = cluster.nodes
+    cluster.sql(readings.create(shards=SHARDS))
+    readings.copy(cluster, grid(5))
+    trefoil("status", "--wait", "--url", cluster.url)
+    log = f"{useless.data}/log/*"
+    with fsyncs.failing(log, "write", errno.ENOSPC) if trouble == "full" else fsyncs.hanging(log):
+        write(sound, grid(range(5, 10)))
+        away.kill()
+        # Nothing shows that its grace is over, since nothing is to come of that.
+        time.sleep(6)
+        away.start()
+        write(sound, grid(range(10, 15)))
+        assert eventually(lambda: readings.read(sound)) == sorted(grid(15))

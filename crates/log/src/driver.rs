@@ -314,6 +314,7 @@ impl Driver {
                     if is_full { "is full" } else { "has room again" }
                 );
                 self.context.health.full = is_full.then_some(0);
+                self.touched.extend(self.members.keys());
             }
             Input::HasRoom(reply) => _ = reply.send(Ok(self.context.health.has_room())),
             Input::Choked => {

@@ -40,6 +40,11 @@ impl Fences {
     /// Has the question put, and says in which round.
     pub fn ask(&mut self) -> u64 {
         self.ask = true;
+        self.upcoming()
+    }
+
+    /// The first round that has yet to leave.
+    pub fn upcoming(&self) -> u64 {
         self.round + 1
     }
 

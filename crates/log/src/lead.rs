@@ -58,8 +58,8 @@ pub(crate) struct Lead {
     pub followers: Followers,
     /// The marked members that wait to be vouched for.
     surveyors: BTreeSet<u64>,
-    /// The round of fences that the other voter must answer before the group falls to two.
-    shrink_round: Option<u64>,
+    /// The round of fences that the remaining voters must answer before a demotion, and the entry that they must have.
+    shrink_round: Option<(u64, u64)>,
     handover: Handover,
     /// Proposals that wait for a handover or a change of voters, and the fences that came after them.
     held: Vec<Request>,
@@ -251,12 +251,22 @@ impl Lead {
             let index = raft.raft_log.last_index() + 1;
             let next = roster.take(step, membership(raft));
             let next = Membership { since: index, term: self.term, ..next };
-            // If that one has just died, the demoted voter could return, commit this, and leave no majority.
-            if matches!(step, Step::Demote(_)) && next.voters.len() == 2 {
-                let round = asked.unwrap_or_else(|| self.fences.ask());
-                let mut staying = next.voters.iter().copied().map(raft_id);
-                if !staying.all(|it| it == raft.id || self.fences.has_answered(it, round)) {
-                    self.shrink_round = Some(round);
+            // Unless the rest can commit this themselves, the demoted voter could return, do so, and leave no majority.
+            if matches!(step, Step::Demote(_)) && membership(raft).swap.is_none() {
+                let (round, last) = asked.unwrap_or_else(|| (self.fences.ask(), index - 1));
+                let can_save = |voter: MemberId| {
+                    let voter = raft_id(voter);
+                    let own = (voter == raft.id).then_some(self.condition);
+                    let condition = own.or(self.followers.told_condition(voter));
+                    matched(raft, voter) >= last && condition.is_some_and(Condition::suits_a_leader)
+                };
+                if !next.has_majority(can_save) {
+                    self.shrink_round = Some((self.fences.upcoming(), last));
+                    return;
+                }
+                let has_answered = |it| it == raft.id || self.fences.has_answered(it, round);
+                if !next.has_majority(|voter| can_save(voter) && has_answered(raft_id(voter))) {
+                    self.shrink_round = Some((round, last));
                     return;
                 }
             }

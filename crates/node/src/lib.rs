@@ -383,7 +383,8 @@ async fn start_services(
         findings: reporter.findings.clone(),
     };
     supervisor.spawn("the steward", rebalancer.run());
-    supervisor.spawn("overdue voters", keep_demoting_and_promoting(local.clone(), grace));
+    supervisor
+        .spawn("overdue voters", keep_demoting_and_promoting(local.clone(), voter.clone(), grace));
     let scrub_interval = config.scrub_interval.unwrap_or(DEFAULT_SCRUB_INTERVAL);
     supervisor.spawn("the scrub", keep_scrubbing(local.clone(), leaders.clone(), scrub_interval));
     let seal_after = config.seal_after.unwrap_or(DEFAULT_SEAL_AFTER);

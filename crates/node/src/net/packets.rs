@@ -33,7 +33,8 @@ impl Outbox {
 
     fn peer(&self, node: NodeId) -> Option<Arc<Peer>> {
         let mut known = self.known.lock();
-        known.get(&node).and_then(Weak::upgrade).or_else(|| {
+        let cached = known.get(&node).and_then(Weak::upgrade);
+        cached.filter(|peer| !peer.is_forgotten.load(Relaxed)).or_else(|| {
             let peer = self.peers.peer(node).ok()?;
             known.insert(node, Arc::downgrade(&peer));
             Some(peer)

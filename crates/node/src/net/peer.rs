@@ -57,6 +57,10 @@ pub(super) struct Peer {
     pub owes_reply: AtomicBool,
     /// Whether it has replied since this was last cleared.
     pub has_replied: AtomicBool,
+    /// Whether this no longer stands for its node. A long reply may keep it alive all the same.
+    pub is_forgotten: AtomicBool,
+    /// Whether it has answered any ping.
+    pub has_ever_answered: AtomicBool,
     /// How many pings in a row have timed out.
     timeouts: AtomicU32,
     callers: [OnceLock<(TrafficClass, Caller)>; TrafficClass::COUNT],
@@ -81,6 +85,8 @@ impl Peer {
             owes_reply: false.into(),
             has_replied: false.into(),
             is_ping_wanted: false.into(),
+            is_forgotten: false.into(),
+            has_ever_answered: false.into(),
             timeouts: 0.into(),
             callers: Default::default(),
             stages: Mutex::default(),
@@ -158,6 +164,7 @@ impl Peer {
         };
         self.timeouts.store(if answer.is_err() { timeouts + 1 } else { 0 }, Relaxed);
         let reading = answer.ok().flatten();
+        self.has_ever_answered.fetch_or(reading.is_some(), Relaxed);
         let dated = reading.map(|reading| (reading, Instant::now()));
         // An answer that is found after the deadline has lain here while this process stood still. Its
         // reading is behind by as long, and would set this node's running clock back.

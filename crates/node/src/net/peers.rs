@@ -285,6 +285,11 @@ impl Peers {
         self.in_use.lock().get(&node).is_some_and(|peer| peer.is_suspect())
     }
 
+    /// Whether a node has answered since this process began to use it.
+    pub fn has_ever_answered(&self, node: NodeId) -> bool {
+        self.in_use.lock().get(&node).is_some_and(|peer| peer.has_ever_answered.load(Relaxed))
+    }
+
     /// How many failure domains this node shares with another.
     pub fn domains_shared_with(&self, node: NodeId) -> usize {
         let nodes = &self.catalog.borrow().nodes;
@@ -392,7 +397,9 @@ impl Peers {
                 return peer.clone();
             }
             let peer = Arc::new(Peer::at(entry.member, address.to_owned()));
-            in_use.insert(node, peer.clone());
+            if let Some(old) = in_use.insert(node, peer.clone()) {
+                old.is_forgotten.store(true, Relaxed);
+            }
             self.control.spawn(self.clone().keep_watching(node, Arc::downgrade(&peer)));
             peer
         });
@@ -479,6 +486,7 @@ impl Peers {
     }
 
     fn forget(&self, peer: &Arc<Peer>) {
+        peer.is_forgotten.store(true, Relaxed);
         let mut in_use = self.in_use.lock();
         if in_use.get(&peer.member.node).is_some_and(|current| Arc::ptr_eq(current, peer)) {
             in_use.remove(&peer.member.node);

@@ -8,11 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
-use trefoil_log::Roster;
+use trefoil_catalog::Partition;
+use trefoil_log::{Group, Roster};
 use trefoil_model::{MemberId, NodeId, Result};
 
 use super::Replica;
 use super::local::LocalReplicas;
+use crate::catalog::voter::Voter;
 use crate::net::peers::Peers;
 use crate::net::ping_schedule::SMALL_CLUSTER;
 
@@ -24,10 +26,13 @@ const NOTICE: Duration = Duration::from_secs(3);
 
 pub(crate) async fn keep_demoting_and_promoting(
     local: Arc<LocalReplicas>,
+    voter: Arc<Voter>,
     grace: Duration,
 ) -> Result<()> {
     let (peers, mut told) = (&local.context.peers, Vec::new());
     let (mut looked, mut pause) = (Instant::now(), ROUND);
+    let began = Instant::now();
+    let mut long_lost = BTreeSet::new();
     loop {
         tokio::time::sleep(pause).await;
         let mut silences = peers.silences();
@@ -37,6 +42,18 @@ pub(crate) async fn keep_demoting_and_promoting(
         if missed > ROUND / 2 {
             peers.excuse_silence(missed);
             continue;
+        }
+        // A restart does not begin the grace time anew for a node that has lost its votes, and not been back since.
+        long_lost.retain(|&node| peers.is_suspect(node));
+        for (node, silence) in &mut silences {
+            let is_undecided = began.elapsed() < grace && !long_lost.contains(node);
+            if is_undecided && !peers.has_ever_answered(*node) && is_demoted(*node, &local, &voter)
+            {
+                long_lost.insert(*node);
+            }
+            if long_lost.contains(node) {
+                *silence = grace;
+            }
         }
         silences.sort();
         let time_left = || silences.iter().map(|&(node, it)| (node, grace.saturating_sub(it)));
@@ -58,6 +75,20 @@ pub(crate) async fn keep_demoting_and_promoting(
         watched.for_each(|&node| _ = peers.clock(node));
         told = overdue;
     }
+}
+
+/// Whether some group has taken the vote of a node's member for its silence.
+fn is_demoted(node: NodeId, local: &LocalReplicas, voter: &Voter) -> bool {
+    let catalog = voter.copy.get();
+    let Some(member) = catalog.nodes.get(&node).map(|entry| entry.member) else { return false };
+    let only_learns = |group: &Group| group.status().borrow().learners.contains(&member);
+    let should_vote = |it: &Partition| {
+        !it.unsettled && it.replicas.iter().any(|replica| replica.member == member)
+    };
+    let has_seat = catalog.voters.contains(&member) && catalog.leaving_voters.is_empty();
+    has_seat && voter.group().is_some_and(|group| only_learns(&group))
+        || (local.running().iter())
+            .any(|it| only_learns(&it.group) && should_vote(&it.partition.lock()))
 }
 
 /// Also adds the nodes of the group's members to `fellows`.
