@@ -14,7 +14,7 @@ from harness.readings import grid
 from test_known_issues_disks import StillBroken, known_issue
 from test_old_disks import back_up, write_in_turn
 from test_recovery import day, until_whole, write
-from test_recovery_losses import problems, start_with_one_partition
+from test_recovery_losses import damage_manifest, problems, start_with_one_partition
 
 
 def recover(through, lost):
@@ -154,11 +154,9 @@ def test_a_copy_of_a_disk_does_not_take_the_address_of_its_running_node(up):
     assert eventually(lambda: readings.read(running)) == sorted(rows)
 
 
-@pytest.mark.parametrize(
-    "buffer", ["16KiB", pytest.param("64MiB", marks=known_issue("a retired disk's log is not compared"))]
-)
-def test_a_retired_disk_with_the_last_copy_of_lost_writes_is_kept(up, buffer):
-    cluster = up(buffer=buffer)
+def lose_writes_that_a_stopped_node_holds(up, is_flushed):
+    """Returns that node."""
+    cluster = up(buffer="16KiB" if is_flushed else "64MiB")
     forgetful, holder, ignorant = cluster.nodes
     cluster.sql(readings.create(shards=1))
     write_in_turn(cluster, range(2))
@@ -170,19 +168,47 @@ def test_a_retired_disk_with_the_last_copy_of_lost_writes_is_kept(up, buffer):
     eventually(lambda: readings.copy(holder, grid(2)))
     restore = back_up(forgetful, with_mark=True)
     eventually(lambda: readings.copy(holder, grid(range(2, 200))))
-    if buffer == "16KiB":
-        [replica] = [it for it in holder._cluster.replicas() if it.node == holder.number]
+    if is_flushed:
+        [replica] = [it for it in cluster.replicas() if it.node == holder.number]
         eventually(lambda: holder.sql("CHECKPOINT"))
         wait_until(lambda: sum(it["rows"] for it in cluster.inspect(replica)) >= len(grid(200)), "it has flushed")
     cluster.kill([forgetful, holder])
     restore()
     forgetful.start(), ignorant.start()
     assert eventually(lambda: readings.read(ignorant)) == sorted(grid(2))
-    damage_log(holder)
     (holder.data / "catalog").write_bytes(catalog)
+    return holder
+
+
+def damage_disk_id(node):
+    with (node.data / "disk").open("r+b") as file:
+        file.write(b"oops")
+
+
+@pytest.mark.parametrize(
+    "is_flushed, damage",
+    [
+        (True, damage_log),
+        (False, damage_disk_id),
+        pytest.param(False, damage_log, marks=known_issue("a damaged log cannot be compared")),
+    ],
+)
+def test_a_retired_disk_with_the_last_copy_of_lost_writes_is_kept(up, is_flushed, damage):
+    holder = lose_writes_that_a_stopped_node_holds(up, is_flushed)
+    damage(holder)
     holder.start()
     until_serving(holder)
     wait_until(lambda: listing(holder.data, "former-*/kept") or not listing(holder.data, "former-*"), "it has decided")
-    if not listing(holder.data, "former-*/kept"):
+    if not listing(holder.data, "former-*/kept") and not listing(holder.data, "set-aside/*.tail"):
         raise StillBroken("the disk was deleted")
-    assert listing(holder.data, "former-*/replicas/*/*.segment")
+    assert listing(holder.data, "former-*/replicas/*/*.segment") or not is_flushed
+
+
+def test_a_damaged_replica_with_the_last_copy_of_lost_writes_keeps_its_files(up):
+    holder = lose_writes_that_a_stopped_node_holds(up, is_flushed=True)
+    largest = max((it.read_bytes() for it in listing(holder.data, "replicas/*/*.segment")), key=len)
+    damage_manifest(holder.data)
+    holder.start()
+    wait_until(lambda: "has forked" in holder.log() or "copied partition" in holder.log(), "it has met its peers")
+    holder.kill()
+    assert largest in [it.read_bytes() for it in holder.data.glob("*/*/*.segment")]

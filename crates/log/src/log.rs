@@ -123,15 +123,16 @@ impl Log {
         self.ask(|reply| Input::Check(peer, heard, reply)).await
     }
 
-    /// Stands for the disk's log of a group, if that has `member` for a voter. May read the disk, on the caller's
-    /// thread.
-    pub fn fingerprint_as_voter(
-        &self,
-        group: PartitionId,
-        member: MemberId,
-    ) -> Result<Option<Fingerprint>> {
-        let record = self.wal.record(group)?.filter(|it| it.membership.voters.contains(&member));
-        let Some(Record { base, commit, last, .. }) = record else { return Ok(None) };
+    /// Whether the disk's log of a group has `member` for a voter. May read the disk, on the caller's thread.
+    pub fn has_voter(&self, group: PartitionId, member: MemberId) -> Result<bool> {
+        Ok(self.wal.record(group)?.is_some_and(|it| it.membership.voters.contains(&member)))
+    }
+
+    /// Stands for the disk's log of a group. May read the disk, on the caller's thread.
+    pub fn fingerprint(&self, group: PartitionId) -> Result<Option<Fingerprint>> {
+        let Some(Record { base, commit, last, .. }) = self.wal.record(group)? else {
+            return Ok(None);
+        };
         let position = |index| match LogIndex(index) {
             index if index <= base.index => Ok(base),
             index => self.saved_entry(group, index).map(|entry| entry.position),

@@ -40,6 +40,11 @@ impl SimulatedDisk {
         groups.map(|(&group, _)| group).collect()
     }
 
+    /// The last entry of a group that is known here to be committed, and the last that is synced.
+    pub fn ends_of(&self, group: PartitionId) -> (u64, u64) {
+        self.0.lock().groups.get(&group).map_or((0, 0), |(record, _)| (record.commit, record.last))
+    }
+
     /// A copy of all that is synced.
     pub fn copy(&self) -> Self {
         Self(self.0.lock().clone().into())

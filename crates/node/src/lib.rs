@@ -326,7 +326,8 @@ async fn start_services(
     admit::serve(catalog.clone(), inquiry.clone(), is_cloning, &mut handlers);
     let copy_rate = config.copy_rate.unwrap_or(DEFAULT_COPY_RATE);
     let context =
-        ReplicaContext::new(peers.clone(), disk.clone(), threads, cores, copy_rate).sized(config);
+        ReplicaContext::new(peers.clone(), disk.clone(), log.clone(), threads, cores, copy_rate)
+            .sized(config);
     let local = LocalReplicas::start(
         saved,
         context,

@@ -205,7 +205,7 @@ async fn a_flipped_bit_in_a_files_unchecked_header_is_damage_and_no_call_for_a_t
 }
 
 fn fingerprint(cluster: &Cluster, node: u32) -> Fingerprint {
-    cluster.logs[&node].fingerprint_as_voter(GROUP, member(node)).unwrap().unwrap()
+    cluster.logs[&node].fingerprint(GROUP).unwrap().unwrap()
 }
 
 /// Node 1 is copied while node 3 is away, so node 3 cannot know better while node 2 is away in turn.
@@ -285,7 +285,7 @@ async fn a_fork_is_noticed_by_a_member_that_came_by_checkpoint_and_has_restarted
 async fn a_follower_saves_that_its_last_entry_has_committed_although_no_other_follows() {
     let (cluster, groups, term) = Cluster::of_three(Options::default()).await;
     let last = write(&groups[0], term, 1, 10).await;
-    let saved = || cluster.logs[&2].fingerprint_as_voter(GROUP, member(2));
+    let saved = || cluster.logs[&2].fingerprint(GROUP);
     poll(|| saved().is_ok_and(|it| it.is_some_and(|it| it.committed == last))).await;
 }
 

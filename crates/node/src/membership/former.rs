@@ -11,18 +11,18 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use trefoil_catalog::{Catalog, Partition};
-use trefoil_log::{Fingerprint, Verdict};
-use trefoil_model::{Error, ErrorKind, MemberId, PartitionId, Result, Severity};
-use trefoil_store::{Owner, Reach};
+use trefoil_log::{Lane, Log, Options, SET_ASIDE, Transport, Verdict};
+use trefoil_model::{Error, ErrorKind, MemberId, NodeId, PartitionId, Result, Severity};
 
 use super::identity::Identity;
 use crate::catalog::copy::{CatalogCopy, HOSTED};
 use crate::disk::{Disk, entries_named, remove_dir_if_present};
 use crate::net::peers::Peers;
 use crate::notices::Notices;
-use crate::replica::departure::verdict_of_successors;
+use crate::replica::departure::compare_with_successors;
 use crate::replica::set_aside::paths_in;
 use crate::runtime::threads::blocking;
 
@@ -204,14 +204,18 @@ async fn discard_what_is_replaced(
     copy: &CatalogCopy,
     peers: &Arc<Peers>,
 ) -> Option<&'static str> {
-    let mut settled = copy.settled();
+    let (mut settled, mut unopened, mut log) = (copy.settled(), origin.identity, None);
     loop {
         let catalog = settled.borrow_and_update().clone();
         if let Some(now) = catalog {
             if let Some(why) = origin.doubt(own, &now) {
                 return Some(why);
             }
-            match sweep(dir, origin, &now, peers).await {
+            if let Some(identity) = unopened.take() {
+                let dir = dir.to_owned();
+                log = blocking(move || open_log(&dir, identity)).await;
+            }
+            match sweep(dir, origin, &mut log, &now, peers).await {
                 Ok(Left::Nothing) => return None,
                 Ok(Left::LostWrites) => {
                     return Some("it has saved writes that a partition has lost");
@@ -236,7 +240,13 @@ enum Left {
 }
 
 /// Deletes the replicas that have been replaced, unless one's successors lack its entries, and then the folder.
-async fn sweep(dir: &Path, origin: &Origin, now: &Catalog, peers: &Arc<Peers>) -> Result<Left> {
+async fn sweep(
+    dir: &Path,
+    origin: &Origin,
+    log: &mut Option<Arc<Log>>,
+    now: &Catalog,
+    peers: &Arc<Peers>,
+) -> Result<Left> {
     let replicas = dir.join("replicas");
     let stored = blocking(move || paths_in(&replicas)).await?;
     let mut unneeded: HashSet<PathBuf> = stored.into_iter().collect();
@@ -247,9 +257,15 @@ async fn sweep(dir: &Path, origin: &Origin, now: &Catalog, peers: &Arc<Peers>) -
             unneeded.remove(&folder);
             left = left.and(Ok(Left::Needed));
         } else if unneeded.contains(&folder) {
-            match has_lost_writes(folder.clone(), partition, peers).await {
-                Ok(true) => return Ok(Left::LostWrites),
-                Ok(false) => {}
+            match compare_with_successors(peers, partition, log.clone(), folder.clone()).await {
+                Ok((Verdict::Forked, _)) => return Ok(Left::LostWrites),
+                // It may not have heard that its last entries were committed.
+                Ok((Verdict::Has(proven), _)) if log.is_some() => {
+                    let (log, id, to) = (log.clone(), partition.id, dir.with_file_name(SET_ASIDE));
+                    blocking(move || log.map_or(Ok(()), |log| log.keep_tail(id, proven, &to)))
+                        .await?;
+                }
+                Ok(_) => {}
                 Err(error) => {
                     unneeded.remove(&folder);
                     left = Err(error);
@@ -258,6 +274,8 @@ async fn sweep(dir: &Path, origin: &Origin, now: &Catalog, peers: &Arc<Peers>) -
         }
     }
     if matches!(left, Ok(Left::Nothing)) {
+        let log = log.take();
+        blocking(move || drop(log)).await;
         unneeded = HashSet::from([dir.to_owned()]);
     }
     let mut folders = unneeded.into_iter().filter(|it| it.is_dir());
@@ -265,18 +283,19 @@ async fn sweep(dir: &Path, origin: &Origin, now: &Catalog, peers: &Arc<Peers>) -
     left
 }
 
-/// The disk's log may be why it was retired, so this goes by the last entry that the replica had flushed.
-async fn has_lost_writes(
-    folder: PathBuf,
-    partition: &Partition,
-    peers: &Arc<Peers>,
-) -> Result<bool> {
-    let owner = Owner { cluster: peers.cluster.0, partition: partition.id };
-    let flushed = match blocking(move || Reach::read(&folder, owner)).await {
-        Err(error) if error.kind == ErrorKind::Corrupt => return Ok(false),
-        reach => Fingerprint::at(reach?.position),
-    };
-    Ok(verdict_of_successors(peers, partition, flushed).await? == Verdict::Forked)
+/// An earlier disk's log, with no group running. It may be why the disk was retired, and not open.
+fn open_log(dir: &Path, identity: Identity) -> Option<Arc<Log>> {
+    struct Nowhere;
+    impl Transport for Nowhere {
+        fn send(&self, _: NodeId, _: Lane, _: &[Bytes]) {}
+    }
+    let dir = Some(dir.join("log")).filter(|dir| dir.is_dir())?;
+    let log = Log::open(&dir, identity.member, Options::default(), Arc::new(Nowhere));
+    log.inspect_err(|error| {
+        tracing::info!("only what an earlier disk had flushed can be compared: {error}")
+    })
+    .ok()
+    .map(Arc::new)
 }
 
 /// A read that fails says nothing about a file, which may yet show that its disk must be kept.
@@ -306,7 +325,7 @@ mod tests {
         let alone = after(&Catalog::default(), Change::Join(node));
         let identity = Identity::of(alone.voters[0]);
         let mut first = alone.clone();
-        first.voters.push(MemberId { node: trefoil_model::NodeId(2), incarnation: 0 });
+        first.voters.push(MemberId { node: NodeId(2), incarnation: 0 });
         let (later, recovered) = (after(&first, Change::Expire), after(&first, Change::Recover));
         let written_off = after(&recovered, Change::Repair(vec![Step::WriteOff(identity.member)]));
         let forked = Catalog { changed: Stamp(later.changed.0 + 1), ..later.clone() };

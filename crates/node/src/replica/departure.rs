@@ -1,16 +1,18 @@
-//! Keeping a replica that was replaced while it was away, if it has writes that its group has lost.
+//! The one rule for giving up a replica: its partition must show that it has the replica's entries.
 //!
-//! Members notice a fork when they compare what they have committed. One that has been removed in its absence is
-//! told nothing more, and its node would just delete it. So the node first asks the partition's new replicas.
+//! Members notice a fork when they compare what they have committed. But one that has been removed, is damaged or is
+//! on a retired disk may never do so. So its node asks the partition's other replicas before it lets the files go.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::Partition;
-use trefoil_log::{Fingerprint, Verdict};
-use trefoil_model::{ErrorKind, PartitionId, Result, Severity};
+use trefoil_log::{Fingerprint, Log, Verdict};
+use trefoil_model::{ErrorKind, LogIndex, LogPosition, PartitionId, Result, Severity};
+use trefoil_store::{Owner, Reach};
 
 use super::local::LocalReplicas;
 use super::set_aside;
@@ -36,12 +38,28 @@ pub(super) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
     });
 }
 
-/// What a partition's present replicas make of a former one's log. Fails until half of them have said.
-pub(crate) async fn verdict_of_successors(
+/// What a partition's other replicas make of one that is to be deleted or replaced, and how far that one had got.
+/// Fails until half of them have said.
+///
+/// Without a `log`, it goes by the last entry that was flushed to the `folder`.
+pub(crate) async fn compare_with_successors(
     peers: &Arc<Peers>,
     partition: &Partition,
-    former: Fingerprint,
-) -> Result<Verdict> {
+    log: Option<Arc<Log>>,
+    folder: PathBuf,
+) -> Result<(Verdict, LogPosition)> {
+    let owner = Owner { cluster: peers.cluster.0, partition: partition.id };
+    let read = move || {
+        if let Some(logged) = log.map_or(Ok(None), |log| log.fingerprint(owner.partition))? {
+            return Ok(logged);
+        }
+        match Reach::read(&folder, owner) {
+            Err(error) if error.kind != ErrorKind::Corrupt => Err(error),
+            flushed => Ok(Fingerprint::at(flushed.unwrap_or_default().position)),
+        }
+    };
+    let former = blocking(read).await?;
+    let committed = former.committed;
     let others = partition.replicas.iter().filter(|it| it.member != peers.me);
     let call = Conflicts(partition.id, former);
     let replies = join_all(others.map(|it| peers.call(it.member.node, &call))).await;
@@ -53,37 +71,33 @@ pub(crate) async fn verdict_of_successors(
         let few = "too few of its successors say that they have its entries";
         return Err(ErrorKind::Unavailable.error(few));
     }
-    Ok(verdict)
+    Ok((verdict, committed))
 }
 
 impl LocalReplicas {
-    /// Whether a replica that no longer belongs here has committed entries that its partition lacks. Fails until
-    /// a majority has said. One that stored its own demotion has been following a leader, and need not ask.
+    /// Whether a voter that no longer belongs here has committed entries that its partition lacks. Fails until
+    /// its successors have said.
     ///
-    /// Otherwise, whatever they cannot show that they have is [set aside](set_aside).
+    /// Otherwise, whatever they cannot show that they have is [set aside](set_aside). A replica without a vote
+    /// has been following a leader, and is set aside only if they differ from it.
     pub(super) async fn has_forked(&self, id: PartitionId) -> Result<bool> {
-        let (peers, log, catalog) =
-            (&self.context.peers, self.log.clone(), self.catalog.copy.get());
-        let me = peers.me;
-        let look = move || -> Result<_> {
-            let Some(partition) = catalog.partitions().find(|it| it.id == id) else {
-                return Ok(None);
-            };
-            Ok(log.fingerprint_as_voter(id, me)?.map(|own| (partition.clone(), own)))
-        };
-        let Some((partition, own)) = blocking(look).await? else { return Ok(false) };
-        let committed = own.committed;
-        let proven = match verdict_of_successors(peers, &partition, own).await? {
-            Verdict::Forked => return Ok(true),
-            Verdict::Has(index) => Some(index),
-            Verdict::Behind | Verdict::Unknown => None,
-        };
-        let (log, disk) = (self.log.clone(), self.context.disk.clone());
+        let (peers, catalog) = (&self.context.peers, self.catalog.copy.get());
+        let find = move || catalog.partitions().find(|it| it.id == id).cloned();
+        let Some(partition) = blocking(find).await else { return Ok(false) };
+        let (log, disk, me) = (self.log.clone(), self.context.disk.clone(), peers.me);
+        let folder = disk.replicas().join(id.to_string());
+        let (verdict, committed) =
+            compare_with_successors(peers, &partition, Some(log.clone()), folder).await?;
         blocking(move || {
-            if proven.is_none() {
-                set_aside::keep_folder(&disk, id, committed)?;
-            }
-            log.keep_tail(id, proven.unwrap_or_default(), &disk.set_aside()).map(|()| false)
+            let proven = match (verdict, log.has_voter(id, me)?) {
+                (Verdict::Forked, true) => return Ok(true),
+                (Verdict::Has(index), true) => index,
+                (Verdict::Forked, false) | (_, true) => {
+                    set_aside::keep_folder(&disk, id, committed).map(|()| LogIndex(0))?
+                }
+                (_, false) => return Ok(false),
+            };
+            log.keep_tail(id, proven, &disk.set_aside()).map(|()| false)
         })
         .await
     }

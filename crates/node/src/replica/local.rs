@@ -57,6 +57,7 @@ const START_PATIENCE: Duration = Duration::from_secs(1);
 pub(crate) struct ReplicaContext {
     pub(super) peers: Arc<Peers>,
     pub disk: Arc<Disk>,
+    pub(super) log: Arc<Log>,
     pub(super) sizes: trefoil_store::Options,
     pub(super) memtables: Memtables,
     pub(super) claims: super::cardinality::Claims,
@@ -90,6 +91,7 @@ impl ReplicaContext {
     pub fn new(
         peers: Arc<Peers>,
         disk: Arc<Disk>,
+        log: Arc<Log>,
         threads: &Threads,
         cores: usize,
         copy_rate: u64,
@@ -100,6 +102,7 @@ impl ReplicaContext {
         Self {
             peers,
             disk,
+            log,
             sizes: trefoil_store::Options::default(),
             memtables: Memtables::default(),
             claims: Default::default(),
@@ -401,12 +404,8 @@ impl LocalReplicas {
             at_start = None;
 
             let spares = &self.context.spares;
-            has_strays |= !spares.is_empty()
-                && spares.give_up_unwanted(
-                    &catalog,
-                    &self.context.peers,
-                    self.log.has_room().await,
-                );
+            has_strays |=
+                !spares.is_empty() && spares.give_up_unwanted(&catalog, self.log.has_room().await);
             let mut must_retry = !awaiting_retry.is_empty() || !spares.is_empty();
             let saved = settled.borrow_and_update().clone();
             if let Some(saved) = saved.filter(|_| has_strays) {

@@ -74,12 +74,16 @@ pub fn read_tail(path: &Path) -> Result<Option<Vec<(LogIndex, GivenUp)>>> {
 }
 
 /// Keeps a replica that a checkpoint is about to replace, unless its group has all of it.
-pub(super) fn keep_unless_proven(disk: &Disk, replica: &Replica) -> Result<()> {
-    let (store, status) = (&replica.store, replica.group.status().borrow().clone());
-    if !status.is_unproven && !status.is_forked {
+pub(super) fn keep_unless_proven(disk: &Disk, replica: &Replica, differs: bool) -> Result<()> {
+    let status = replica.group.status().borrow().clone();
+    if !differs && !status.is_unproven && !status.is_forked {
         return Ok(());
     }
-    let pinned = if replica.is_quarantined() { store.pin_files() } else { store.checkpoint() }?;
+    // Its manifest may not name its files.
+    if replica.is_quarantined() {
+        return keep_folder(disk, replica.id, status.last);
+    }
+    let pinned = replica.store.checkpoint()?;
     keep_files(disk, replica.id, pinned.position(), pinned.files())
 }
 

@@ -93,14 +93,7 @@ impl Spares {
     }
 
     /// Forgets those that will not be asked for, or all if the disk is full. Says whether there were any.
-    ///
-    /// One whose partition has no majority that answers may be its last copy, and stays.
-    pub(super) fn give_up_unwanted(
-        &self,
-        catalog: &Catalog,
-        peers: &Arc<Peers>,
-        has_room: bool,
-    ) -> bool {
+    pub(super) fn give_up_unwanted(&self, catalog: &Catalog, has_room: bool) -> bool {
         let mut last_hope = self.last_hope.lock();
         if catalog.partitions().any(|partition| partition.incoming.is_some()) {
             *last_hope = Some(Instant::now());
@@ -108,14 +101,7 @@ impl Spares {
         let is_too_late = last_hope.is_some_and(|it| it.elapsed() > self.grace + UNWANTED_AFTER);
         let mut kept = self.kept.lock();
         let before = kept.len();
-        let answers = |it: MemberId| {
-            peers.knows(it) && peers.clock(it.node).is_some() && !peers.is_suspect(it.node)
-        };
-        kept.retain(|_, (key, _)| {
-            let Some(partition) = catalog.partition(*key) else { return false };
-            let answering = partition.replicas.iter().filter(|it| answers(it.member));
-            (has_room && !is_too_late) || 2 * answering.count() <= partition.replicas.len()
-        });
+        kept.retain(|_, (key, _)| has_room && !is_too_late && catalog.partition(*key).is_some());
         kept.len() < before
     }
 }

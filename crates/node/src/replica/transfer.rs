@@ -18,6 +18,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use trefoil_catalog::Placement;
+use trefoil_log::Verdict;
 use trefoil_model::{Error, ErrorKind, LogIndex, LogPosition, NodeId, ReplicaState, Result, Task};
 use trefoil_resources::metrics;
 use trefoil_store::{Damage, MANIFEST_NAME, still_to_copy};
@@ -25,6 +26,7 @@ use trefoil_store::{Damage, MANIFEST_NAME, still_to_copy};
 use super::Replica;
 use super::checkpoint_source::{Fetch, LEASE_LAPSES_AFTER, LeaseCheckpoint, Renew, Wanted};
 use super::damage::Suspect;
+use super::departure::compare_with_successors;
 use super::local::ReplicaContext;
 use super::pace::Meter;
 use crate::catalog::inventories::GetDiskSummary;
@@ -254,8 +256,20 @@ impl<'a> Transfer<'a> {
         }
         let (replica, staging) = (self.replica.clone(), self.staging.clone());
         let disk = self.context.disk.clone();
+        // A repair does not wait for the group to compare its members' logs.
+        let differs = replica.is_quarantined() && {
+            let (partition, folder) =
+                (replica.partition.lock().clone(), replica.store.dir().to_owned());
+            let compared = compare_with_successors(
+                &self.context.peers,
+                &partition,
+                Some(self.context.log.clone()),
+                folder,
+            );
+            compared.await?.0 == Verdict::Forked
+        };
         let install = move || {
-            super::set_aside::keep_unless_proven(&disk, &replica)?;
+            super::set_aside::keep_unless_proven(&disk, &replica, differs)?;
             replica.store.install(&staging)
         };
         self.context.installs.run(install).await

@@ -16,8 +16,8 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use trefoil_catalog::ClusterId;
 use trefoil_catalog::{Addresses, Applicant, Catalog, disk_id_is_spent};
-use trefoil_log::{Log, SimulatedDisk, SteppedLog};
-use trefoil_model::{MemberId, NodeId, Result};
+use trefoil_log::{Log, SET_ASIDE, SimulatedDisk, SteppedLog};
+use trefoil_model::{MemberId, NodeId, PartitionId, Result};
 
 use super::checker::Checker;
 use super::network::Socket;
@@ -28,7 +28,7 @@ use crate::catalog::client::Past;
 use crate::catalog::copy::CatalogCopy;
 use crate::cluster::ClusterHandle;
 use crate::context::NodeContext;
-use crate::disk::Disk;
+use crate::disk::{Disk, entries_named};
 use crate::membership::admit::{Join, Wanted};
 use crate::membership::identity::{self, Identity};
 use crate::membership::join;
@@ -202,6 +202,20 @@ impl Machine {
         );
         // The dead process's memory is never freed, so it would hold the lock for ever.
         let _ = std::fs::remove_file(self.dir.join("lock"));
+    }
+
+    /// Panics unless another machine has as much of a partition as is committed here, or this one has set that aside.
+    pub(super) fn check_holds_no_last_copy(&self, id: PartitionId) {
+        let ends = |machine: &Self| machine.log_disk.lock().ends_of(id);
+        let (committed, _) = ends(self);
+        let is_elsewhere =
+            world().machines.iter().any(|it| it.id != self.id && ends(it).1 >= committed);
+        let kept = || entries_named(&self.dir.join(SET_ASIDE), &format!("{id}-"));
+        assert!(
+            is_elsewhere || !kept().is_empty(),
+            "node {} deletes the last copy of entry {committed} of partition {id}",
+            self.id
+        );
     }
 
     /// Loses the mark of a machine that has crashed.

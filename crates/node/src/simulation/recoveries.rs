@@ -81,6 +81,9 @@ fn period_of(catalog: &Catalog) -> Period {
 pub fn note_removal(partition: PartitionId, catalog: &Catalog) {
     if let Some(machine) = super::here() {
         REMOVED.lock().entry((machine.id, partition)).or_insert(period_of(catalog));
+        if catalog.partitions().any(|it| it.id == partition) {
+            machine.check_holds_no_last_copy(partition);
+        }
     }
 }
 
