@@ -79,7 +79,7 @@ pub(crate) async fn keep_demoting_and_promoting(
 
 /// Whether some group has taken the vote of a node's member for its silence.
 fn is_demoted(node: NodeId, local: &LocalReplicas, voter: &Voter) -> bool {
-    let catalog = voter.copy.get();
+    let catalog = local.catalog.copy.get();
     let Some(member) = catalog.nodes.get(&node).map(|entry| entry.member) else { return false };
     let only_learns = |group: &Group| group.status().borrow().learners.contains(&member);
     let should_vote = |it: &Partition| {
