@@ -275,3 +275,32 @@ def test_a_new_password_ends_an_admins_other_connections(secure):
         with pytest.raises(psycopg.Error, match="new password"):
             old.execute(f"DELETE FROM {admin.name}")
         assert len(owner.execute(f"TABLE {admin.name}").fetchall()) == 2
+
+
+STORE, REPLACE = "CREATE MATERIALIZED VIEW m AS TABLE v", "CREATE OR REPLACE VIEW v AS TABLE spare"
+GUARD = "ALTER TABLE pay ENABLE ROW LEVEL SECURITY"
+SWAP = "ALTER TABLE pay RENAME TO old; ALTER TABLE spare RENAME TO pay; DROP TABLE old CASCADE"
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        [STORE, REPLACE, GUARD],
+        [GUARD, f"{STORE}; {REPLACE}"],
+        [GUARD, f"BEGIN; {STORE}", f"other: {REPLACE}", "COMMIT"],
+        [GUARD, STORE, SWAP, "RESTORE TABLE m; RESTORE TABLE v", "ALTER TABLE pay RENAME TO old"],
+        [STORE, "DROP MATERIALIZED VIEW m", REPLACE, GUARD, "RESTORE TABLE m"],
+        [STORE, REPLACE, "ALTER TABLE m RENAME TO below", "CREATE MATERIALIZED VIEW m AS TABLE below", "REFRESH MATERIALIZED VIEW below", GUARD],
+    ],
+)
+def test_a_stored_view_is_locked_once_policies_no_longer_reach_it(secure, steps):
+    user = new_user(secure, "reader")
+    path, query = f"SET search_path = {user.name}", f"TABLE {user.name}.m"
+    with secure.connect() as admin:
+        admin.execute(f"CREATE SCHEMA {user.name}; {path}; {OTHER}; {PAY.format('spare')}; CREATE VIEW v AS TABLE pay")
+        for step in steps:
+            secure.sql(step.replace("other:", f"{path};")) if step.startswith("other:") else admin.execute(step)
+        with refused("42501"):
+            user.run("postgres", query)
+        admin.execute("ALTER TABLE m DISABLE ROW LEVEL SECURITY")
+    assert len(user.run("postgres", query)) == 2

@@ -32,13 +32,3 @@ def test_insert_alone_changes_no_stored_reading(secure):
     secure.sql(f"{TABLE.format('t')}; {insert.format(7)}; GRANT INSERT ON t TO {user.name}")
     outcome(user, insert.format(8))
     assert secure.value("SELECT value FROM t") == 7
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stored view does not record where its rows came from")
-def test_a_stored_view_goes_by_policies_that_begin_after_its_source_was_replaced(secure):
-    user = new_user(secure, "reader", node=1)
-    secure.sql("CREATE TABLE t (k text PRIMARY KEY); INSERT INTO t VALUES ('a'); CREATE VIEW v AS TABLE t")
-    secure.sql("CREATE MATERIALIZED VIEW m AS TABLE v")
-    secure.sql("CREATE OR REPLACE VIEW v AS SELECT 'b' AS k")
-    secure.sql("ALTER TABLE t ENABLE ROW LEVEL SECURITY")
-    assert outcome(user, "TABLE m") == "42501"

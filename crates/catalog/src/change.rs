@@ -146,6 +146,7 @@ impl Catalog {
         self.make(stamp, change)?;
         if let Some(before) = before {
             self.revoke_from_strangers(&before, stamp);
+            self.trace_origins(stamp);
         }
         self.reconcile_aggregates(stamp);
         self.begin_version(stamp);
@@ -368,7 +369,7 @@ impl Catalog {
             restoring: None,
             columns_added: Vec::new(),
             former_declarations: Vec::new(),
-            copy_of: None,
+            lineage: Default::default(),
         };
         Ok(Arc::make_mut(self.tables.entry(entry.id).or_insert(entry.into())))
     }

@@ -43,6 +43,8 @@ pub enum Redefinition {
     Tie(TableId, Vec<(String, TableId)>),
     /// Takes away a materialized view, which must still have this definition, for the refreshed copy with the second id, which is shown next.
     Supersede(TableId, Arc<Table>, TableId),
+    /// Changes nothing, but fails unless a table is still so. Since format 17.
+    Expect(TableId, crate::Expected),
 }
 
 impl Redefinition {
@@ -53,6 +55,7 @@ impl Redefinition {
             | Self::Drop(table)
             | Self::Edit(table, _)
             | Self::Supersede(table, ..)
+            | Self::Expect(table, _)
             | Self::Tie(table, _) => Some(*table),
             Self::CreateSchema(_) | Self::DropSchema(_) => None,
         }
@@ -75,9 +78,31 @@ impl Catalog {
                 let name = full_name(schema, name);
                 seen.tables.retain(|id, it| id == table || it.name_at(stamp) != Some(&name));
             }
+            if let Redefinition::Edit(table, _) = change {
+                seen.rewind(*table, stamp);
+            }
             let _ = seen.make_one(stamp, change);
         }
         seen
+    }
+
+    /// Forgets what has been declared of a table and its views after `stamp`, which would come before an edit at `stamp`.
+    fn rewind(&mut self, table: TableId, stamp: Stamp) {
+        let Some(name) = self.tables.get(&table).map(|it| it.table.name.clone()) else { return };
+        for entry in self.tables.values_mut().filter(|it| it.id == table || it.table.reads(&name)) {
+            let then = entry.table_as_of(stamp);
+            if Arc::ptr_eq(&then, &entry.table) {
+                continue;
+            }
+            let entry = Arc::make_mut(entry);
+            let now = Arc::make_mut(&mut entry.table);
+            now.declaration = then.declaration.clone();
+            // The transaction itself may have reserved these.
+            let added = then.columns.len()..now.columns.len();
+            Arc::make_mut(&mut now.declaration).columns.extend(added.map(|at| (at, None)));
+            entry.former_declarations = Default::default();
+            entry.columns_added.clear();
+        }
     }
 
     /// The schemas that users have made. One comes back with any table of it that is restored.
@@ -106,6 +131,14 @@ impl Catalog {
         let is_drop = |it: &Redefinition| matches!(it, Redefinition::Drop(_));
         // Views may be dropped together with what they read, in any order.
         for run in changes.chunk_by(|one, next| is_drop(one) && is_drop(next)) {
+            if matches!(
+                run[0],
+                Redefinition::Drop(_)
+                    | Redefinition::Supersede(..)
+                    | Redefinition::Edit(_, Edit::Query(..))
+            ) {
+                self.trace_origins(stamp);
+            }
             let ids = run.iter().filter(|it| is_drop(it)).filter_map(Redefinition::table);
             let live = ids.filter_map(|id| self.tables.get(&id).filter(|it| it.dropped.is_none()));
             let dropped = Vec::from_iter(live.map(|entry| entry.table.clone()));
@@ -143,6 +176,7 @@ impl Catalog {
                     ErrorKind::Conflict.error(message).with_hint("Run the statement again.")
                 })
             }
+            Redefinition::Expect(id, expected) => self.check_expected(stamp, *id, expected),
             Redefinition::Edit(_, Edit::Query(view, _)) => check_sources(Some(view)),
             Redefinition::Edit(id, Edit::Column(at, ColumnEdit::Drop)) => {
                 let table = table(id)?;
@@ -191,7 +225,7 @@ impl Catalog {
                 let entry = Arc::make_mut(self.table_mut(*table)?);
                 Arc::make_mut(&mut entry.table).trash_retention = Some(Stamp::HORIZON_LAG);
                 let first = entry.first_id();
-                Arc::make_mut(self.tables.get_mut(copy).ok_or_else(was_lost)?).copy_of =
+                Arc::make_mut(self.tables.get_mut(copy).ok_or_else(was_lost)?).lineage.copy_of =
                     Some(first);
             }
             Redefinition::Edit(table, edit) => self.edit(stamp, *table, edit)?,
@@ -200,6 +234,7 @@ impl Catalog {
             }
             Redefinition::DropSchema(name) => _ = Arc::make_mut(&mut self.schemas).remove(name),
             Redefinition::Tie(view, sources) => self.tie(stamp, *view, sources)?,
+            Redefinition::Expect(..) => {}
         }
         Ok(())
     }
@@ -213,14 +248,19 @@ impl Catalog {
     ) -> Option<&Arc<TableEntry>> {
         let own =
             self.tables.get(id).filter(|it| it.name_at(stamp).is_some() && it.first_id() == *id);
-        let entry = own.or_else(|| self.tables_at(stamp).find(|it| it.copy_of == Some(*id)))?;
+        let entry =
+            own.or_else(|| self.tables_at(stamp).find(|it| it.lineage.copy_of == Some(*id)))?;
         let read = view.query().into_iter().flat_map(|it| &it.sources);
         let mut used = read.filter(|it| it.table == *name).flat_map(|it| &it.used);
         used.all(|&at| entry.table.declared_at(at).is_some()).then_some(entry)
     }
 
     /// [Locks](Table::locked) a materialized view as it is dropped, or as a view that it reads is replaced.
+    /// From format 17 on, its [lineage](crate::Lineage) does that.
     fn lock_stored_view(&mut self, stamp: Stamp, id: TableId) -> Result<()> {
+        if self.has_format_17() {
+            return Ok(());
+        }
         // Its sources may be dropped at the same stamp.
         let named = |name: &str| {
             let entries = [stamp, Stamp(stamp.0 - 1)].map(|at| self.table_at(name, at));
@@ -275,7 +315,7 @@ impl Catalog {
 impl TableEntry {
     /// Its id, or that which it had before it was ever refreshed.
     pub fn first_id(&self) -> TableId {
-        self.copy_of.unwrap_or(self.id)
+        self.lineage.copy_of.unwrap_or(self.id)
     }
 
     /// Gives it another definition, and keeps what earlier snapshots need of the last one.

@@ -112,7 +112,7 @@ impl Catalog {
                     dropped.zip(parted).is_none_or(|(dropped, parted)| dropped < parted)
                 } else if is_from_trash {
                     // It may have taken the name before the upgrade to format 17.
-                    table.copy_of.is_none() && Some(table.created) >= was.dropped
+                    table.lineage.copy_of.is_none() && Some(table.created) >= was.dropped
                 } else {
                     continue;
                 };
@@ -144,7 +144,7 @@ impl Catalog {
     }
 }
 
-fn by_name(tables: &Tables, stamp: Stamp) -> BTreeMap<&str, &TableEntry> {
+pub(crate) fn by_name(tables: &Tables, stamp: Stamp) -> BTreeMap<&str, &TableEntry> {
     tables.values().filter_map(|it| Some((it.name_at(stamp)?, &**it))).collect()
 }
 

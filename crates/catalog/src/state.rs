@@ -125,10 +125,9 @@ pub struct TableEntry {
     /// The declarations that it has lately had, oldest first, each with the stamp at which it was replaced.
     #[serde(default, deserialize_with = "since_15")]
     pub former_declarations: Vec<(Stamp, Arc<trefoil_model::Declaration>)>,
-    /// If it is a materialized view that has been refreshed, the id that it was created with.
-    /// An earlier copy that is restored gets an id that no table has.
+    /// Where it has come from, if it is a materialized view.
     #[serde(default, deserialize_with = "since_15")]
-    pub copy_of: Option<TableId>,
+    pub lineage: crate::Lineage,
 }
 
 /// The partitions of one table for one span of time.

@@ -153,7 +153,7 @@ impl Catalog {
             self.last_id += 1;
             let first_id = TableId(self.last_id);
             let entry = Arc::make_mut(self.table_mut(id)?);
-            entry.copy_of = Some(first_id);
+            entry.lineage.copy_of = Some(first_id);
             let own = &mut Arc::make_mut(&mut Arc::make_mut(&mut entry.table).declaration).rights;
             Arc::make_mut(own).grants.retain(|it| rights.grants.contains(it));
         }
@@ -167,7 +167,7 @@ impl Catalog {
     /// The latest copy of a materialized view, if this is one that a refresh has put in the trash.
     pub(crate) fn successor_of(&self, id: TableId) -> Option<&Arc<TableEntry>> {
         let first = self.tables.get(&id).filter(|it| it.dropped.is_some())?.first_id();
-        self.tables.values().rfind(|it| it.id > id && it.copy_of == Some(first))
+        self.tables.values().rfind(|it| it.id > id && it.lineage.copy_of == Some(first))
     }
 
     /// Brings all of a table's expired windows back. They expire again after another grace period,

@@ -156,7 +156,7 @@ impl Clearance {
         // Dropped tables count too, since an earlier snapshot can read them.
         // A materialized view's earlier copies go by the rights of its latest.
         let copies = catalog.tables.values().filter(|it| it.restoring.is_none());
-        let latest = BTreeMap::from_iter(copies.filter_map(|it| Some((it.copy_of?, it))));
+        let latest = BTreeMap::from_iter(copies.filter_map(|it| Some((it.lineage.copy_of?, it))));
         let all = || {
             catalog.tables.values().map(|it| {
                 let ruling = latest.get(&it.first_id()).filter(|_| it.dropped.is_some());

@@ -57,12 +57,17 @@ pub struct Options {
 }
 
 /// Nodes restart to enter a new epoch, and whoever runs the command expects them to serve when it ends.
-async fn until_serving(url: &str) -> Result<()> {
+/// Returns the users who can then log in.
+async fn until_serving(url: &str) -> Result<Vec<String>> {
     let deadline = Instant::now() + RESTART_PATIENCE;
     loop {
-        let attempt = async { Client::connect(url).await?.run("SELECT trefoil_snapshot()").await };
+        let attempt = async {
+            let client = Client::connect(url).await?;
+            client.run("SELECT trefoil_snapshot()").await?;
+            client.run("SELECT rolname FROM pg_catalog.pg_roles WHERE rolcanlogin ORDER BY 1").await
+        };
         match attempt.await {
-            Ok(_) => return Ok(()),
+            Ok(users) => return Ok(users.rows.into_iter().flatten().flatten().collect()),
             Err(error) if Instant::now() > deadline => {
                 return Err(error.context("the recovery was made, but the node does not serve yet"));
             }
@@ -98,8 +103,13 @@ pub async fn run(
             let mut done = Vec::from_iter(answer.rows.into_iter().flatten().flatten());
             let renamed = done.iter().find_map(|line| line.strip_prefix(NEW_ID));
             // The URL may name the cluster.
-            until_serving(&options.url.replace(&before, renamed.unwrap_or(&before))).await?;
+            let url = options.url.replace(&before, renamed.unwrap_or(&before));
+            let users = until_serving(&url).await?.join(", ");
             if renamed.is_some() {
+                done.push(format!(
+                    "users, passwords and grants are as the survivors knew them, so repeat any recent \
+                     change; these can log in: {users}"
+                ));
                 done.push("clients that set trefoil.cluster need the new id".into());
             }
             done

@@ -1,6 +1,6 @@
 //! `ALTER TABLE`, `ALTER VIEW` and `COMMENT`.
 
-use trefoil_catalog::{Change, Redefinition, TableEntry, table_was_dropped};
+use trefoil_catalog::{Change, Expected, Redefinition, TableEntry, table_was_dropped};
 use trefoil_cluster::Snapshot;
 use trefoil_model::{
     Column, ColumnEdit, Declared, Edit, ErrorKind, Result, RightsEdit, TEMPORARY, Table, TableId,
@@ -55,6 +55,14 @@ impl Session {
                 changes.extend(drops(&snapshot, views.map(|it| it.id).collect(), true));
             }
             for edit in edits {
+                let expected = match edit {
+                    Edit::Move(..) => Some(Expected::Name(table.name.clone())),
+                    Edit::Column(at, _) => {
+                        table.declared_at(at).map(|it| Expected::Column(at, it.name))
+                    }
+                    _ => None,
+                };
+                changes.extend(expected.and_then(|it| snapshot.catalog.expecting(id, it)));
                 table = table.edited(&edit)?;
                 changes.push(Redefinition::Edit(id, edit));
             }

@@ -1,6 +1,6 @@
 //! `DROP TABLE`, `DROP VIEW` and `DROP SCHEMA`.
 
-use trefoil_catalog::Redefinition;
+use trefoil_catalog::{Expected, Redefinition};
 use trefoil_cluster::Snapshot;
 use trefoil_model::{ErrorKind, Namespace, Result, TableId};
 use trefoil_sql::statement::{Noun, TableName};
@@ -40,7 +40,14 @@ pub(super) fn drops(
         tables.extend(Vec::from_iter(views.filter(|view| !tables.contains(view))));
         next += 1;
     }
-    tables.into_iter().map(Redefinition::Drop).collect()
+    let expectations = tables.iter().flat_map(|&id| {
+        let table = &catalog.tables[&id].table;
+        // A view that has been replaced may no longer need what is dropped.
+        let text = table.view().filter(|_| cascade).map(|it| Expected::Text(it.text.clone()));
+        let all = [Expected::Name(table.name.clone())].into_iter().chain(text);
+        all.filter_map(move |it| catalog.expecting(id, it))
+    });
+    expectations.chain(tables.iter().copied().map(Redefinition::Drop)).collect()
 }
 
 pub(super) fn schemas(

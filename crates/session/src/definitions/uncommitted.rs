@@ -117,7 +117,9 @@ impl Uncommitted {
     }
 
     pub fn check_room_beside(&self, others: &[Redefinition]) -> Result<()> {
-        if others.is_empty() || self.len() + others.len() <= MAX_CHANGES {
+        let all = self.0.iter().map(|it| &it.0).chain(others);
+        let count = all.filter(|it| !matches!(it, Redefinition::Expect(..))).count();
+        if others.is_empty() || count <= MAX_CHANGES {
             return Ok(());
         }
         let message = format!(
@@ -140,6 +142,7 @@ impl Uncommitted {
         for change in later.0 {
             match change.0 {
                 Redefinition::Drop(table) => self.0.retain(|it| it.0.table() != Some(table)),
+                Redefinition::Expect(..) => {}
                 _ => self.0.push(change),
             }
         }
@@ -172,11 +175,11 @@ impl Uncommitted {
                 about("DROP", table, None)
             }
             Redefinition::Edit(table, _) => about("ALTER", table, None),
-            Redefinition::Tie(..) => None,
+            Redefinition::Tie(..) | Redefinition::Expect(..) => None,
             Redefinition::CreateSchema(name) => Some(format!("CREATE SCHEMA {}", quote_name(name))),
             Redefinition::DropSchema(name) => Some(format!("DROP SCHEMA {}", quote_name(name))),
         });
-        let more = (self.len() > MAX_SUMMARISED).then(|| "and more".into());
+        let more = (each.clone().count() > MAX_SUMMARISED).then(|| "and more".into());
         Vec::from_iter(each.take(MAX_SUMMARISED).chain(more)).join(", ")
     }
 }

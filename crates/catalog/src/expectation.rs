@@ -1,0 +1,52 @@
+//! What a change of definitions took for granted when its statement ran.
+//!
+//! A statement names things, and its change has their ids and positions. Others may change what the names mean before
+//! it is committed. It must then fail, or it would take what its client never named.
+
+use serde::{Deserialize, Serialize};
+use trefoil_model::{ErrorKind, Result, Stamp, TableId};
+
+use crate::{Catalog, Redefinition};
+
+/// One such thing about a table.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Expected {
+    /// It has this name. If it has been dropped, no other has.
+    Name(String),
+    /// The column at this position has this name, unless it has been dropped.
+    Column(usize, String),
+    /// It is a view with this text.
+    Text(String),
+}
+
+impl Catalog {
+    /// The change that fails unless this is still so, if every node knows such changes.
+    pub fn expecting(&self, table: TableId, expected: Expected) -> Option<Redefinition> {
+        self.has_format_17().then_some(Redefinition::Expect(table, expected))
+    }
+
+    pub(crate) fn check_expected(
+        &self,
+        stamp: Stamp,
+        id: TableId,
+        expected: &Expected,
+    ) -> Result<()> {
+        let live = self.tables.get(&id).filter(|it| it.dropped.is_none()).map(|it| &it.table);
+        let (holds, name) = match (expected, live) {
+            (Expected::Name(name), _) => {
+                (self.table_at(name, stamp).map(|it| it.id) == live.map(|_| id), name)
+            }
+            (Expected::Column(at, name), Some(table)) => {
+                (table.declared_at(*at).is_none_or(|it| it.name == *name), name)
+            }
+            (Expected::Text(text), Some(table)) => {
+                (table.view().is_some_and(|it| it.text == *text), &table.name)
+            }
+            (_, None) => return Ok(()),
+        };
+        let message = format!("\"{name}\" was renamed, replaced or refreshed meanwhile");
+        holds
+            .then_some(())
+            .ok_or_else(|| ErrorKind::Conflict.error(message).with_hint("Run it again."))
+    }
+}

@@ -1,0 +1,104 @@
+//! Where a materialized view has come from.
+//!
+//! Policies reach it through the names in its query. But it keeps its rows when it is dropped, or when a view that it
+//! reads is replaced, and those names then lead elsewhere. So it remembers every table that they have led to. If
+//! one that they no longer lead to has row security, or ever gets it, so does the view, which leaves it to admins.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use trefoil_model::{Stamp, TableId};
+
+use crate::reunion::by_name;
+use crate::{Catalog, TableEntry};
+
+/// The default is that of any other table.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Stored", into = "Stored")]
+pub struct Lineage {
+    /// If it has been refreshed, the id that it was created with. An earlier copy that is restored gets an id that no table has.
+    pub copy_of: Option<TableId>,
+    /// The [first ids](TableEntry::first_id) of the tables whose rows may count in it. Since format 17.
+    origins: BTreeSet<TableId>,
+}
+
+/// The first two are an `Option`, as format 15 has it.
+#[derive(Serialize, Deserialize)]
+enum Stored {
+    First,
+    CopyOf(TableId),
+    Traced(Option<TableId>, BTreeSet<TableId>),
+}
+
+impl From<Stored> for Lineage {
+    fn from(stored: Stored) -> Self {
+        match stored {
+            Stored::First => Self::default(),
+            Stored::CopyOf(first) => Self { copy_of: Some(first), ..Self::default() },
+            Stored::Traced(copy_of, origins) => Self { copy_of, origins },
+        }
+    }
+}
+
+impl From<Lineage> for Stored {
+    fn from(Lineage { copy_of, origins }: Lineage) -> Self {
+        match origins.is_empty() {
+            true => copy_of.map_or(Self::First, Self::CopyOf),
+            false => Self::Traced(copy_of, origins),
+        }
+    }
+}
+
+impl Catalog {
+    /// Notes what each materialized view's names lead to now, and locks those that policies no longer reach.
+    pub(crate) fn trace_origins(&mut self, stamp: Stamp) {
+        let views =
+            Vec::from_iter(self.tables.values().filter(|it| it.table.materialized().is_some()));
+        if views.is_empty() || !self.has_format_17() {
+            return;
+        }
+        let guarded =
+            self.tables.values().filter(|it| it.table.declaration.rights.has_row_security);
+        let guarded = BTreeSet::from_iter(guarded.map(|it| it.first_id()));
+        let (named, mut changes) = (by_name(&self.tables, stamp), Vec::new());
+        for view in views {
+            let reached =
+                if view.dropped.is_none() { behind(view, &named) } else { BTreeMap::new() };
+            let mut origins = view.lineage.origins.clone();
+            origins
+                .extend(reached.keys().chain(reached.values().flat_map(|it| &it.lineage.origins)));
+            // The names of one that awaits its commit do not follow renames yet.
+            let escapes = |id: &TableId| {
+                view.restoring.is_none() && guarded.contains(id) && !reached.contains_key(id)
+            };
+            // They are forgotten, so that an admin can unlock it.
+            let must_lock = origins.extract_if(.., escapes).count() > 0;
+            if must_lock || origins != view.lineage.origins {
+                changes.push((view.id, origins, must_lock));
+            }
+        }
+        for (id, origins, must_lock) in changes {
+            let view = Arc::make_mut(self.tables.get_mut(&id).expect("it has just been found"));
+            view.lineage.origins = origins;
+            if must_lock {
+                let declaration = Arc::make_mut(&mut Arc::make_mut(&mut view.table).declaration);
+                Arc::make_mut(&mut declaration.rights).has_row_security = true;
+            }
+        }
+    }
+}
+
+/// All that a view reads, through any other views, by their first ids.
+fn behind<'a>(
+    view: &'a TableEntry,
+    named: &BTreeMap<&str, &'a TableEntry>,
+) -> BTreeMap<TableId, &'a TableEntry> {
+    let (mut next, mut reached) = (vec![view], BTreeMap::new());
+    while let Some(view) = next.pop() {
+        let sources = view.table.query().into_iter().flat_map(|it| &it.sources);
+        let tables = sources.filter_map(|it| named.get(&*it.table).copied());
+        next.extend(tables.filter(|it| reached.insert(it.first_id(), *it).is_none()));
+    }
+    reached
+}

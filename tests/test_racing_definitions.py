@@ -1,0 +1,62 @@
+"""Definitions that overlap have the outcome of some order of them, or one fails and changes nothing."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import test_identities
+from test_identities import rows
+from test_users import refused
+
+db = test_identities.db
+
+
+@pytest.fixture
+def other(db, shared_cluster):
+    with shared_cluster.connect() as connection:
+        connection.execute(f"SET search_path = {db.first}, {db.second}")
+        yield connection
+
+
+@pytest.mark.parametrize(
+    ("waiting", "meanwhile", "kept"),
+    [
+        ("DROP TABLE t CASCADE", "ALTER TABLE t RENAME TO live", "SELECT k FROM live"),
+        ("DROP SCHEMA {first} CASCADE", "ALTER TABLE t SET SCHEMA {second}", "SELECT k FROM t"),
+        ("ALTER TABLE t DROP spare", "ALTER TABLE t RENAME spare TO kept", "SELECT kept FROM t"),
+        ("ALTER TABLE t RENAME TO a", "ALTER TABLE t RENAME TO b", "SELECT k FROM b"),
+        ("DROP TABLE t CASCADE", "CREATE OR REPLACE VIEW v AS SELECT 1 AS k", "TABLE v"),
+        ("DROP MATERIALIZED VIEW m", "REFRESH MATERIALIZED VIEW m", "TABLE m"),
+    ],
+)
+def test_a_commit_fails_if_a_name_has_another_meaning(db, other, waiting, meanwhile, kept):
+    db.execute("CREATE TABLE t AS SELECT 1 AS k, 1 AS spare; CREATE VIEW v AS SELECT k FROM t")
+    db.execute("CREATE MATERIALIZED VIEW m AS SELECT k FROM t")
+    db.execute("BEGIN")
+    db.execute(waiting.format(first=db.first))
+    other.execute(meanwhile.format(second=db.second))
+    with refused("40001"):
+        db.execute("COMMIT")
+    assert rows(db, kept) == [(1,)]
+
+
+def test_columns_that_are_added_at_once_get_their_own_defaults(db, other):
+    with ThreadPoolExecutor(2) as pool:
+        for at in range(15):
+            db.execute(f"CREATE TABLE t{at} (k int PRIMARY KEY)")
+            add = f"ALTER TABLE t{at} ADD {{0}} int, ALTER {{0}} SET DEFAULT {{1}}"
+            for it in [pool.submit(db.execute, add.format("x", 1)), pool.submit(other.execute, add.format("y", 2))]:
+                it.result()
+    query = f"SELECT DISTINCT column_name, column_default FROM information_schema.columns WHERE table_schema = '{db.first}'"
+    assert dict(found := rows(db, query)) == {"k": None, "x": "1", "y": "2"} and len(found) == 3
+
+
+@pytest.mark.parametrize("meanwhile", ["COMMENT ON TABLE t IS 'a'", "COMMENT ON VIEW w IS 'a'", "ALTER TABLE t ADD theirs int"])
+def test_a_repeatable_read_keeps_its_own_alterations(db, other, meanwhile):
+    db.execute("CREATE TABLE t AS SELECT 1 AS k, 10 AS v, 20 AS fixed; CREATE VIEW w AS SELECT k FROM t")
+    db.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+    db.execute("ALTER TABLE t DROP v; ALTER TABLE t RENAME fixed TO v; ALTER TABLE t ADD own int; ALTER TABLE t RENAME TO u")
+    assert rows(db, "TABLE u") == [(1, 20, None)]
+    other.execute(meanwhile)
+    assert rows(db, "SELECT * FROM u, w") == [(1, 20, None, 1)]
+    db.execute("COMMIT")
