@@ -10,13 +10,14 @@ use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use tonic::transport::Channel;
 use trefoil_catalog::{Catalog, Change, Partition, own_shortcoming};
+use trefoil_cluster::turnstile::{Hold, Turnstile};
 use trefoil_cluster::{
     Cluster, MonitorRequest, NodeReport, NodeStatus, QueriesRequest, QueryReport, Snapshot,
     StaleReadLease, StaleSnapshot,
 };
 use trefoil_model::{
-    Error, ErrorKind, Gathered, NodeId, PartitionId, ReplicaAudit, Result, Saved, SnapshotId,
-    Stamp, Table, TableId, Threshold, format,
+    Author, Error, ErrorKind, Gathered, NodeId, PartitionId, ReplicaAudit, Result, Saved,
+    SnapshotId, Stamp, Table, TableId, Threshold, format,
 };
 use trefoil_resources::metrics;
 use trefoil_router::Class;
@@ -49,6 +50,7 @@ pub(crate) struct ClusterHandle {
     pub leaders: Arc<Leaders>,
     pub local: Arc<LocalReplicas>,
     pub writer: Arc<Writer>,
+    pub turnstile: Arc<Turnstile>,
     pub stale_snapshots: Arc<StaleSnapshots>,
     pub engine: Arc<LateEngine>,
     pub reporter: Arc<Reporter>,
@@ -111,10 +113,7 @@ impl Cluster for ClusterHandle {
 
     fn last_write(&self, partitions: &[PartitionId], stamp: Stamp) -> Stamp {
         let watermarks = self.catalog.watermarks.read();
-        let last = |&partition: &PartitionId| match watermarks.threshold(partition, stamp) {
-            Threshold::Write(last) | Threshold::Stamp(last) => last,
-            Threshold::Fence(_) => stamp,
-        };
+        let last = |&partition: &PartitionId| watermarks.last_write(partition).min(stamp);
         partitions.iter().map(last).max().unwrap_or_default()
     }
 
@@ -157,6 +156,23 @@ impl Cluster for ClusterHandle {
 
     fn change(&self, change: Change) -> BoxFuture<'_, Result<()>> {
         Box::pin(self.catalog.change(change))
+    }
+
+    fn replace(
+        &self,
+        change: Change,
+        author: Author,
+        tables: Vec<(TableId, Stamp)>,
+    ) -> BoxFuture<'_, Result<()>> {
+        Box::pin(self.change_unless_written(change, author, tables))
+    }
+
+    fn turnstile(&self) -> Arc<Turnstile> {
+        self.turnstile.clone()
+    }
+
+    fn hold_back(&self, hold: Hold) -> BoxFuture<'_, ()> {
+        Box::pin(self.spread_hold(hold))
     }
 
     fn spread_catalog(&self) -> BoxFuture<'_, ()> {
