@@ -269,7 +269,7 @@ def test_a_recovery_without_a_majority_takes_the_password_and_the_nodes_own_fold
     recover = ["recover", "--lost", "2,3", "--url", survivor.url, "--data-dir"]
 
     assert f"--data-dir {survivor.data}" in trefoil(*recover, lost[0].data, check=False).stderr
-    trefoil(*recover, survivor.data)
+    assert "these can log in: trefoil" in trefoil(*recover, survivor.data).stdout
     assert eventually(lambda: survivor.value("SELECT trefoil_snapshot()"))
     assert not list(cluster.dir.glob("node-*/data/allow-recovery"))
 

@@ -35,7 +35,7 @@ def test_a_commit_fails_if_a_name_has_another_meaning(db, other, waiting, meanwh
     db.execute("BEGIN")
     db.execute(waiting.format(first=db.first))
     other.execute(meanwhile.format(second=db.second))
-    with refused("40001"):
+    with refused("42703" if "spare" in waiting else "42P01"):
         db.execute("COMMIT")
     assert rows(db, kept) == [(1,)]
 

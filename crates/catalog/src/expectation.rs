@@ -44,9 +44,12 @@ impl Catalog {
             }
             (_, None) => return Ok(()),
         };
+        // With these kinds, a statement that is no part of a transaction is decided again.
+        let kind = match expected {
+            Expected::Column(..) => ErrorKind::UndefinedColumn,
+            _ => ErrorKind::UndefinedTable,
+        };
         let message = format!("\"{name}\" was renamed, replaced or refreshed meanwhile");
-        holds
-            .then_some(())
-            .ok_or_else(|| ErrorKind::Conflict.error(message).with_hint("Run it again."))
+        holds.then_some(()).ok_or_else(|| kind.error(message).with_hint("Run it again."))
     }
 }
