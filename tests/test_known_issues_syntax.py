@@ -1,7 +1,6 @@
 """Rare forms that are known to go otherwise than in PostgreSQL. docs/known-issues.md describes them."""
 
 import pytest
-from psycopg.errors import BadCopyFileFormat
 from psycopg.pq import DiagnosticField
 
 from differential.verdict import DIFFERENT, Failure, judge, reply
@@ -31,15 +30,6 @@ def compare(cluster, postgres, sql):
 )
 def test_a_rare_form_of_syntax_is_answered_or_refused_as_unsupported(shared_cluster, postgres, sql):
     compare(shared_cluster, postgres, sql)
-
-
-@pytest.mark.xfail(strict=True, raises=BadCopyFileFormat, reason="the CR is taken for a part of the line's end")
-def test_a_line_of_text_may_end_in_an_escaped_cr(shared_cluster):
-    with shared_cluster.connect() as connection:
-        connection.execute("CREATE TABLE notes (time timestamptz PRIMARY KEY, note text) WITH (shards = 1)")
-        with connection.cursor().copy("COPY notes FROM STDIN") as copy:
-            copy.write(b"2026-10-07\ta\\\r\n")
-        assert connection.execute("SELECT note FROM notes").fetchone() == ("a\r",)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the subscript is refused before the array's type is")

@@ -5,7 +5,7 @@
 use std::time::Instant;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
-use arrow::datatypes::{DataType, Float64Type};
+use arrow::datatypes::{DataType, Field, Float64Type};
 use datafusion::common::ScalarValue;
 use trefoil_cluster::Answer;
 use trefoil_model::{Error, ErrorKind, Result};
@@ -49,15 +49,28 @@ pub(crate) fn declared(parameters: &[ScalarValue]) -> Vec<Option<DataType>> {
 }
 
 /// The engine holds an `oid` and a `numeric` in two of Arrow's types by which a client means something else.
+pub(crate) fn unambiguous(ty: &DataType) -> DataType {
+    use DataType::*;
+    let item = |it: &Field| it.clone().with_data_type(unambiguous(it.data_type())).into();
+    match ty {
+        UInt32 => Int64,
+        LargeBinary => Binary,
+        Dictionary(keys, values) => Dictionary(keys.clone(), unambiguous(values).into()),
+        List(it) => List(item(it)),
+        LargeList(it) => LargeList(item(it)),
+        FixedSizeList(it, size) => FixedSizeList(item(it), *size),
+        other => other.clone(),
+    }
+}
+
+/// The same for one parameter, which needs no dictionary, and only one kind of list.
 fn as_meant(ty: DataType) -> DataType {
     match ty {
-        DataType::UInt32 => DataType::Int64,
-        DataType::LargeBinary => DataType::Binary,
         DataType::Dictionary(_, values) => as_meant(*values),
         DataType::List(item) | DataType::LargeList(item) | DataType::FixedSizeList(item, _) => {
             DataType::new_list(as_meant(item.data_type().clone()), true)
         }
-        other => other,
+        other => unambiguous(&other),
     }
 }
 
@@ -165,9 +178,13 @@ impl<'a> Repeated<'a> {
     }
 
     /// Saves what is left unless there was a `failure`, and returns the number of rows written in all.
-    pub async fn finish(self, failure: Option<Error>) -> Result<usize> {
+    pub async fn finish(
+        self,
+        failure: Option<Error>,
+        time_out: impl Future<Output = Error>,
+    ) -> Result<usize> {
         let outcome = match failure {
-            None => self.session.save_batch().await,
+            None => supervise(self.session.save_batch(), time_out).await,
             Some(error) => Err(error),
         };
         match (outcome, self.saved) {

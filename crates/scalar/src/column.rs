@@ -46,7 +46,10 @@ pub(crate) fn conform(array: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     match (array.data_type(), to) {
         (from, to) if from == to => Ok(array.clone()),
         (DataType::Null, _) => Ok(new_null_array(to, array.len())),
-        (DataType::Dictionary(_, values), _) if !values.is_string() => {
+        // Arrow's cast to views would make empty texts of the nulls among a dictionary's values.
+        (DataType::Dictionary(_, values), _)
+            if !values.is_string() || array.as_any_dictionary().values().null_count() > 0 =>
+        {
             conform(&cast(array, values)?, to)
         }
         (DataType::LargeList(item) | DataType::FixedSizeList(item, _), _) => {

@@ -8,6 +8,51 @@ use trefoil_cluster::Settings;
 use trefoil_model::{DateOrder, Result};
 use trefoil_sql::failure::from_datafusion;
 use trefoil_sql::literal;
+use trefoil_sql::statement::{Command, Noun, Plain, Statement, Values};
+
+use crate::Session;
+
+impl Session {
+    /// For each of a statement's parameters, the scale of the column of numerics that it is stored in, if any.
+    pub async fn parameter_scales(
+        &self,
+        statement: &Statement,
+        types: &[DataType],
+    ) -> Result<Vec<Option<i32>>> {
+        let mut scales = vec![None; types.len()];
+        let assigned;
+        let (table, names, values) = match &*statement.0 {
+            _ if !types.contains(&DataType::LargeBinary) => return Ok(scales),
+            Command::InsertValues(target, values) => {
+                (&target.table, Vec::from_iter(&target.columns), values)
+            }
+            Command::Modify(update) if !update.assignments.is_empty() => {
+                let pairs = update.assignments.iter();
+                let (names, texts): (_, Vec<_>) =
+                    pairs.map(|(name, text)| (name, text.as_deref().unwrap_or("DEFAULT"))).unzip();
+                assigned = Values::of_row(&texts)?;
+                (&update.table, names, &assigned)
+            }
+            _ => return Ok(scales),
+        };
+        let entry = self.find_as(&self.fresh_snapshot().await?, table, Some(Noun::Table))?;
+        let columns = entry.table.declared();
+        values.for_each(|cell| {
+            let column = match names.get(cell.position) {
+                Some(&name) => columns.iter().find(|it| it.1.name == *name),
+                None => columns.get(cell.position),
+            };
+            if let Some((_, column)) = column
+                && let Some(&Plain::Parameter(index)) = cell.plain_as(&column.ty)
+                && let Some(scale) = scales.get_mut(index)
+            {
+                *scale = column.ty.modifiers.get(1).copied().max(*scale);
+            }
+            Ok(())
+        })?;
+        Ok(scales)
+    }
+}
 
 /// Converts each parameter as a cast in a query would. Arrow's own casts have other rules, and work in UTC.
 pub(super) fn coerce(

@@ -2,6 +2,7 @@
 //!
 //! Each call is a connection of its own, whose settings come as its headers.
 
+mod asked;
 mod auth;
 mod coalesce;
 mod frames;

@@ -8,7 +8,7 @@ use std::pin::pin;
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
+use arrow::datatypes::{DataType, Schema, SchemaRef};
 use arrow_flight::FlightData;
 use bytes::Bytes;
 use datafusion::common::ScalarValue;
@@ -22,9 +22,10 @@ use trefoil_resources::Share;
 use trefoil_session::{Budget, Reservation, Session};
 use trefoil_sql::statement::{Statement, number_placeholders};
 
+use super::asked;
 use super::ipc::{Decoded, Decoder};
 use super::meter::Arrival;
-use super::results::{answer_schema, portable_type};
+use super::results::answer_schema;
 use crate::standalone::{self, Effect, Repeated};
 use crate::{MAX_MESSAGE_BYTES, message_too_large, supervise, unless_silent};
 
@@ -113,8 +114,11 @@ impl Handle {
         let declared = rows.first().map(|row| standalone::declared(row)).unwrap_or_default();
         let signature =
             supervise(session.prepare(&statement, &declared), session.time_out()).await?;
-        let field = |(n, ty)| Field::new(format!("${n}"), parameter_type(ty), true);
-        let parameters = Schema::new(Vec::from_iter((1..).zip(&signature.parameters).map(field)));
+        let scales = session.parameter_scales(&statement, &signature.parameters);
+        let scales = supervise(scales, session.time_out()).await?;
+        let fields = signature.parameters.iter().zip(scales).enumerate();
+        let fields = fields.map(|(at, (ty, scale))| asked::field(at + 1, ty, scale));
+        let parameters = Schema::new(Vec::from_iter(fields));
         Ok((parameters, signature.schema.map(|schema| answer_schema(&schema))))
     }
 
@@ -148,6 +152,7 @@ impl Handle {
         messages: impl Stream<Item = Result<Arrival>>,
     ) -> Result<usize> {
         let (statement, time_out) = (self.statement()?, session.time_out());
+        let for_the_rest = session.time_out();
         let mut repeated = Repeated::new(session, &statement)?;
         // It may cover the last rows, until they are saved.
         let mut memory = INFLATED.reservation();
@@ -168,7 +173,7 @@ impl Handle {
                 match decoder.decode(message)? {
                     Decoded::Schema(sent) => schema = sent,
                     Decoded::Batch(batch, _) if batch.num_columns() > 0 => {
-                        let mut row = 0;
+                        let (batch, mut row) = (asked::as_needed(batch)?, 0);
                         while row < batch.num_rows() {
                             repeated.push(values(&batch, row)?).await?;
                             row += 1 + repeated.repeat(&batch, row + 1).await?;
@@ -185,7 +190,7 @@ impl Handle {
             if schema.fields().is_empty() { repeated.push(Vec::new()).await } else { Ok(()) }
         };
         let failure = supervise(push_all, time_out).await.err();
-        repeated.finish(failure).await
+        repeated.finish(failure, for_the_rest).await
     }
 
     /// The first two rows of parameters at most, which is enough to tell whether there is just one.
@@ -195,23 +200,13 @@ impl Handle {
         for message in &self.parameters {
             reserve(&mut memory, decoder.bytes_with(message)).await?;
             if let Decoded::Batch(batch, _) = decoder.decode(message.clone())? {
+                let batch = asked::as_needed(batch)?;
                 for row in 0..batch.num_rows().min(2 - rows.len()) {
                     rows.push(values(&batch, row)?);
                 }
             }
         }
         Ok((rows, memory))
-    }
-}
-
-/// The type in which a client is asked for a parameter, though it may send another. The JDBC driver sends a time as a
-/// count of milliseconds whatever unit it is asked for.
-fn parameter_type(ty: &DataType) -> DataType {
-    match ty {
-        DataType::Timestamp(_, zone) => DataType::Timestamp(TimeUnit::Millisecond, zone.clone()),
-        DataType::Time64(_) => DataType::Time32(TimeUnit::Millisecond),
-        DataType::List(item) => DataType::new_list(parameter_type(item.data_type()), true),
-        other => portable_type(other),
     }
 }
 

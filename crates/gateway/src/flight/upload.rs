@@ -2,12 +2,15 @@
 
 use std::pin::pin;
 
+use arrow::array::RecordBatch;
+use arrow::compute::cast;
 use futures::{Stream, TryStreamExt};
-use trefoil_model::Result;
+use trefoil_model::{ErrorKind, Result};
 use trefoil_session::{Ingest, Session};
 
 use super::ipc::{Decoded, Decoder};
 use super::meter::Arrival;
+use crate::standalone::unambiguous;
 use crate::unless_silent;
 
 /// Returns the number of rows.
@@ -30,7 +33,9 @@ pub(super) async fn save(
         let Arrival::Whole(data) = arrival else { continue };
         match (decoder.decode(data)?, &mut ingest) {
             (Decoded::Schema(schema), _) => ingest = Some(session.ingest(table, &schema).await?),
-            (Decoded::Batch(batch, bytes), Some(ingest)) => ingest.append(&batch, bytes).await?,
+            (Decoded::Batch(batch, bytes), Some(ingest)) => {
+                ingest.append(&as_meant(batch)?, bytes).await?
+            }
             _ => {}
         }
     }
@@ -38,4 +43,16 @@ pub(super) async fn save(
         Some(ingest) => ingest.finish().await,
         None => Ok(0),
     }
+}
+
+fn as_meant(batch: RecordBatch) -> Result<RecordBatch> {
+    if batch.columns().iter().all(|it| unambiguous(it.data_type()) == *it.data_type()) {
+        return Ok(batch);
+    }
+    let columns = batch.columns().iter();
+    let columns = columns.map(|it| Ok(("", cast(it, &unambiguous(it.data_type()))?, true)));
+    columns
+        .collect::<Result<Vec<_>, _>>()
+        .and_then(RecordBatch::try_from_iter_with_nullable)
+        .map_err(|error| ErrorKind::BadData.error(error.to_string()))
 }

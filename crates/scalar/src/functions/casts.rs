@@ -2,6 +2,7 @@
 //! [`Type::coercion`] says which exist. One that reads dates in another order than the usual has that at
 //! the end of its name, so that it means the same on any node.
 
+use arrow::datatypes::IntervalMonthDayNano;
 use trefoil_model::{ErrorKind, Result, cut_name};
 
 use super::{Table, named};
@@ -125,7 +126,8 @@ pub fn assign(
             ErrorKind::DatatypeMismatch.error(format!("its type is {to}, and this is {from}"))
         );
     }
-    Ok(match (convert(value, from, to, style)?, modifiers) {
+    check_range(value, from)?;
+    let assigned = match (convert(value, from, to, style)?, modifiers) {
         (Value::Numeric(it), &[precision, scale]) => {
             with_precision(&it, precision.into(), scale.into())?
         }
@@ -143,7 +145,28 @@ pub fn assign(
                 .into()
         }
         (other, _) => other,
-    })
+    };
+    check_range(&assigned, to).map(|()| assigned)
+}
+
+/// Fails unless a value is one of its type's. Arrow and the binary formats have room for others, and so has a [`Value`].
+fn check_range(value: &Value, ty: Type) -> Result<()> {
+    match (value, ty) {
+        (Value::Array(items), Type::Array(ty)) => {
+            items.iter().try_for_each(|it| check_range(it, *ty))
+        }
+        (&Value::Interval(it), _) => IntervalMonthDayNano::try_from(it).map(drop),
+        (&Value::Int(it), Type::Int2) if i16::try_from(it).is_err() => Err(out_of_range(ty)),
+        (&Value::Int(it), Type::Int4) if i32::try_from(it).is_err() => Err(out_of_range(ty)),
+        (&Value::Int(it), Type::Time) if !(0..=DAY).contains(&it) => {
+            Err(time::out_of_range("time"))
+        }
+        (&Value::Int(it), Type::Date) if time::is_finite(it) => time::checked_date(it).map(drop),
+        (&Value::Int(it), Type::Timestamp | Type::Timestamptz) if time::is_finite(it) => {
+            time::checked_timestamp(it.into()).map(drop)
+        }
+        _ => Ok(()),
+    }
 }
 
 /// A decimal that took 17 digits to write has been rounded on the way, as 0.1 + 0.2 has. Its first

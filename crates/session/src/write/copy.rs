@@ -4,6 +4,7 @@
 
 use encoding_rs::DecoderResult;
 use trefoil_model::{Attempt, Error, ErrorKind, PART_BYTES, Result};
+use trefoil_sql::literal::Charset;
 use trefoil_sql::off_the_reactor;
 use trefoil_sql::statement::CopyFormat;
 
@@ -106,7 +107,7 @@ pub struct CopyIn {
     load: Load,
     decoder: Decoder,
     /// If the data is not in UTF-8.
-    transcoder: Option<encoding_rs::Decoder>,
+    transcoder: Option<(Charset, encoding_rs::Decoder)>,
     /// Bytes received since the last batch was saved, since rows were last handed on, and since the decoder
     /// last ran.
     batch_bytes: usize,
@@ -129,7 +130,7 @@ impl CopyIn {
         load.numbering = decoder.numbering;
         let transcoder = match format {
             CopyFormat::Delimited(format) => {
-                format.encoding.map(|it| it.new_decoder_without_bom_handling())
+                format.encoding.map(|it| (it, it.web.new_decoder_without_bom_handling()))
             }
             _ => None,
         };
@@ -189,22 +190,16 @@ impl CopyIn {
 
     fn take_in(&mut self, mut piece: &[u8], ended: bool) {
         let pending = &mut self.decoder.pending;
-        let Some(transcoder) = &mut self.transcoder else {
+        let Some((charset, transcoder)) = &mut self.transcoder else {
             return pending.extend_from_slice(piece);
         };
-        let mut text = [0; 4096];
-        loop {
-            let (outcome, read, written) =
-                transcoder.decode_to_utf8_without_replacement(piece, &mut text, ended);
-            pending.extend_from_slice(&text[..written]);
-            piece = &piece[read..];
-            match outcome {
-                DecoderResult::InputEmpty => return,
-                DecoderResult::OutputFull => {}
-                // No text has this byte, so its row is refused, by its line and column.
-                DecoderResult::Malformed(..) => pending.push(0xff),
-            }
+        let exception = |(at, &byte): (usize, &u8)| Some((at, charset.exception(byte)?));
+        while let Some((at, letter)) = piece.iter().enumerate().find_map(exception) {
+            transcode(transcoder, &piece[..at], false, pending);
+            pending.extend_from_slice(letter.encode_utf8(&mut [0; 4]).as_bytes());
+            piece = &piece[at + 1..];
         }
+        transcode(transcoder, piece, ended, pending);
     }
 
     /// Reads the rows that have come, and leaves the last of them in the builder.
@@ -221,6 +216,22 @@ impl CopyIn {
         self.part_bytes = 0;
         let rows = self.load.take_from(&mut self.decoder.builder);
         self.load.hold(rows).await
+    }
+}
+
+fn transcode(decoder: &mut encoding_rs::Decoder, mut piece: &[u8], ended: bool, to: &mut Vec<u8>) {
+    let mut text = [0; 4096];
+    loop {
+        let (outcome, read, written) =
+            decoder.decode_to_utf8_without_replacement(piece, &mut text, ended);
+        to.extend_from_slice(&text[..written]);
+        piece = &piece[read..];
+        match outcome {
+            DecoderResult::InputEmpty => return,
+            DecoderResult::OutputFull => {}
+            // No text has this byte, so its row is refused, by its line and column.
+            DecoderResult::Malformed(..) => to.push(0xff),
+        }
     }
 }
 

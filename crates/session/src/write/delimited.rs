@@ -4,8 +4,8 @@
 //! of the line, and its fields then go to the builder straight from the input. The other lines are
 //! first searched for their real end, since a line break can be data, and then decoded byte by byte.
 
-use memchr::{memchr_iter, memchr2};
-use trefoil_model::{ErrorKind, Result};
+use memchr::{memchr_iter, memchr3};
+use trefoil_model::{Error, ErrorKind, Result};
 use trefoil_sql::literal::unescape;
 use trefoil_sql::statement::{Delimited, Quoting};
 
@@ -59,25 +59,28 @@ impl DelimitedReader {
             return Ok(Step::Skip(input.len()));
         }
         let special = self.format.quoting.as_ref().map_or(b'\\', |quoting| quoting.quote);
-        let first = memchr2(b'\n', special, input).unwrap_or(input.len());
+        let mut first = memchr3(b'\n', b'\r', special, input).unwrap_or(input.len());
+        match input[first..] {
+            [b'\r'] | [b'\r', b'\n', ..] => first += 1,
+            [b'\r', ..] => return Err(lone_cr()),
+            _ => {}
+        }
         let plain = input.get(first) != Some(&special);
         let end = if plain { Some(first) } else { self.line_end(input, first) };
         let Some(end) = end.filter(|&end| ended || end < input.len()) else {
             return Ok(Step::Incomplete);
         };
-        let line = input[..end].strip_suffix(b"\r").unwrap_or(&input[..end]);
-        let length = input.len().min(end + 1);
-
-        // All the rows of such a file would be skipped as its header, or have a CR added to their last field.
-        let is_lone = |at: usize| line.get(at + 1) != Some(&b'\n');
         let ends_in_escape = |text: &[u8]| {
             self.format.quoting.is_none()
                 && text.iter().rev().take_while(|&&byte| byte == b'\\').count() % 2 == 1
         };
-        if self.in_header && memchr_iter(b'\r', line).any(is_lone)
-            || line.strip_suffix(b"\r").is_some_and(|before| !ends_in_escape(before))
-        {
-            return Err(malformed("lines must end in LF or CRLF, and not in CR alone"));
+        let line = input[..end].strip_suffix(b"\r").filter(|before| !ends_in_escape(before));
+        let (line, length) = (line.unwrap_or(&input[..end]), input.len().min(end + 1));
+
+        // A header's fields are not read, and all the rows of such a file would be skipped with it.
+        let is_lone = |at: usize| line.get(at + 1) != Some(&b'\n');
+        if self.in_header && memchr_iter(b'\r', line).any(is_lone) {
+            return Err(lone_cr());
         }
         self.past_end_mark = line == END_MARK;
         if self.past_end_mark || std::mem::take(&mut self.in_header) {
@@ -139,6 +142,7 @@ impl DelimitedReader {
                     text.push(line[0]);
                 }
                 Some(&byte) if byte == quoting.quote => (inside, quoted) = (!inside, true),
+                Some(b'\r') if !inside => return Err(lone_cr()),
                 Some(&byte) if inside || byte != self.format.delimiter => text.push(byte),
                 delimiter => {
                     self.push(builder, position, &text, &text, quoted)?;
@@ -164,6 +168,7 @@ impl DelimitedReader {
                     text.push(byte);
                     rest
                 }
+                Some((b'\r', _)) => return Err(lone_cr()),
                 Some((&byte, rest)) if byte != self.format.delimiter => {
                     text.push(byte);
                     rest
@@ -196,6 +201,11 @@ impl DelimitedReader {
         let null = written == self.format.null.as_bytes() && nullable[usize::from(quoted)];
         builder.push(position, if null { Field::Null } else { Field::Text(text) })
     }
+}
+
+fn lone_cr() -> Error {
+    malformed("lines must end in LF or CRLF, and not in CR alone")
+        .with_hint("Quote a CR that is data in CSV, and write it as \\r in the text format.")
 }
 
 /// Whether `bytes`, inside a quotation, begin with an escaped quote or an escaped escape.

@@ -42,6 +42,8 @@ struct Column {
     place: usize,
     /// None for a tag.
     ty: Option<ColumnType>,
+    /// Whether a line has an integer for it that a double would round.
+    has_long_integer: bool,
     lines: usize,
 }
 
@@ -152,7 +154,11 @@ impl Wanted {
             Value::Boolean(_) => ColumnType::Boolean,
         });
         let place = self.columns.len();
-        let column = self.columns.entry(name.into()).or_insert(Column { place, ty, lines: 0 });
+        let first = Column { place, ty, has_long_integer: false, lines: 0 };
+        let column = self.columns.entry(name.into()).or_insert(first);
+        let is_short = |it: i64| it.unsigned_abs() <= 1 << f64::MANTISSA_DIGITS;
+        column.has_long_integer |=
+            matches!(value, Value::Integer(it) if !it.parse().is_ok_and(is_short));
         column.lines += 1;
         // What is a tag in any line may tell series apart.
         if is_tag || (column.ty, ty) == (Some(ColumnType::Int64), Some(ColumnType::Float64)) {
@@ -166,7 +172,11 @@ impl Wanted {
         columns.sort_by_key(|(_, it)| (it.ty.is_some(), it.place));
         let defined = columns.iter().map(|(name, column)| {
             let of_tag = if column.lines < self.lines { "text DEFAULT ''" } else { "text" };
-            format!("{} {}", quoted(name), column.ty.map_or(of_tag, |ty| ty.sql_name()))
+            let ty = match column.ty {
+                Some(ColumnType::Float64) if column.has_long_integer => "numeric",
+                ty => ty.map_or(of_tag, |ty| ty.sql_name()),
+            };
+            format!("{} {ty}", quoted(name))
         });
         if !self.is_new {
             let added = Vec::from_iter(defined.map(|it| format!("ADD IF NOT EXISTS {it}")));

@@ -111,6 +111,8 @@ struct Line<'a> {
     rest: &'a str,
 }
 
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
 /// No table is nearly so wide.
 const MAX_PAIRS: usize = 4096;
 
@@ -154,6 +156,8 @@ impl<'a> Parser<'a> {
         loop {
             let skipped = match self.rest.first() {
                 Some(b' ' | b'\t' | b'\r') => 1,
+                // Files that were joined may each have begun with one.
+                Some(0xef) if self.rest.starts_with(BYTE_ORDER_MARK) => BYTE_ORDER_MARK.len(),
                 Some(b'\n') => {
                     self.last_line += 1;
                     1

@@ -4,12 +4,15 @@
 //! is found by the same text. Here are only the errors of a write, and quicker ways for the usual forms.
 
 mod array;
+mod encoding;
 mod numeric;
 mod time;
 
 use std::str::FromStr;
 
 pub use array::elements;
+pub(super) use encoding::names_utf8;
+pub use encoding::{Charset, encoding};
 pub use numeric::{numeric, write_numeric};
 pub(super) use time::zone;
 pub use time::{POSTGRES_EPOCH, duration, timestamp};
@@ -88,29 +91,6 @@ pub fn fixed<const N: usize>(bytes: &[u8]) -> Result<[u8; N]> {
         let message = format!("a binary value has {} bytes, and its type has {N}", bytes.len());
         ErrorKind::InvalidBinary.error(message)
     })
-}
-
-/// Whether this is one of the names of UTF-8.
-pub(super) fn names_utf8(encoding: &str) -> bool {
-    // PostgreSQL ignores all but letters and digits here, and asyncpg sends 'utf-8' with its quotes.
-    let encoding: String = encoding.chars().filter(char::is_ascii_alphanumeric).collect();
-    ["utf8", "unicode"].iter().any(|name| name.eq_ignore_ascii_case(&encoding))
-}
-
-/// The encoding that PostgreSQL or the web calls so.
-pub fn encoding(name: &str) -> Option<&'static encoding_rs::Encoding> {
-    let name = name.to_ascii_lowercase();
-    let label = match (&*name, name.strip_prefix("win")) {
-        _ if names_utf8(&name) => "utf-8".into(),
-        ("win866", _) => "866".into(),
-        ("latin7", _) => "iso-8859-13".into(),
-        ("latin9", _) => "iso-8859-15".into(),
-        (_, Some(page)) if page.starts_with(|it: char| it.is_ascii_digit()) => {
-            format!("windows-{page}")
-        }
-        _ => name.replace('_', "-").replace("koi8r", "koi8-r").replace("koi8u", "koi8-u"),
-    };
-    encoding_rs::Encoding::for_label_no_replacement(label.as_bytes())
 }
 
 /// Reads what follows a backslash: the byte that it stands for, and the rest.

@@ -38,7 +38,7 @@ pub struct Delimited {
     /// CSV quotes its fields. Text has `None` here, and escapes with backslashes instead.
     pub quoting: Option<Quoting>,
     /// That of the data which is read, unless it is UTF-8.
-    pub encoding: Option<&'static encoding_rs::Encoding>,
+    pub encoding: Option<literal::Charset>,
 }
 
 /// The options that only CSV has.
@@ -219,7 +219,7 @@ fn delimited(
     let encoding = one(options, "encoding").map(|name| {
         let unknown =
             || format!("the encoding \"{}\" is not supported", literal::excerpt(name.as_bytes()));
-        literal::encoding(&name).ok_or_else(|| ErrorKind::Unsupported.error(unknown()))
+        literal::Charset::named(&name).ok_or_else(|| ErrorKind::Unsupported.error(unknown()))
     });
     Ok(Delimited { delimiter, null, header, quoting, encoding: encoding.transpose()? })
 }

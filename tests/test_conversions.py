@@ -1,0 +1,168 @@
+"""A value is stored as it was sent, or refused, whatever its client has made of it on the way."""
+
+import contextlib
+import itertools
+import urllib.error
+import urllib.request
+from decimal import Decimal
+
+import adbc_driver_flightsql.dbapi as adbc
+import psycopg
+import pyarrow as pa
+import pytest
+
+from harness import flight, programs
+
+NOON = 1767268800 * 10**9
+_names = (f"converted_{n}" for n in itertools.count())
+
+
+@pytest.fixture
+def node(shared_cluster):
+    return shared_cluster.node(1)
+
+
+def table_of(node, type):
+    node.sql(f"CREATE TABLE {(table := next(_names))} (id int PRIMARY KEY, v {type})")
+    return table
+
+
+def texts(node, table):
+    return [text for (text,) in node.sql(f"SELECT v::text FROM {table} ORDER BY id")]
+
+
+def post(node, body, query=""):
+    """The status for some line protocol."""
+    try:
+        return urllib.request.urlopen(f"http://127.0.0.1:{node.http_port}/api/v2/write{query}", body.encode()).status
+    except urllib.error.HTTPError as error:
+        return error.code
+
+
+def by_jdbc(node, statements):
+    url = f"jdbc:arrow-flight-sql://127.0.0.1:{node.flight_port}?useEncryption=false&user=trefoil&password="
+    return programs.java("FlightSetters.java", url, *itertools.chain(*statements), **programs.FLIGHT_JDBC).splitlines()
+
+
+def test_flight_jdbc_stores_what_was_set_or_is_refused(node):
+    cases = [
+        ("numeric(20, 6)", "decimal", "12345678901.234567", "refused"),
+        ("numeric(20, 6)", "decimal", "100000000000.000001", "refused"),
+        ("numeric(20, 6)", "decimal", "123456789.234567", "123456789.234567"),
+        ("numeric(20, 0)", "long", "9007199254740993", "refused"),
+        ("numeric(38, 18)", "decimal", "12.1", "12.100000000000000000"),
+        ("numeric(6, 2)", "double", "0.3333333333333333", "0.33"),
+        ("numeric(6, 2)", "null", "", None),
+        ("numeric", "decimal", "0.1234567890123456", "refused"),
+        ("numeric", "decimal", "1200.25", "1200.25"),
+        ("smallint", "long", "70000", "refused"),
+        ("smallint", "long", "-32768", "-32768"),
+        ("integer", "long", "4294967297", "refused"),
+        ("integer", "double", "1.5", "refused"),
+        ("bigint", "long", "9007199254740993", "9007199254740993"),
+        ("real", "double", "1e39", "refused"),
+        ("real", "double", "0.1", "0.1"),
+        ("time", "time", "12:34:56", "12:34:56"),
+    ]
+    node.sql(f"CREATE TABLE setters (id int PRIMARY KEY, {', '.join(f'c{n} {it[0]}' for n, it in enumerate(cases))})")
+    said = by_jdbc(node, [(f"INSERT INTO setters (id, c{n}) VALUES ({n}, ?)", *it[1:3]) for n, it in enumerate(cases)])
+    for n, (*case, stored) in enumerate(cases):
+        expected = ("refused", []) if stored == "refused" else ("saved 1", [(stored,)])
+        assert (said[n], node.sql(f"SELECT c{n}::text FROM setters WHERE id = {n}")) == expected, case
+
+
+def test_flight_jdbc_compares_with_what_was_set_or_is_refused(node):
+    node.sql("CREATE TABLE meters (id smallint PRIMARY KEY, kwh numeric(20, 6))")
+    node.sql("INSERT INTO meters VALUES (4464, 12345678901.2346), (1, 0.1)")
+    cases = {
+        ("SELECT id FROM meters WHERE id = ?", "long", "70000"): "no row",
+        ("SELECT min(id) FROM meters WHERE id >= ?", "double", "1.5"): "4464",
+        ("SELECT id FROM meters WHERE kwh = ?", "decimal", "12345678901.234567"): "refused",
+        ("SELECT id FROM meters WHERE kwh = ?", "decimal", "0.1"): "1",
+        ("SELECT id FROM meters WHERE kwh = ?::text::numeric", "text", "12345678901.234600"): "4464",
+        ("SELECT left('turbine', ?)", "long", "3"): "tur",
+        ("UPDATE meters SET kwh = ? WHERE id = 1", "double", "0.3333333333333333"): "saved 1",
+    }
+    assert by_jdbc(node, cases) == list(cases.values())
+
+
+def test_a_prepared_insert_by_flight_ends_at_its_time_out(cluster):
+    node, table = cluster.node(1), table_of(cluster.node(1), "int")
+    options = {"adbc.flight.sql.rpc.call_header.statement_timeout": "2s"}
+
+    def rows():
+        yield pa.record_batch({"id": [1]})
+        # The row has long been checked when so much more has been taken in.
+        yield from [pa.record_batch({"id": pa.array([], pa.int64())})] * 20_000
+        for other in 2, 3:
+            pauses.enter_context(cluster.node(other).paused())
+
+    with adbc.connect(f"grpc://127.0.0.1:{node.flight_port}", options, autocommit=True) as connection:
+        with contextlib.ExitStack() as pauses, pytest.raises(adbc.Error, match="statement timeout"):
+            reader = pa.RecordBatchReader.from_batches(pa.schema({"id": pa.int64()}), rows())
+            with connection.cursor() as cursor:
+                cursor.executemany(f"INSERT INTO {table} VALUES (?, 1)", reader)
+
+
+@pytest.mark.parametrize(
+    "type, array, stored",
+    [
+        ("varchar(9)", pa.array(["a", None]).dictionary_encode(null_encoding="encode"), ["a", None]),
+        ("bytea", pa.array(["a", None]).dictionary_encode(null_encoding="encode"), ["\\x61", None]),
+        ("text[]", pa.ListArray.from_arrays([0, 2], pa.array(["a", None]).dictionary_encode("encode")), ["{a,NULL}"]),
+        ("bytea", pa.array([b"abc", None], pa.large_binary()), ["\\x616263", None]),
+        ("bytea", pa.array([b"abc"], pa.large_binary()).dictionary_encode(), ["\\x616263"]),
+        ("varchar(9)", pa.array([b"abc"], pa.large_binary()), ["\\x616263"]),
+        ("numeric", pa.array([b"abc"], pa.large_binary()), "42804"),
+        ("numeric", pa.array([4_000_000_000], pa.uint32()), ["4000000000"]),
+        ("bigint[]", pa.array([[4_000_000_000]], pa.large_list(pa.uint32())), ["{4000000000}"]),
+        ("integer[]", pa.array([[4_000_000_000]], pa.list_(pa.uint32())), "22003"),
+        ("time", pa.array([90_000_000_000], pa.time64("us")), "22008"),
+        ("date[]", pa.array([[-(10**9)]], pa.list_(pa.date32())), "22008"),
+        ("timestamp[]", pa.array([[-(2**62)]], pa.list_(pa.timestamp("us"))), "22008"),
+    ],
+)
+def test_an_ingest_reads_arrows_types_as_their_client_means_them(node, type, array, stored):
+    table, rows = table_of(node, type), pa.table({"id": range(len(array)), "v": array})
+    if isinstance(stored, str):
+        with pytest.raises(adbc.Error, match=stored):
+            flight.ingest(node, table, rows)
+    else:
+        flight.ingest(node, table, rows)
+    assert texts(node, table) == ([] if isinstance(stored, str) else stored)
+
+
+def copied(server, options, data):
+    with server.connect() as connection:
+        connection.execute("CREATE TEMP TABLE notes (note text)")
+        with connection.cursor().copy(f"COPY notes FROM STDIN {options}") as copy:
+            copy.write(data)
+        return sorted(connection.execute("SELECT note FROM notes").fetchall())
+
+
+@pytest.mark.parametrize("options, data", [("CSV", b"a\rb\rc"), ("CSV", b'"a"\r"b"'), ("", b"a\rb\r"), ("", b"\\N\rb")])
+def test_copy_refuses_lines_that_end_in_cr_alone(node, options, data):
+    with pytest.raises(psycopg.errors.BadCopyFileFormat, match="CR alone"):
+        copied(node, options, data)
+
+
+@pytest.mark.parametrize("options, data", [("CSV", b'"a\rb"\r\n"c\r"\r\n'), ("", b"a\\\r\n"), ("", b"a\\\\\r\nb\\\rc\r\n")])
+def test_copy_keeps_a_cr_that_is_quoted_or_escaped(node, postgres, options, data):
+    assert copied(node, options, data) == copied(postgres, options, data)
+
+
+@pytest.mark.parametrize("encoding", ["LATIN1", "ISO_8859_1", "LATIN2", "LATIN5", "LATIN9", "KOI8R", "KOI8U", "WIN1256"])
+def test_copy_reads_every_byte_of_an_encoding_as_postgres_does(node, postgres, encoding):
+    options, data = f"(ENCODING '{encoding}')", bytes(range(128, 256)) + b"\n"
+    assert copied(node, options, data) == copied(postgres, options, data)
+
+
+def test_a_byte_order_mark_is_no_part_of_a_measurement(node):
+    assert post(node, f"\ufeffmarked v=1 {NOON}\n\ufeffmarked v=2 {NOON + 1000}") == 204
+    assert node.sql("SELECT v FROM marked ORDER BY time") == [(1,), (2,)]
+
+
+def test_a_new_field_keeps_both_a_long_integer_and_a_fraction(node):
+    assert post(node, f"mixed v=9007199254740993i,w=1i {NOON}\nmixed v=2.5,w=2.5 {NOON + 1000}") == 204
+    rows = list(map(tuple, node.sql("SELECT v, w FROM mixed ORDER BY time")))
+    assert repr(rows) == repr([(Decimal(9007199254740993), 1.0), (Decimal("2.5"), 2.5)])
