@@ -361,6 +361,7 @@ async fn start_services(
         applicant: applicant.clone(),
     };
     let recovery = Recovery::serve(parts, suspension, &mut handlers);
+    let turnstile = coordinator::replace::serve(&mut handlers);
     upgrade::serve(&disk, &mut handlers);
     supervisor.spawn("the format", upgrade::follow(copy.watch(), disk.clone()));
     rejoin::serve(&log, &mut handlers);
@@ -389,7 +390,10 @@ async fn start_services(
         .spawn("keeping room", room::keep_room(catalog.clone(), disk.clone(), me, config.clone()));
     supervisor.spawn("lapses", voter.lapses.clone().keep_releasing(log.lapses(), catalog.clone()));
     supervisor.spawn("telling of forks", voter.clone().keep_telling_of_forks());
-    supervisor.spawn("the catalog's voter", voter.clone().keep_seat(log.clone(), oracle, inquiry));
+    supervisor.spawn(
+        "the catalog's voter",
+        voter.clone().keep_seat(log.clone(), oracle, inquiry.clone()),
+    );
     supervisor.spawn("saving the catalog", settle_in(catalog.clone(), log.clone(), disk.clone()));
     supervisor.spawn("recovery", recovery.clone().run());
     // An operator may restore a disk that the catalog on it has written off.
@@ -399,6 +403,7 @@ async fn start_services(
             "the disk",
             reinstate::keep_place(catalog.clone(), peers.clone(), applicant.clone()),
         );
+        supervisor.spawn("the disk", inquiry.check_while_listed_elsewhere());
         supervisor.spawn("the disk", rejoin::keep_revoking_receipts(copy.clone(), log.clone()));
         supervisor.spawn("the disk", rejoin::keep_disowning(copy.clone(), peers.clone()));
     }
@@ -406,8 +411,10 @@ async fn start_services(
         "the disk",
         replica::set_aside::look_after(local.clone(), voter.clone(), reporter.notices.clone()),
     );
-    supervisor
-        .spawn("the disk", former::look_after(disk.clone(), copy, me, reporter.notices.clone()));
+    supervisor.spawn(
+        "the disk",
+        former::look_after(disk.clone(), copy, peers.clone(), reporter.notices.clone()),
+    );
 
     let writer = Writer::new(catalog.clone(), leaders.clone());
     let horizons = delete::keep_moving_horizons(local.clone(), catalog.clone(), writer.clone());
@@ -424,6 +431,7 @@ async fn start_services(
             leaders,
             local,
             writer,
+            turnstile,
             stale_snapshots,
             reporter,
             recovery,
