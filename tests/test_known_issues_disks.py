@@ -16,6 +16,7 @@ from test_old_disks import (
     lose_one_and_reboot_the_rest,
     lose_writes_to_two_bad_disks,
     reboot,
+    snapshot_volume,
     wipe,
     write_in_turn,
 )
@@ -37,19 +38,6 @@ def expect_all_or_nothing(node, rows):
         return
     if found != sorted(rows):
         raise StillBroken(f"{len(found)} of {len(rows)} saved rows")
-
-
-def snapshot_volume(node):
-    """As `back_up`, but the log's mark keeps its inode, as all files of a volume would."""
-    restore, mark, inode = back_up(node), node.data / "log" / "mark", node.dir / "inode"
-
-    def roll_back():
-        mark.rename(inode)
-        restore()
-        inode.write_bytes(mark.read_bytes())
-        inode.rename(mark)
-
-    return roll_back
 
 
 @known_issue("the two nodes that are up hold and hear just what they would after an honest restart")

@@ -33,6 +33,19 @@ def back_up(node, with_mark=False):
     return restore
 
 
+def snapshot_volume(node):
+    """As `back_up`, but the log's mark keeps its inode, as all files of a volume would."""
+    restore, mark, inode = back_up(node), node.data / "log" / "mark", node.dir / "inode"
+
+    def roll_back():
+        mark.rename(inode)
+        restore()
+        inode.write_bytes(mark.read_bytes())
+        inode.rename(mark)
+
+    return roll_back
+
+
 def is_frozen(node):
     """A signal stops each thread only once that has come back from the kernel."""
     try:
@@ -387,7 +400,7 @@ def test_a_snapshot_from_a_time_that_two_bad_disks_have_forgotten_is_refused(clu
     write_in_turn(cluster, range(5))
     remembered = stamp()
     survivor.kill()
-    damages = [mishap(forgetful[0]), back_up(forgetful[1])]
+    damages = [mishap(forgetful[0]), snapshot_volume(forgetful[1])]
     copied = stamp()
     eventually(lambda: readings.copy(cluster, grid(range(5, 10))))
     forgotten = wait_until(lambda: (now := stamp()) > copied + 4_000_000 and now, "no copy's ceiling is this high")
@@ -684,7 +697,7 @@ def test_a_cluster_restored_from_copies_waits_until_an_operator_trusts_them(clus
 def test_an_idle_cursor_does_not_keep_an_emptied_node_from_being_rebuilt(cluster):
     reader, other, emptied = cluster.nodes
     cluster.sql(readings.create(shards=6))
-    cluster.sql("""INSERT INTO readings SELECT '2026-01-01'::timestamptz + i / 100 * interval '1 second', 'r',
+    cluster.sql("""INSERT INTO readings SELECT now() - i / 100 * interval '1 second', 'r',
         (i % 100)::text, 'm', (i % 100)::text, 's', random() FROM generate_series(1, 3000000) AS i""")
     trefoil("status", "--wait", "--url", other.url)
     with ExitStack() as connections:
