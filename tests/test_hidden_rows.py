@@ -13,7 +13,7 @@ from test_users import new_user, refused
 #: Every hidden text begins with these bytes, and every hidden number has them as its own.
 MARK = b"QZXJWVKY"
 NUMBER = struct.unpack("<q", MARK)[0]
-FORMS = [MARK[:4], MARK[:4].lower(), MARK[::-1], str(NUMBER).encode()[:12]]
+FORMS = [MARK[:4], MARK[:4].lower(), MARK[::-1], str(NUMBER).encode()[:12], b"character " + str(NUMBER).encode()[:4]]
 PAY = """CREATE TABLE {0} (name text PRIMARY KEY, firm text);
     INSERT INTO {0} VALUES ('ann', 'acme'), ('hidden', 'other')"""
 
@@ -64,6 +64,7 @@ ANSWERED = [
 PRYING = [
     "SELECT count(*) FROM {0} WHERE turbine::int > 0",
     "SELECT count(*) FROM {0} WHERE note::int > 0 AND n::int > 0",
+    "SELECT count(*) FROM {0} WHERE chr((n / 1000000000000 + 65)::int) = 'A'",
     "SELECT turbine::int, count(*) FROM {0} GROUP BY 1",
     "SELECT count(*) FILTER (WHERE turbine::int > 1) FROM {0}",
     "SELECT count(*) FROM {0} JOIN (VALUES (1), (2)) a (k) ON k = turbine::int",
@@ -184,7 +185,9 @@ DROP, OTHER, VIEWS = "DROP TABLE pay CASCADE", PAY.format("pay"), "RESTORE TABLE
     [
         ([DROP, "RESTORE TABLE pay", VIEWS], True),
         ([DROP, VIEWS, "RESTORE TABLE pay"], True),
+        ([DROP, "RESTORE TABLE pay AS look", "ALTER TABLE look RENAME TO pay", VIEWS], True),
         ([DROP, OTHER, VIEWS], False),
+        ([DROP, VIEWS, f"{OTHER}; ALTER TABLE pay RENAME TO moved"], False),
         ([f"{DROP}; {OTHER}", VIEWS], False),
         ([DROP, VIEWS, OTHER], False),
         ([DROP, "ALTER TABLE older RENAME TO pay", VIEWS], False),
@@ -304,3 +307,49 @@ def test_a_stored_view_is_locked_once_policies_no_longer_reach_it(secure, steps)
             user.run("postgres", query)
         admin.execute("ALTER TABLE m DISABLE ROW LEVEL SECURITY")
     assert len(user.run("postgres", query)) == 2
+
+
+def test_a_restored_materialized_view_loses_its_grants_with_its_table(up):
+    cluster = up(1, secure=True, keep_free="0")
+    user = new_user(cluster, node=1)
+    cluster.sql(f"{OTHER}; CREATE MATERIALIZED VIEW m AS TABLE pay; GRANT SELECT ON m TO {user.name}")
+    for step in [DROP, OTHER, "RESTORE TABLE m", "REFRESH MATERIALIZED VIEW m"]:
+        cluster.sql(step)
+    with refused("42501"):
+        user.run("postgres", "TABLE m")
+
+
+def test_no_error_of_a_write_quotes_a_row_that_a_view_hides(secure, user):
+    name = user.name
+    secure.sql(f"""{PAY.format(name + "_t")}; CREATE VIEW {name}_v AS SELECT * FROM {name}_t WHERE firm = 'acme';
+        {PAY.format(name)}; GRANT ALL ON {name} TO {name}; GRANT SELECT ON {name}_v TO {name}""")
+    prying = f"(SELECT max(name) FROM {name}_v WHERE name <> 'ann' AND name::int > 0)"
+    for statement in [
+        f"DELETE FROM {name} WHERE name = {prying}",
+        f"DELETE FROM {name} WHERE name IN {prying}",
+        f"DELETE FROM {name} WHERE firm = {prying}",
+        f"UPDATE {name} SET firm = {prying}",
+        f"INSERT INTO {name} SELECT 'new', {prying}",
+        f"INSERT INTO {name} VALUES ('newer', {prying})",
+    ]:
+        try:
+            user.run("postgres", statement)
+        except Refused as error:
+            assert '"hidden"' not in str(error), statement
+    assert '"hidden"' not in str(user.run("postgres", "TABLE system.queries"))
+
+
+@pytest.mark.parametrize(
+    "opening", ["CREATE POLICY p ON {0} USING (true)", "ALTER TABLE {0} DISABLE ROW LEVEL SECURITY", "GRANT admin TO {0}"]
+)
+def test_nor_does_a_policy_or_a_role_open_an_earlier_snapshot(secure, user, opening):
+    name = user.name
+    secure.sql(f"""{PAY.format(name)}; CREATE MATERIALIZED VIEW {name}_m AS TABLE {name};
+        GRANT SELECT ON {name}, {name}_m TO {name}; ALTER TABLE {name} ENABLE ROW LEVEL SECURITY""")
+    pin = now(secure)
+    secure.sql(f"DELETE FROM {name} WHERE firm = 'other'; REFRESH MATERIALIZED VIEW {name}_m")
+    secure.sql(opening.format(name))
+    for table in name, f"{name}_m":
+        assert names_at(user, now(secure), table) == [("ann",)]
+        with refused("42501"):
+            names_at(user, pin, table)

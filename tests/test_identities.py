@@ -119,9 +119,7 @@ def test_nor_does_one_from_a_backup(up, tmp_path):
         cluster.sql(f"RESTORE FROM '{tmp_path}/place' WITH (table = 'peak')")
 
 
-@pytest.mark.parametrize(
-    "view", ["VIEW total", "MATERIALIZED VIEW total", "MATERIALIZED VIEW total WITH (timescaledb.continuous)"]
-)
+@pytest.mark.parametrize("view", ["VIEW total", "MATERIALIZED VIEW total WITH (timescaledb.continuous)"])
 def test_a_view_is_not_restored_onto_a_dropped_column(db, view):
     db.execute("CREATE TABLE t (time timestamptz PRIMARY KEY, kw int)")
     db.execute(f"CREATE {view} AS SELECT time_bucket('1 hour', time), sum(kw) FROM t GROUP BY 1")
@@ -135,3 +133,37 @@ def test_a_view_is_restored_onto_a_renamed_column(db):
     db.execute("ALTER TABLE t RENAME kw TO power; DROP TABLE t CASCADE")
     db.execute("RESTORE TABLE peak; RESTORE TABLE t; RESTORE TABLE good")
     assert rows(db, "TABLE peak") == [(1500,)]
+
+
+def test_a_materialized_view_comes_back_with_the_values_of_a_dropped_column(db):
+    db.execute("CREATE TABLE t AS SELECT 1 AS k, 1500 AS kw; CREATE MATERIALIZED VIEW m AS SELECT kw FROM t")
+    db.execute("ALTER TABLE t DROP kw CASCADE, ADD kw int")
+    db.execute("RESTORE TABLE m")
+    with refused("42P01"):
+        db.execute("REFRESH MATERIALIZED VIEW m")
+    assert rows(db, "TABLE m") == [(1500,)]
+
+
+@pytest.mark.parametrize("change", ["ALTER TABLE t RENAME kw TO old; ALTER TABLE t ADD kw int", "ALTER VIEW good RENAME COLUMN kw TO power"])
+def test_a_restored_view_reads_what_it_read_before_its_drop(db, change):
+    for step in [PEAK, change, "DROP VIEW good CASCADE", "RESTORE TABLE good; RESTORE TABLE peak"]:
+        db.execute(step)
+    assert rows(db, "TABLE peak") == [(1500,)]
+
+
+@pytest.mark.parametrize("steps", [[], ["DROP TABLE t", "CREATE TABLE t (v text)"]])
+def test_a_purge_spares_a_table_that_its_name_no_longer_means(db, steps):
+    twins(db)
+    for step in ["DROP TABLE t", *steps]:
+        db.execute(step)
+    with refused("22023"):
+        db.execute("PURGE TRASH OF t")
+
+
+def test_temporary_tables_have_their_place_in_the_search_path(db):
+    db.execute("CREATE TABLE t AS SELECT 'lasting' AS v")
+    db.execute(f"SET search_path = pg_temp, {db.first}")
+    db.execute("CREATE TABLE t AS SELECT 'temporary' AS v")
+    assert rows(db, "TABLE t") == rows(db, "TABLE pg_temp.t") == [("temporary",)]
+    db.execute(f"SET search_path = {db.first}, pg_temp; UPDATE t SET v = v || '!'")
+    assert rows(db, "TABLE t") == rows(db, f"TABLE {db.first}.t") == [("lasting!",)]

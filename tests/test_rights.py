@@ -232,6 +232,7 @@ def test_a_stored_view_is_not_opened_by_an_old_snapshot_or_by_a_new_table_of_its
     secure.sql(f"GRANT SELECT ON {name}_m TO {name}; DROP POLICY own ON {name}")
     for statement in [f"DROP TABLE {name} CASCADE", FLEET.format(name), f"RESTORE TABLE {name}_m"]:
         secure.sql(statement)
+    secure.sql(f"GRANT SELECT ON {name}_m TO {name}")
     with refused("42501"):
         maker.run("postgres", count)
     secure.sql(f"ALTER TABLE {name}_m DISABLE ROW LEVEL SECURITY")

@@ -146,6 +146,9 @@ impl Catalog {
         self.make(stamp, change)?;
         if let Some(before) = before {
             self.revoke_from_strangers(&before, stamp);
+        }
+        if change.may_name() {
+            self.tie_views(stamp);
             self.trace_origins(stamp);
         }
         self.reconcile_aggregates(stamp);
@@ -202,7 +205,11 @@ impl Catalog {
             Change::Transitions(all) => all.iter().for_each(|it| self.make_transition(stamp, it)),
             Change::Users { change, request, by } => {
                 by.iter().try_for_each(|client| self.users.check_author(client, change))?;
-                self.users = self.users.after(*request, change)?.into();
+                let mut users = self.users.after(*request, change)?;
+                if self.has_format_17() {
+                    users.note_promotions(&self.users, stamp);
+                }
+                self.users = users.into();
             }
             Change::Audit(events) => events.iter().for_each(|it| self.audit.record(it.clone())),
             Change::Expire => self.expire(stamp),

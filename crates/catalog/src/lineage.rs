@@ -1,6 +1,6 @@
-//! Where a materialized view has come from.
+//! Where a view has come from.
 //!
-//! Policies reach it through the names in its query. But it keeps its rows when it is dropped, or when a view that it
+//! Policies reach a materialized one through the names in its query. But it keeps its rows when it is dropped, or when a view that it
 //! reads is replaced, and those names then lead elsewhere. So it remembers every table that they have led to. If
 //! one that they no longer lead to has row security, or ever gets it, so does the view, which leaves it to admins.
 
@@ -21,6 +21,8 @@ pub struct Lineage {
     pub copy_of: Option<TableId>,
     /// The [first ids](TableEntry::first_id) of the tables whose rows may count in it. Since format 17.
     origins: BTreeSet<TableId>,
+    /// The first id of the table that each of its sources last led to, by their positions. Since format 17.
+    pub(crate) ties: BTreeMap<usize, TableId>,
 }
 
 /// The first two are an `Option`, as format 15 has it.
@@ -28,7 +30,7 @@ pub struct Lineage {
 enum Stored {
     First,
     CopyOf(TableId),
-    Traced(Option<TableId>, BTreeSet<TableId>),
+    Traced(Option<TableId>, BTreeSet<TableId>, BTreeMap<usize, TableId>),
 }
 
 impl From<Stored> for Lineage {
@@ -36,16 +38,16 @@ impl From<Stored> for Lineage {
         match stored {
             Stored::First => Self::default(),
             Stored::CopyOf(first) => Self { copy_of: Some(first), ..Self::default() },
-            Stored::Traced(copy_of, origins) => Self { copy_of, origins },
+            Stored::Traced(copy_of, origins, ties) => Self { copy_of, origins, ties },
         }
     }
 }
 
 impl From<Lineage> for Stored {
-    fn from(Lineage { copy_of, origins }: Lineage) -> Self {
-        match origins.is_empty() {
+    fn from(Lineage { copy_of, origins, ties }: Lineage) -> Self {
+        match origins.is_empty() && ties.is_empty() {
             true => copy_of.map_or(Self::First, Self::CopyOf),
-            false => Self::Traced(copy_of, origins),
+            false => Self::Traced(copy_of, origins, ties),
         }
     }
 }

@@ -3,7 +3,7 @@
 //! A view knows its tables by name, and their columns by position. While both are live, nothing can come between
 //! them. But one that is in the trash, or that has come back without a table, may find another under that name. So:
 //!
-//! - It loses its grants as soon as another table takes the name, since they would open that table.
+//! - It loses its grants if it meets a table that is not known to be its own, since they would open that table.
 //! - It does not get to read a table whose columns are not where it looks for them.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,12 +25,13 @@ struct Meeting<'a> {
 }
 
 impl Change {
-    /// Whether it can give a table a name.
+    /// Whether it can give a table a name, or begins the record of what names lead to.
     pub(crate) fn may_name(&self) -> bool {
         match self {
             Self::Once(_, change) => change.may_name(),
             Self::Together(changes) => changes.iter().any(Self::may_name),
             Self::CreateTable { .. } | Self::Redefine(_) | Self::RestoreTable { .. } => true,
+            Self::SetFormat { .. } => true,
             Self::Restore(_, step) => matches!(step, RestoreStep::Finish { .. }),
             _ => false,
         }
@@ -45,8 +46,8 @@ impl Catalog {
             return Ok(());
         }
         let meetings = self.meetings(&before.tables, stamp);
-        for Meeting { view, source, table, .. } in &meetings {
-            if let (None, Some(column)) = (view.dropped, misplaced(source, &table.table)) {
+        for meeting @ Meeting { view, table, .. } in &meetings {
+            if let Some(column) = meeting.misplaced() {
                 let (view, table) = (&view.table.name, &table.table.name);
                 return Err(ErrorKind::InvalidTableDefinition
                     .error(format!(
@@ -70,7 +71,7 @@ impl Catalog {
             let name = &view.table.name;
             Err(ErrorKind::Unsupported
                 .error(format!(
-                    "the restored view \"{name}\" would open rows that were not granted"
+                    "the restored view \"{name}\" could open rows that were not granted"
                 ))
                 .with_hint("Run FINISH UPGRADE first, or create the view again."))
         })
@@ -88,31 +89,40 @@ impl Catalog {
         }
     }
 
+    /// Notes which tables the names of each live view lead to.
+    pub(crate) fn tie_views(&mut self, stamp: Stamp) {
+        let (named, mut ties) = (by_name(&self.tables, stamp), Vec::new());
+        for view in named.values().filter(|_| self.has_format_17()) {
+            for (at, source) in view.table.query().iter().flat_map(|it| &it.sources).enumerate() {
+                let table = named.get(&*source.table).map(|it| it.first_id());
+                let new = table.filter(|it| view.lineage.ties.get(&at) != Some(it));
+                ties.extend(new.map(|table| (view.id, at, table)));
+            }
+        }
+        for (view, at, table) in ties {
+            let view = self.tables.get_mut(&view).expect("it has just been found");
+            Arc::make_mut(view).lineage.ties.insert(at, table);
+        }
+    }
+
     fn meetings<'a>(&'a self, before: &Tables, stamp: Stamp) -> Vec<Meeting<'a>> {
         let (named_before, named) = (by_name(before, stamp), by_name(&self.tables, stamp));
         let mut meetings = Vec::new();
-        for view in self.tables.values().filter(|it| it.restoring.is_none()) {
+        for &view in named.values() {
             let Some((query, was)) = view.table.query().zip(before.get(&view.id)) else { continue };
+            let Some(former) = was.table.query().filter(|it| it.text == query.text) else {
+                continue;
+            };
             // A new view waits for its commit under another name, and is tied to its tables by their ids.
             let is_from_backup = was.restoring.is_some() && was.table.name == view.table.name;
-            let is_from_trash = was.dropped.is_some() && view.dropped.is_none();
-            let parted = view.dropped.or(view.trash.last_drop());
-            for source in &query.sources {
+            for (at, (source, former)) in query.sources.iter().zip(&former.sources).enumerate() {
                 let Some(&table) = named.get(&*source.table) else { continue };
-                let former = named_before.get(&*source.table);
-                let takes_name = former.is_none_or(|it| it.first_id() != table.first_id());
-                let was_loose =
-                    was.restoring.is_none() && former.is_none() && was.table.reads(&source.table);
-                let is_stranger = if is_from_backup && table.request != view.request {
-                    true
-                } else if takes_name && (view.dropped.is_some() || was_loose) {
-                    // Any other that has had the name since they parted has cost the view its grants already.
-                    let returns = before.get(&table.id).filter(|it| it.table.name == source.table);
-                    let dropped = returns.and_then(|it| it.dropped);
-                    dropped.zip(parted).is_none_or(|(dropped, parted)| dropped < parted)
-                } else if is_from_trash {
-                    // It may have taken the name before the upgrade to format 17.
-                    table.lineage.copy_of.is_none() && Some(table.created) >= was.dropped
+                let was_parted =
+                    was.dropped.is_some() || !named_before.contains_key(&*former.table);
+                let is_stranger = if is_from_backup {
+                    table.request != view.request
+                } else if was.restoring.is_none() && was_parted {
+                    was.lineage.ties.get(&at) != Some(&table.first_id())
                 } else {
                     continue;
                 };
@@ -122,20 +132,18 @@ impl Catalog {
         meetings
     }
 
-    /// The views that would give rows of a stranger, through any other views.
+    /// The views that would give rows of a stranger, through any other views, at once or after a refresh.
     fn opened_by(&self, meetings: &[Meeting], stamp: Stamp) -> BTreeSet<TableId> {
         let mut next =
             Vec::from_iter(meetings.iter().filter(|it| it.is_stranger).map(|it| it.view));
         let mut opened = BTreeSet::new();
-        while let Some(TableEntry { id, table, .. }) = next.pop() {
-            // A plain materialized view keeps its own rows, until an admin refreshes it.
-            let passes_rows_on = table.view().is_some() || table.continuous().is_some();
-            if passes_rows_on && opened.insert(*id) {
-                let is_meant = self.table_at(&table.name, stamp).is_none_or(|it| it.id == *id);
+        while let Some(view) = next.pop() {
+            if opened.insert(view.id) {
                 let readers = self.tables.values().filter(|it| {
-                    it.restoring.is_none()
-                        && it.table.reads(&table.name)
-                        && (is_meant || it.dropped.is_some())
+                    let sources = it.table.query().map_or(0, |it| it.sources.len());
+                    let name = view.name_at(stamp).filter(|_| it.name_at(stamp).is_some());
+                    name.is_some_and(|name| it.table.reads(name))
+                        || it.lineage.ties.range(..sources).any(|tie| *tie.1 == view.first_id())
                 });
                 next.extend(readers.map(|it| &**it));
             }
@@ -148,14 +156,21 @@ pub(crate) fn by_name(tables: &Tables, stamp: Stamp) -> BTreeMap<&str, &TableEnt
     tables.values().filter_map(|it| Some((it.name_at(stamp)?, &**it))).collect()
 }
 
-/// A column for which a view would read another of this table. If not even the stored columns agree, it reads none.
-fn misplaced<'a>(source: &'a ViewSource, table: &Table) -> Option<&'a str> {
-    table.columns.starts_with(&source.stored).then_some(())?;
-    let is_in_place = |(at, name): &(usize, String)| match table.declared_named(name) {
-        Ok(found) => found == *at,
-        // It has been renamed, which only its stored name can show.
-        Err(_) => table.view().is_none() && !table.hides(*at),
-    };
-    let mut used = source.columns.iter().filter(|it| source.used.contains(&it.0));
-    used.find(|it| !is_in_place(it)).map(|it| &*it.1)
+impl Meeting<'_> {
+    /// A column that the view could not read, or for which it would read another. If not even the stored columns agree, it reads none.
+    fn misplaced(&self) -> Option<&str> {
+        let (view, source, table) = (&self.view.table, self.source, &self.table.table);
+        table.columns.starts_with(&source.stored).then_some(())?;
+        let is_in_place = |(at, name): &(usize, String)| match table.declared_at(*at) {
+            // A plain materialized view has rows of its own, and only its refresh fails.
+            None => view.view().is_none() && view.continuous().is_none() && table.hides(*at),
+            Some(column) => {
+                // A view follows renames, which only a stored name can show.
+                let was_renamed = table.view().is_none() && table.columns[*at].name != column.name;
+                !self.is_stranger || column.name == *name || was_renamed
+            }
+        };
+        let mut used = source.columns.iter().filter(|it| source.used.contains(&it.0));
+        used.find(|it| !is_in_place(it)).map(|it| &*it.1)
+    }
 }

@@ -89,11 +89,6 @@ impl Trash {
         self.table_absences.push((until..until, name.into()));
     }
 
-    /// When a table that has lately been restored was dropped.
-    pub(crate) fn last_drop(&self) -> Option<Stamp> {
-        self.table_absences.iter().rfind(|it| !it.0.is_empty()).map(|it| it.0.start)
-    }
-
     /// Whatever the grace period, snapshots from before `trashed` must stay readable.
     fn kept_until(&self, trashed: Stamp, grace: Duration) -> Stamp {
         let since = self.skipped.iter().filter(|leap| trashed <= leap.start);

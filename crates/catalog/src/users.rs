@@ -6,13 +6,15 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trefoil_model::format::Until15;
 use trefoil_model::{
-    Client, Error, ErrorKind, FIRST_USER, Grantee, Result, Role, Secret, UserId, Verifier,
+    Client, Error, ErrorKind, FIRST_USER, Grantee, Result, Role, Secret, Stamp, UserId, Verifier,
 };
 
 /// Every node holds all users, and saves them with each change to the catalog.
 const MAX_USERS: usize = 10_000;
 /// As in PostgreSQL.
 pub const MAX_USER_NAME_BYTES: usize = 63;
+/// Among a user's settings, the stamp at which it last got a stronger role. Format 15 has no other room for that.
+const PROMOTED: &str = " promoted";
 
 /// Everyone who may log in, by name. There is always the [`FIRST_USER`], an admin.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,8 +47,7 @@ pub struct User {
     pub can_login: bool,
     /// The PostgreSQL connections that it may have to each node.
     pub connection_limit: Option<u32>,
-    /// The settings that its sessions begin with.
-    pub settings: BTreeMap<String, String>,
+    settings: BTreeMap<String, String>,
 }
 
 /// A change to some users, which is made to all of them or to none.
@@ -190,6 +191,15 @@ impl Users {
         Ok(users)
     }
 
+    /// Notes who has a stronger role than `before`.
+    pub(crate) fn note_promotions(&mut self, before: &Self, stamp: Stamp) {
+        for (name, user) in &mut self.by_name {
+            if user.role() > before.get(name).and_then(|it| it.role()) {
+                Arc::make_mut(user).settings.insert(PROMOTED.into(), stamp.0.to_string());
+            }
+        }
+    }
+
     /// These users, and those of `others` whose names are free.
     pub(crate) fn with_missing(&self, others: &[(String, Arc<User>)]) -> Result<Self> {
         let mut users = self.clone();
@@ -245,6 +255,16 @@ impl User {
         Self { id, roles, password, password_id, can_login: true, connection_limit, settings }
     }
 
+    /// The settings that its sessions begin with.
+    pub fn settings(&self) -> impl Iterator<Item = (&String, &String)> {
+        self.settings.iter().filter(|it| it.0 != PROMOTED)
+    }
+
+    /// When it last got a stronger role, if that was in format 17.
+    pub fn promoted(&self) -> Option<Stamp> {
+        self.settings.get(PROMOTED)?.parse().ok().map(Stamp)
+    }
+
     /// The strongest of its roles.
     pub fn role(&self) -> Option<Role> {
         self.roles.last().copied()
@@ -264,7 +284,7 @@ impl User {
             UserEdit::ConnectionLimit(limit) => self.connection_limit = limit,
             UserEdit::Set(name, value) => drop(self.settings.insert(name, value)),
             UserEdit::Reset(Some(name)) => drop(self.settings.remove(&name)),
-            UserEdit::Reset(None) => self.settings.clear(),
+            UserEdit::Reset(None) => self.settings.retain(|name, _| name == PROMOTED),
         }
     }
 }

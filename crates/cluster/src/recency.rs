@@ -91,12 +91,20 @@ pub async fn snapshot(cluster: &dyn Cluster, settings: &Settings) -> Result<Snap
         if let Some(old) = floor.choose(stale.as_ref(), Instant::now(), settings.max_staleness)
             && cluster.catalog().check_barrier(old.stamp).is_ok()
             && !settings.clearance.postdates(old.stamp)
+            && !predates_role(cluster, settings, old.stamp)
         {
             floor.read = old.stamp;
             return Ok(old);
         }
     }
     current_snapshot(cluster, settings).await
+}
+
+fn predates_role(cluster: &dyn Cluster, settings: &Settings, stamp: Stamp) -> bool {
+    let catalog = cluster.catalog();
+    let promoted = settings.client.as_ref().and_then(|it| catalog.users.of(it)?.promoted());
+    // A backup may have brought a stamp from a cluster whose clocks were ahead.
+    promoted.is_some_and(|it| stamp < it && it <= catalog.changed)
 }
 
 /// What to tell a client that has pinned no snapshot of a statement's `error`.
@@ -116,6 +124,10 @@ pub fn for_unpinned(error: Error) -> Error {
 pub async fn current_snapshot(cluster: &dyn Cluster, settings: &Settings) -> Result<Snapshot> {
     let asked = Instant::now();
     let snapshot = cluster.snapshot(settings.snapshot).await?;
+    if settings.snapshot.is_some() && predates_role(cluster, settings, snapshot.stamp) {
+        let message = "permission denied: your role was granted after this snapshot";
+        return Err(ErrorKind::Forbidden.error(message).with_hint("Take a new one."));
+    }
     let mut floor = settings.recency.0.lock();
     floor.read = floor.read.max(snapshot.stamp);
     if settings.snapshot.is_none() {

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::{Catalog, TableEntry};
 use trefoil_model::{
-    Client, Error, ErrorKind, Holder, Privilege, Result, Role, Scope, Stamp, Table, TableId,
-    TableKind,
+    Client, Error, ErrorKind, Holder, Privilege, Result, Rights, Role, Scope, Stamp, Table,
+    TableId, TableKind,
 };
 
 /// The client's user, if that still exists.
@@ -71,6 +71,8 @@ struct Limits {
     scopes: BTreeMap<TableId, Scope>,
     /// The materialized views in which rows that are hidden from it may count.
     withheld: BTreeSet<TableId>,
+    /// For tables and their materialized views, the snapshots at which policies hid rows that they now show.
+    narrower: BTreeMap<TableId, Vec<Range<Stamp>>>,
     /// Whether it would rather fail than see only some of a table's rows: `row_security = off`.
     wants_all_rows: bool,
     /// Whether only dropped tables limit it.
@@ -86,7 +88,14 @@ impl Limits {
             if self.scopes.get(&entry.id).is_some_and(|own| own.0.is_empty()) {
                 self.withheld.insert(entry.id);
             }
-            if !self.hides_rows_behind(&entry.table, catalog, stamp) {
+            let behind = tables_behind(&entry.table, catalog, stamp);
+            let narrower = behind.iter().flatten().filter_map(|id| self.narrower.get(id));
+            for times in Vec::from_iter(narrower.cloned()) {
+                self.narrower.entry(entry.id).or_default().extend(times);
+            }
+            // The policies of one that is gone are unknown.
+            let hides_rows = |it: &Option<_>| it.is_none_or(|id| self.scopes.contains_key(&id));
+            if self.scopes.is_empty() || !behind.iter().any(hides_rows) {
                 continue;
             }
             let own_scope = entry.table.continuous().and_then(|aggregate| {
@@ -99,30 +108,31 @@ impl Limits {
             }
         }
     }
-
-    /// Whether a view reads a table that has a scope, through any other views, or one whose policies are unknown since it is gone.
-    fn hides_rows_behind(&self, view: &Arc<Table>, catalog: &Catalog, stamp: Stamp) -> bool {
-        let (mut views, mut seen) = (vec![view.clone()], BTreeSet::new());
-        while let Some(view) = views.pop() {
-            for source in view.query().iter().flat_map(|it| &it.sources) {
-                let entry = catalog.table_at(&source.table, stamp);
-                let Some(entry) = entry.filter(|it| !self.scopes.contains_key(&it.id)) else {
-                    return true;
-                };
-                views.extend(seen.insert(entry.id).then(|| entry.table_as_of(stamp)));
-            }
-        }
-        false
-    }
 }
 
-/// The recent snapshots at which a table was not granted. It may have had rows and columns then that were removed for the grant.
-fn times_without_grant(entry: &TableEntry, user: Holder) -> Vec<Range<Stamp>> {
+/// What a view reads, through any other views. `None` stands for what is gone.
+fn tables_behind(view: &Arc<Table>, catalog: &Catalog, stamp: Stamp) -> BTreeSet<Option<TableId>> {
+    let (mut views, mut seen) = (vec![view.clone()], BTreeSet::new());
+    while let Some(view) = views.pop() {
+        for source in view.query().iter().flat_map(|it| &it.sources) {
+            let entry = catalog.table_at(&source.table, stamp);
+            if seen.insert(entry.map(|it| it.id)) {
+                views.extend(entry.map(|it| it.table_as_of(stamp)));
+            }
+        }
+    }
+    seen
+}
+
+/// The recent snapshots at which a table's rights were `too_few`. It may have had rows and columns then that were removed before they grew.
+fn times_with(entry: &TableEntry, too_few: impl Fn(&Rights) -> bool) -> Vec<Range<Stamp>> {
     let former = entry.former_declarations.iter().map(|(until, it)| (*until, it));
-    let (mut times, mut from) = (Vec::new(), Stamp(i64::MIN));
+    let (mut times, mut from) = (Vec::<Range<Stamp>>::new(), Stamp(i64::MIN));
     for (until, declaration) in former.chain([(Stamp(i64::MAX), &entry.table.declaration)]) {
-        if !declaration.rights.allow(user, Privilege::Select) {
-            times.push(from..until);
+        match times.last_mut() {
+            _ if from == until || !too_few(&declaration.rights) => {}
+            Some(last) if last.end == from => last.end = until,
+            _ => times.push(from..until),
         }
         from = until;
     }
@@ -166,19 +176,33 @@ impl Clearance {
         let granted = || {
             let replaced = last_replacements(catalog);
             all().filter(|it| it.1.allow(user, Privilege::Select)).map(move |(entry, _)| {
-                let mut closed = times_without_grant(entry, user);
+                let mut closed = times_with(entry, |it| !it.allow(user, Privilege::Select));
                 closed.extend(replaced.get(&entry.id).map(|&until| Stamp(i64::MIN)..until));
                 (entry.id, closed)
             })
         };
         let scopes =
             all().filter_map(|(it, rights)| Some((it.id, rights.scope(user, Privilege::Select)?)));
+        let narrower = all().map(|(entry, rights)| {
+            let now = rights.scope(user, Privilege::Select);
+            let lacks_some = |Scope(then)| {
+                now.as_ref()
+                    .is_none_or(|now| now.0 != then && now.0.iter().any(|it| !then.contains(it)))
+            };
+            // An earlier copy of a materialized view was locked only as it was dropped.
+            let too_few = |it: &Rights| {
+                !std::ptr::eq(it, &*entry.table.declaration.rights)
+                    && it.scope(user, Privilege::Select).is_some_and(lacks_some)
+            };
+            (entry.id, times_with(entry, too_few))
+        });
         let mut limits = Limits {
+            narrower: narrower.filter(|it| !it.1.is_empty()).collect(),
             granted: user.role.is_none().then(|| granted().collect()),
             scopes: scopes.collect(),
             ..Limits::default()
         };
-        if !limits.scopes.is_empty() {
+        if !limits.scopes.is_empty() || !limits.narrower.is_empty() {
             limits.extend_to_stored_views(catalog);
             let mut limiting = limits.scopes.keys().chain(&limits.withheld);
             limits.is_of_the_past =
@@ -191,6 +215,15 @@ impl Clearance {
     pub(crate) fn without_row_security(mut self) -> Self {
         self.0.iter_mut().for_each(|it| Arc::make_mut(it).wants_all_rows = true);
         self
+    }
+
+    /// Whether both give the same tables and rows at the newest snapshot.
+    pub(crate) fn is_now_like(&self, other: &Self) -> bool {
+        let none = Limits::default();
+        let [one, other] = [self, other].map(|it| it.0.as_deref().unwrap_or(&none));
+        let tables =
+            |it: &Limits| it.granted.as_ref().map(|all| Vec::from_iter(all.keys().copied()));
+        (tables(one), &one.scopes, &one.withheld) == (tables(other), &other.scopes, &other.withheld)
     }
 
     /// Fails unless a query at `stamp` may name a table or a view, which must be granted both then and now. What a
@@ -216,9 +249,20 @@ impl Clearance {
         self.granted().is_none_or(|all| all.contains_key(&table))
     }
 
-    /// Whether a snapshot is too old for one of its grants.
+    /// Fails if a table's policies now show it rows that they hid at `stamp`.
+    pub fn check_policies_reach(&self, entry: &TableEntry, stamp: Stamp) -> Result<()> {
+        let mut times = self.0.iter().filter_map(|it| it.narrower.get(&entry.id)).flatten();
+        match times.any(|it| it.contains(&stamp)) {
+            true => Err(denied(&entry.table)
+                .with_hint("Your policies have been widened since this snapshot. Take a new one.")),
+            false => Ok(()),
+        }
+    }
+
+    /// Whether a snapshot is too old for one of its grants or policies.
     pub fn postdates(&self, stamp: Stamp) -> bool {
-        let mut closed = self.granted().into_iter().flat_map(BTreeMap::values).flatten();
+        let all = self.granted().into_iter().chain(self.0.as_ref().map(|it| &it.narrower));
+        let mut closed = all.flat_map(BTreeMap::values).flatten();
         closed.any(|it| it.contains(&stamp) && it.end < Stamp(i64::MAX))
     }
 
@@ -250,7 +294,8 @@ impl Clearance {
     /// Fails unless it may read every row of every table, which `what` may count or quote. Dropped ones count only `with_trash`.
     pub fn check_covers_all(&self, what: &str, with_trash: bool) -> Result<()> {
         let message = format!("permission denied: {what} is for users who may read all rows");
-        let limits = self.0.as_ref().filter(|it| with_trash || !it.is_of_the_past);
+        let limits =
+            self.0.as_ref().filter(|it| with_trash && !it.scopes.is_empty() || !it.is_of_the_past);
         limits.map_or(Ok(()), |_| Err(ErrorKind::Forbidden.error(message)))
     }
 }

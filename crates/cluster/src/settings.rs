@@ -69,7 +69,7 @@ impl Settings {
 
     /// Fails if its clearance is not the one that a catalog gives, which has come with a statement's snapshot.
     pub fn check_clearance(&self, catalog: &Catalog) -> Result<()> {
-        if self.newer_clearance(catalog).is_none_or(|it| it == self.clearance) {
+        if self.newer_clearance(catalog).is_none_or(|it| it.is_now_like(&self.clearance)) {
             return Ok(());
         }
         let error =

@@ -64,7 +64,7 @@ const MAX_SCHEMAS: usize = 8;
 pub struct SearchPath {
     /// Each is there once, and zeros follow the last.
     schemas: [u64; MAX_SCHEMAS],
-    /// Whether the connection has temporary tables, which come before all others.
+    /// Whether the connection has temporary tables, which come before all others unless it lists their schema.
     pub has_temporary: bool,
 }
 
@@ -90,7 +90,11 @@ impl SearchPath {
 
     /// The schemas that it names and that exist, in their order, given those that users have `made`.
     pub fn listed<'a>(self, made: impl Iterator<Item = &'a str> + Clone) -> Vec<&'a str> {
-        let all = Namespace::ALL.into_iter().map(Namespace::name).map(|it| it as &'a str);
+        let all = Namespace::ALL
+            .into_iter()
+            .map(Namespace::name)
+            .map(|it| it as &'a str)
+            .chain([crate::TEMPORARY]);
         let named = |wanted| all.clone().chain(made.clone()).find(|it| hash(it) == wanted);
         self.schemas.into_iter().take_while(|&it| it != 0).filter_map(named).collect()
     }
@@ -99,7 +103,8 @@ impl SearchPath {
     pub fn searched<'a>(self, made: impl Iterator<Item = &'a str> + Clone) -> Vec<&'a str> {
         let (listed, catalog) = (self.listed(made), Namespace::PgCatalog.name());
         let implied = Some(catalog).filter(|it| !listed.contains(it));
-        let temporary = self.has_temporary.then_some(crate::TEMPORARY);
+        let temporary =
+            Some(crate::TEMPORARY).filter(|it| self.has_temporary && !listed.contains(it));
         temporary.into_iter().chain(implied).chain(listed).collect()
     }
 
@@ -116,7 +121,8 @@ impl SearchPath {
             Namespace::ALL.iter().any(|&own| own != Namespace::Public && hash(own.name()) == *it)
         };
         let first = self.schemas.into_iter().find(|it| !is_fixed(it));
-        schema != crate::TEMPORARY && (self.has_temporary || first != Some(hash(schema)))
+        let comes_first = schema == crate::TEMPORARY && !self.schemas.contains(&hash(schema));
+        !comes_first && (self.has_temporary || first != Some(hash(schema)))
     }
 }
 

@@ -323,12 +323,13 @@ impl Engine {
             let fingerprint =
                 QueryFingerprint::of(&query.text, (settings.shortcuts, &settings.layout));
             let run = Some((running, self.admission.enter(fingerprint, None)?));
-            let statement = Statement::new(self.clone(), settings.clone(), run);
+            let statement = Arc::new(Statement::new(self.clone(), settings.clone(), run));
             let task = Task::PlanDeletion { parameters: worker::encode_scalars(parameters)? };
             let order = Order::Query(query.text.clone(), settings.clone().into(), task);
             let place = self.workers.place().await?;
-            let mut job = self.workers.start(place, order, Some(statement.into())).await?;
-            let Some(Report::Deletion(rows, is_exact)) = job.next().await? else {
+            let mut job = self.workers.start(place, order, Some(statement.clone())).await?;
+            let report = job.next().await.map_err(|it| statement.discreet(it))?;
+            let Some(Report::Deletion(rows, is_exact)) = report else {
                 return Err(out_of_turn());
             };
             job.finish().await.map(|()| (rows, is_exact))

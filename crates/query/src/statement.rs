@@ -52,9 +52,10 @@ impl Statement {
 
     /// An error without its wording, if that could quote a value which a view keeps from the user.
     pub fn discreet(&self, error: Error) -> Error {
-        use ErrorKind::{Internal, InvalidQuery, Unsupported};
-        let may_quote = error.kind.sqlstate().starts_with("22")
-            || matches!(error.kind, Internal | InvalidQuery | Unsupported);
+        // These classes are about the connection, the cluster, resources and snapshots.
+        const HARMLESS: [&str; 9] = ["08", "25", "28", "40", "53", "55", "57", "58", "72"];
+        let may_quote =
+            !HARMLESS.contains(&&error.kind.sqlstate()[..2]) && error.kind != ErrorKind::Forbidden;
         if !may_quote || !self.reads_ungranted.load(Relaxed) {
             return error;
         }
@@ -132,6 +133,7 @@ impl Host for Statement {
             let catalog = self.engine.cluster().catalog();
             self.settings.check_clearance(&catalog)?;
             self.settings.clearance.check_not_withheld(entry)?;
+            self.settings.clearance.check_policies_reach(entry, stamp)?;
             if !self.settings.clearance.is_granted(entry.id) {
                 self.reads_ungranted.store(true, Relaxed);
                 // A plan shows the results of a view's subqueries, and the keys of its joins.

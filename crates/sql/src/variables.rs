@@ -144,7 +144,7 @@ impl Variables {
         variables.settings.client = Some(client.clone());
         let is_reader = user.is_none_or(|user| !user.has(Role::Writer));
         let timeout = is_reader.then_some(("statement_timeout", READERS_TIMEOUT));
-        let own = user.into_iter().flat_map(|user| &user.settings);
+        let own = user.into_iter().flat_map(User::settings);
         for (name, value) in timeout.into_iter().chain(own.map(|(k, v)| (k.as_str(), v.as_str()))) {
             // It was checked when it was stored, perhaps by a version with other settings.
             let _ = variables.set(name, value);

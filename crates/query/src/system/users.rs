@@ -22,7 +22,7 @@ pub(super) fn user_columns(columns: &mut Columns<'_, UserRow>) {
     columns.boolean("has_password", |(_, user)| Some(user.password.is_some()));
     columns.integer("connection_limit", |(_, user)| user.connection_limit);
     columns.text("settings", |(_, user)| {
-        let settings = user.settings.iter().map(|(name, value)| format!("{name}={value}"));
+        let settings = user.settings().map(|(name, value)| format!("{name}={value}"));
         Some(settings.collect::<Vec<_>>().join(", "))
     });
 }

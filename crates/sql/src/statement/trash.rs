@@ -83,11 +83,14 @@ impl TrashCommand {
                 let all = named(name);
                 let (first, others) =
                     all.split_first().ok_or_else(|| none_in_trash("table", name))?;
-                // `DROP TABLE` and `RESTORE TABLE` would then have meant another table by this name.
+                // A query, or the last `DROP TABLE`, would then have meant another table by this name.
                 let dropped = |it: &Namesakes| it.last_dropped().map(|it| it.trashed);
-                if first.live.is_none() && others.iter().any(|it| dropped(it) > dropped(first)) {
+                let is_meant = |it: &Namesakes| {
+                    first.live.is_none() && it.live.is_some() || dropped(it) > dropped(first)
+                };
+                if others.iter().any(is_meant) {
                     return Err(ErrorKind::InvalidParameter
-                        .error(format!("the trash has tables \"{name}\" of several schemas"))
+                        .error(format!("several schemas have or had a table \"{name}\""))
                         .with_hint("Write the schema before the table's name."));
                 }
                 Ok(Change::Purge(first.trash.iter().map(|it| it.key()).collect()))
