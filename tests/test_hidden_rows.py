@@ -1,6 +1,8 @@
 """Nothing of a row that a user may not read reaches that user, and no such row can be changed."""
 
+import itertools
 import struct
+from concurrent.futures import ThreadPoolExecutor
 
 import adbc_driver_manager
 import psycopg
@@ -353,3 +355,14 @@ def test_nor_does_a_policy_or_a_role_open_an_earlier_snapshot(secure, user, open
         assert names_at(user, now(secure), table) == [("ann",)]
         with refused("42501"):
             names_at(user, pin, table)
+
+
+def test_replacing_a_view_fails_no_query_of_another_table(secure, user):
+    name, numbers = user.name, itertools.count()
+    secure.sql(f"{PAY.format(name)}; CREATE VIEW {name}_v AS SELECT -1 AS n; GRANT SELECT ON {name}, {name}_v TO {name}")
+    query = f"SELECT count(*) FROM {name} WHERE firm <> (SELECT max(md5(random()::text)) FROM generate_series(1, 300000))"
+    with ThreadPoolExecutor(1) as pool, secure.connect() as admin:
+        answer = pool.submit(user.run, "postgres", query)
+        while not answer.done() and (number := next(numbers)) < 100:
+            admin.execute(f"CREATE OR REPLACE VIEW {name}_v AS SELECT {number} AS n")
+        assert answer.result() == [(2,)]

@@ -274,6 +274,7 @@ def test_a_stored_view_that_is_restored_alone_goes_by_the_policies_in_its_backup
     secure.sql(f"DROP TABLE {name} CASCADE")
     secure.sql(f"{FLEET.format(name)}; CREATE VIEW {name}_v AS SELECT * FROM {name}")
     secure.sql(f"RESTORE FROM '{tmp_path}/place' WITH (table = '{name}_m')")
+    secure.sql(f"GRANT SELECT ON {name}_m TO {name}")
     with refused("42501"):
         maker.run("postgres", count)
     secure.sql(f"ALTER TABLE {name}_m DISABLE ROW LEVEL SECURITY")
