@@ -171,6 +171,7 @@ def test_a_write_that_was_stuck_on_a_link_does_not_undo_a_later_correction(unsta
         cluster.sql(write("first"))
         [[leader]] = wait_until(lambda: cluster.sql("SELECT node FROM system.replicas WHERE leader"), "it has a leader")
         leader, sender = cluster.node(leader), cluster.node(leader % 3 + 1)
+        sender.sql(write("second"))
         relays.held_from = b"stuck"
         with Wire(sender) as wire:
             wire.send(query(write("stuck")))

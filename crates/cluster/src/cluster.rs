@@ -65,6 +65,7 @@ pub struct StaleSnapshot {
 }
 
 /// The rows that a deletion would remove at a stamp.
+#[derive(Clone)]
 pub struct Counted {
     /// The deletion.
     pub rows: Arc<Deletion>,

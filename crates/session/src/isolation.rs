@@ -32,7 +32,7 @@ pub(super) struct HeldSnapshot {
 }
 
 impl HeldSnapshot {
-    /// Takes note of a statement that is about to run, or refuses it. It `copies` if it is an `INSERT` that reads a table.
+    /// Takes note of a statement that is about to run, or refuses it. It `copies` if it writes what it reads of other rows.
     fn admit(&mut self, statement: &Statement, level: Isolation, copies: bool) -> Result<()> {
         use Command::*;
         let refuse = |what| {
@@ -54,7 +54,8 @@ impl HeldSnapshot {
             }
             Modify(_) if self.has_read => return refuse("an update or a deletion after a read"),
             InsertValues(to, _) | InsertQuery(to, _) | CopyIn(to, ..) => Some(&to.table),
-            Modify(_) | CreateTable { .. } | Trash(_) => None,
+            Modify(it) => Some(&it.table),
+            CreateTable { .. } | Trash(_) => None,
             Define(it) if matches!(**it, Definition::Drop { .. }) => return Ok(()),
             Define(_) => None,
             Backup(request) if matches!(request.action, trefoil_backup::Action::Restore { .. }) => {
@@ -78,7 +79,7 @@ impl HeldSnapshot {
     }
 }
 
-fn may_read(statement: &Statement) -> bool {
+pub(super) fn may_read(statement: &Statement) -> bool {
     statement.has_name(|word| matches!(word, "from" | "table"))
 }
 
@@ -99,6 +100,12 @@ impl Session {
         transaction.held.admit(statement, transaction.modes.isolation, copies)?;
         let is_query = copies || statement.is_query() && statement.query().is_some();
         if transaction.held.id.is_none() && is_query {
+            for (table, name) in self.deferred_names() {
+                match copies {
+                    true => _ = self.current().held.written.insert(name),
+                    false => self.deferred.save(table).await?,
+                }
+            }
             let snapshot = recency::snapshot(&**self.engine.cluster(), &self.variables.settings);
             let snapshot = snapshot.await?;
             let held = &mut self.current().held;
@@ -112,8 +119,11 @@ impl Session {
         self.open().filter(|it| it.held.has_read)?.held.guard.clone()
     }
 
-    /// Whether it is an `INSERT` whose rows may come from a table.
+    /// Whether it is a write whose rows may depend on others.
     async fn inserts_from_table(&self, statement: &Statement) -> Result<bool> {
+        if let Command::Modify(change) = &*statement.0 {
+            return Ok(change.reads_more());
+        }
         let inserts = matches!(
             *statement.0,
             Command::InsertValues(..) | Command::InsertQuery(..) | Command::Define(_)

@@ -6,6 +6,7 @@
 
 mod backup;
 mod definitions;
+mod effects;
 mod holding;
 mod isolation;
 mod message;
@@ -28,6 +29,7 @@ use arrow::array::{ArrayRef, RecordBatch, StringArray};
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use datafusion::common::ScalarValue;
 use definitions::Uncommitted;
+use effects::Effect;
 use futures::{StreamExt, TryStreamExt};
 use parameters::coerce;
 use parking_lot::Mutex;
@@ -53,7 +55,7 @@ pub use write::{
     Argument, BATCH_BYTES, Budget, CopyIn, Ingest, Precision, Refusals, Repeat, Reservation,
     RoundedOff, convert, nanoseconds_in,
 };
-use write::{Batch, Load, Progress, insert};
+use write::{Batch, Deferred, Load, Progress, insert};
 
 /// One client's connection.
 pub struct Session {
@@ -77,6 +79,7 @@ pub struct Session {
     cursors: u64,
     last_cursor_kept: Option<u64>,
     progress: Arc<Mutex<Progress>>,
+    deferred: Arc<Deferred>,
     /// Held while the connection allows stale reads.
     stale_reads: Option<StaleReadLease>,
     /// See [`Session::batch_inserts`].
@@ -121,14 +124,18 @@ impl Session {
         let mut variables =
             Variables::of(&client, engine.cluster().catalog().users.of(&client).map(|it| &**it));
         variables.connect_to(engine.cluster().id());
-        let progress = Arc::default();
+        let (progress, author) = (Arc::default(), Author(rand::random()));
+        let (writer, recency) =
+            ((engine.cluster().clone(), author), variables.settings.recency.clone());
+        let deferred = Deferred::new(writer, Arc::clone(&progress), recency, loads.clone()).into();
         // A clone, so that `RESET ALL` keeps the connection's recency.
         let initial = variables.clone();
         let (transaction, stale_reads, batches_inserts, batch) = Default::default();
         let mut session = Self {
             engine,
             client,
-            author: Author(rand::random()),
+            author,
+            deferred,
             loads,
             variables,
             initial,
@@ -163,6 +170,11 @@ impl Session {
     /// Whether there is a batch whose saving has not begun.
     pub fn has_batch(&self) -> bool {
         self.batch.is_some()
+    }
+
+    /// Whether the batch's rows will wait for their transaction's end, so that a failure undoes them.
+    pub fn defers_batch(&self) -> bool {
+        self.batch.as_ref().is_some_and(|it| it.is_deferred())
     }
 
     /// Whether there is a batch, and this statement's rows can be saved with it.
@@ -280,15 +292,13 @@ impl Session {
             self.guard().inspect(|guard| guard.forget());
         }
         let mut error = self.progress.lock().account_for(error);
-        if let Some(implicit) = &self.implicit {
-            implicit.deletions.own_up(&mut error);
-        }
-        if let Some(transaction) = &mut self.transaction {
-            transaction.failed = true;
-        }
+        self.abort(&mut error);
         self.is_in_message = false;
         self.end_implicit(false);
         self.batch.take_if(|batch| !self.batches_inserts || batch.is_empty());
+        if let Some(batch) = self.batch.as_mut().filter(|it| it.is_deferred()) {
+            batch.give_up();
+        }
         error
     }
 
@@ -392,18 +402,15 @@ impl Session {
         self.set_busy(true);
         self.variables.settings.clear_by(&self.engine.cluster().catalog());
         self.check_temporary(access)?;
-        self.truncate_before(statement).await?;
         self.variables.settings.recency.note_arrival(arrived);
         self.has_queried |= statement.query().is_some();
+        if !self.deferred.tables().is_empty() {
+            Box::pin(self.save_deferred_before(statement)).await?;
+        }
         if self.is_isolated() {
             Box::pin(self.isolate(statement)).await?;
         }
-        if self.transaction.is_some() && !matches!(access, Access::Anyone | Access::Read) {
-            self.current().has_gone_further |= !self.would_undo(&statement.0);
-        }
-        if (self.transaction.is_some() || self.is_in_message)
-            && Replacements::may_copy(&statement.0)
-        {
+        if self.defers() && Replacements::may_copy(&statement.0) {
             self.current().replacements.note_copy();
         }
         let outcome = match &*statement.0 {
@@ -469,9 +476,6 @@ impl Session {
                 return self.command(&statement.0, parameters, types).await;
             }
             Access::Write => {
-                if let Some(outcome) = self.put_off(statement).await? {
-                    return Ok(outcome);
-                }
                 let written = self.command(&statement.0, parameters, types).await;
                 return written.map_err(recency::for_unpinned);
             }
@@ -553,7 +557,7 @@ impl Session {
     ) -> Result<Outcome> {
         if matches!(command, Command::Trash(_) | Command::Backup(_)) {
             // These work on the catalog itself, where a drop that waits has not happened.
-            self.commit_implicit_definitions().await?;
+            self.commit_implicit().await?;
         }
         let engine = &self.engine;
         let outcome = match command {
@@ -641,9 +645,7 @@ impl Session {
             }
             Command::Modify(delete) => {
                 let parameters = coerce(parameters, types, &self.variables.settings)?;
-                let outcome = self.modify(delete, parameters).await?;
-                self.note_deletion(&outcome);
-                outcome
+                self.modify(delete, parameters).await?
             }
             Command::Backup(request) => Outcome::Rows(self.run_backup(request).await?),
             Command::ShowBackupProgress(job) => {
@@ -790,7 +792,12 @@ impl Session {
         let kind = outcome.as_ref().err().map(|error| error.kind);
         let mut progress = self.progress.lock();
         progress.defining = false;
-        progress.changed |= matches!(kind, None | Some(ErrorKind::OutcomeUnknown));
+        if matches!(kind, None | Some(ErrorKind::OutcomeUnknown)) {
+            progress.note(Effect::Catalog);
+        }
+        if kind.is_none() {
+            progress.effects.advance();
+        }
         outcome
     }
 

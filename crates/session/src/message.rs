@@ -1,57 +1,16 @@
-//! The statements of one message, or of a driver's pipeline, outside `BEGIN`.
+//! Which statements' changes of rows [wait](super::write::Deferred) for the end of their transaction, and when they stop waiting.
 //!
-//! PostgreSQL undoes them all if one fails. Here what defines or empties a table waits for their end instead: a
-//! [definition](super::definitions) always, and a `TRUNCATE` unless a later statement has to see its effect.
+//! Outside `BEGIN`, the statements of one message, or of a driver's pipeline, are a transaction too.
 
-use trefoil_model::{Error, Result, cut_name};
-use trefoil_sql::statement::{Command, Noun, Statement};
+use std::collections::BTreeSet;
 
-use super::{Outcome, Session};
+use trefoil_catalog::Redefinition;
+use trefoil_cluster::Snapshot;
+use trefoil_model::{ColumnEdit, Edit, Result, TableId, cut_name};
+use trefoil_sql::statement::{Command, Definition, Statement};
 
-/// The deletions of one message.
-#[derive(Default)]
-pub(super) struct Deletions {
-    /// Each `TRUNCATE` that has yet to run.
-    waiting: Vec<Statement>,
-    has_deleted: bool,
-}
-
-impl Deletions {
-    /// Whether a statement does the same before those that wait as after them.
-    fn can_wait_for(&self, statement: &Statement) -> bool {
-        use Command::*;
-        let mut tables = self.waiting.iter().flat_map(|it| it.0.changed_tables());
-        match &*statement.0 {
-            Rollback | Show(_) | Named(_) => true,
-            Modify(delete) if delete.is_truncate => true,
-            // Like `SET`, it can change what their names mean.
-            _ if statement.has_name(|name| name == crate::setting_functions::SET) => false,
-            Query(_)
-            | CopyOut(..)
-            | InsertValues(..)
-            | InsertQuery(..)
-            | CopyIn(..)
-            | Modify(_)
-            | CreateTable { .. } => {
-                !tables.any(|table| statement.has_name(|name| name == cut_name(table)))
-                    && !self.waiting.iter().any(|it| changes_the_same(it, statement))
-            }
-            _ => self.waiting.is_empty(),
-        }
-    }
-
-    /// Adds to a statement's error what the client would expect to be undone, and is not.
-    pub fn own_up(&self, error: &mut Error) {
-        if self.has_deleted {
-            error.message.push_str("; the rows that earlier statements deleted stay deleted");
-        }
-    }
-}
-
-fn changes_the_same(one: &Statement, other: &Statement) -> bool {
-    let is_others = |it: &str| other.0.changed_tables().iter().any(|t| cut_name(t) == cut_name(it));
-    one.0.changed_tables().iter().any(|it| is_others(it))
-}
+use super::definitions::Uncommitted;
+use super::{Replacements, Session};
 
 impl Session {
     /// Says that more statements may follow before [`Self::end_message`]. A failure gives up what waits for that.
@@ -62,51 +21,114 @@ impl Session {
     /// Ends a message whose statements have all succeeded.
     pub async fn end_message(&mut self) -> Result<()> {
         self.is_in_message = false;
-        self.run_truncations().await?;
-        self.commit_implicit_definitions().await
+        self.commit_implicit().await
     }
 
-    /// Runs the truncations that a statement has to see.
-    pub(super) async fn truncate_before(&mut self, statement: &Statement) -> Result<()> {
-        let must_run = |it: &Deletions| {
-            !it.waiting.is_empty() && (!it.can_wait_for(statement) || self.names_a_view(statement))
-        };
-        match self.implicit.as_ref().is_some_and(|it| must_run(&it.deletions)) {
-            true => self.run_truncations().await,
-            false => Ok(()),
+    /// Makes the changes that wait for the end of their message.
+    pub(super) async fn commit_implicit(&mut self) -> Result<()> {
+        let has_defined = self.implicit.as_ref().is_some_and(|it| !it.definitions.is_empty());
+        if self.transaction.is_some() || !has_defined && self.deferred.tables().is_empty() {
+            return Ok(());
         }
+        let changes = std::mem::take(&mut self.current().definitions);
+        let replacements = std::mem::take(&mut self.current().replacements);
+        Box::pin(self.commit_waiting(changes, replacements)).await
     }
 
-    /// Leaves a statement for the end of its message, if it is a `TRUNCATE` that can wait.
-    pub(super) async fn put_off(&mut self, statement: &Statement) -> Result<Option<Outcome>> {
-        let Command::Modify(delete) = &*statement.0 else { return Ok(None) };
-        let is_implicit = self.is_in_message && self.transaction.is_none();
-        // A snapshot that is held would be from before a deletion that came late.
-        if !delete.is_truncate || !is_implicit || self.is_isolated() {
-            return Ok(None);
+    /// Commits definitions, and then rows: a deletion must not outlive the failure of the table that its rows were copied to.
+    pub(super) async fn commit_waiting(
+        &mut self,
+        definitions: Uncommitted,
+        replacements: Replacements,
+    ) -> Result<()> {
+        let (changes, deferred) = (definitions.list(), self.deferred.clone());
+        let is_redefined = |table| changes.iter().any(|it| it.table() == Some(table));
+        for table in deferred.tables().into_iter().filter(|&it| is_redefined(it)) {
+            match changes.contains(&Redefinition::Drop(table)) {
+                true => deferred.forget(table),
+                false => drop(deferred.check(table).await?),
+            }
         }
-        self.check_writable()?;
-        self.find_as(&self.fresh_snapshot().await?, &delete.table, Some(Noun::Table))?;
-        self.current().deletions.waiting.push(statement.clone());
-        Ok(Some(Outcome::Done("TRUNCATE TABLE")))
-    }
-
-    /// Takes note of a deletion that was made.
-    pub(super) fn note_deletion(&mut self, outcome: &Outcome) {
-        if self.is_in_message
-            && !matches!(outcome, Outcome::Counted(_, 0) | Outcome::Counted("UPDATE", _))
-        {
-            self.current().deletions.has_deleted = true;
+        self.progress.lock().effects.forget(|table| definitions.creates(table));
+        if !definitions.is_empty() {
+            self.commit_definitions(definitions, Some(&replacements)).await?;
         }
-    }
-
-    async fn run_truncations(&mut self) -> Result<()> {
-        let Some(open) = &mut self.implicit else { return Ok(()) };
-        for statement in std::mem::take(&mut open.deletions.waiting) {
-            let Command::Modify(delete) = &*statement.0 else { unreachable!("only these wait") };
-            Box::pin(self.modify(delete, Vec::new())).await?;
-            self.current().deletions.has_deleted = true;
+        for table in deferred.tables() {
+            match is_redefined(table) {
+                true => {
+                    deferred.save_at(table, self.engine.cluster().snapshot(None).await?).await?
+                }
+                false => deferred.save(table).await?,
+            }
         }
         Ok(())
+    }
+
+    /// Whether a deletion from this table should wait.
+    pub(super) fn defers_deletions(&self, table: TableId) -> bool {
+        self.defers() && !self.open().is_some_and(|it| it.definitions.creates(table))
+    }
+
+    /// Whether new rows for it should.
+    pub(super) fn defers_rows(&self, table: TableId) -> bool {
+        let changes_columns = |change: &Redefinition| matches!(change, Redefinition::Edit(id, Edit::Show(..) | Edit::Column(_, ColumnEdit::Drop)) if *id == table);
+        self.deferred.has(table)
+            || self.defers_deletions(table)
+                && self.open().is_some_and(|it| it.definitions.list().iter().any(changes_columns))
+    }
+
+    /// The tables for which changes wait, by the names that statements call them.
+    pub(super) fn deferred_names(&self) -> Vec<(TableId, String)> {
+        let tables = self.deferred.tables();
+        if tables.is_empty() {
+            return Vec::new();
+        }
+        let catalog = self.engine.cluster().catalog();
+        let seen = self.variables.settings.view(Snapshot { stamp: catalog.changed, catalog });
+        let name = |id| Some(cut_name(seen.catalog.tables.get(&id)?.table.own_name()).into());
+        tables.into_iter().filter_map(|id| Some((id, name(id)?))).collect()
+    }
+
+    /// Saves the changes that a statement has to see.
+    pub(super) async fn save_deferred_before(&mut self, statement: &Statement) -> Result<()> {
+        if self.guard().is_some() {
+            // Its snapshot lacks them, so the statement is refused if it needs them.
+            return Ok(());
+        }
+        if super::isolation::may_read(statement) {
+            // Another node may have made a view just now.
+            self.engine.cluster().snapshot(None).await?;
+        }
+        for (table, name) in self.deferred_names() {
+            let is_read = match &*statement.0 {
+                Command::Modify(it) if cut_name(&it.table) == name => {
+                    it.names_again(&name) || !self.deferred.only_deletes_keys(table)
+                }
+                Command::Define(it) if matches!(**it, Definition::Materialize { .. }) => true,
+                Command::Backup(_) | Command::Trash(_) => true,
+                _ => statement.has_name(|it| it == name),
+            };
+            if is_read || self.names_a_view_of(statement, table) {
+                self.deferred.save(table).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a statement may read a table through views.
+    fn names_a_view_of(&self, statement: &Statement, table: TableId) -> bool {
+        let catalog = self.engine.cluster().catalog();
+        let Snapshot { stamp, catalog } =
+            self.variables.settings.view(Snapshot { stamp: catalog.changed, catalog });
+        let (mut next, mut seen) = (Vec::from_iter(catalog.tables.get(&table)), BTreeSet::new());
+        let mut names = BTreeSet::new();
+        while let Some(source) = next.pop() {
+            for view in catalog.views_of(&source.table.name, stamp).filter(|it| seen.insert(it.id))
+            {
+                names.insert(cut_name(view.table.own_name()));
+                next.push(view);
+            }
+        }
+        !names.is_empty() && statement.has_name(|name| names.contains(name))
     }
 }

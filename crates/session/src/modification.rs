@@ -16,7 +16,7 @@ use datafusion::common::ScalarValue;
 use futures::TryStreamExt;
 use trefoil_cluster::{Counted, Phase, Settings};
 use trefoil_model::{
-    AggregatePart, Deletion, ErrorKind, Privilege, Result, Table, Tag, stored_name,
+    AggregatePart, Deletion, ErrorKind, Privilege, Result, Table, TableId, Tag, stored_name,
 };
 use trefoil_query::Running;
 use trefoil_scalar::Type;
@@ -31,21 +31,28 @@ const TRIES: usize = 10;
 /// They go into each partition's log.
 const MAX_COMBINATIONS: usize = 100_000;
 const MAX_COMBINATION_BYTES: usize = 8 << 20;
+const MAX_LISTED_ROWS: u64 = 100_000;
 
 impl Session {
     pub(super) async fn modify(
-        &self,
+        &mut self,
         statement: &Modification,
         parameters: Vec<ScalarValue>,
     ) -> Result<Outcome> {
         self.check_writable()?;
         let is_update = !statement.assignments.is_empty();
         let settings = &Box::pin(self.settings_to_modify(statement, &parameters)).await?;
+        let outcome = |rows| match statement.is_truncate {
+            true => Outcome::Done("TRUNCATE TABLE"),
+            false => Outcome::Counted(if is_update { "UPDATE" } else { "DELETE" }, rows),
+        };
+        // One that reads its transaction's snapshot must delete no row that came later.
         if !is_update
-            && let Some(outcome) =
-                self.delete_series(statement, parameters.clone(), settings).await?
+            && self.guard().is_none()
+            && let Some(rows) = self.delete_series(statement, &parameters, settings).await?
         {
-            return Ok(outcome);
+            self.progress.lock().effects.advance();
+            return Ok(outcome(rows));
         }
         let mut tries = 1;
         loop {
@@ -58,12 +65,7 @@ impl Session {
                 {
                     tries += 1
                 }
-                rows => {
-                    return Ok(Outcome::Counted(
-                        if is_update { "UPDATE" } else { "DELETE" },
-                        rows? as u64,
-                    ));
-                }
+                rows => return Ok(outcome(rows? as u64)),
             }
         }
     }
@@ -117,36 +119,66 @@ impl Session {
         let load = self.load_in_turn(&statement.table, privilege_for(statement)).await?;
         let (query, columns) = new_rows(statement, load.table())?;
         let load = load.of_stored_rows(&columns, statement.assignments.is_empty());
+        let settings = &self.at_held_snapshot(std::borrow::Cow::Borrowed(settings));
+        let load = load.deferring_in(self);
         insert::of_stored_rows(load, &self.engine, settings, columns, &query, parameters).await
     }
 
-    /// Does nothing, unless the statement is about whole series in one range of time.
+    /// Returns the number of rows. Does nothing, unless the statement is about whole series in one range of time.
     async fn delete_series(
-        &self,
+        &mut self,
         delete: &Modification,
-        parameters: Vec<ScalarValue>,
+        parameters: &[ScalarValue],
         settings: &Settings,
-    ) -> Result<Option<Outcome>> {
+    ) -> Result<Option<u64>> {
         let running =
             self.engine.queries().begin(&delete.text().into(), &self.variables.settings.client);
-        let outcome = match running
-            .until_irrevocable(self.count(&running, delete, parameters, settings))
-            .await
-        {
-            Ok(counted) => self.log(counted).await,
+        let count = async {
+            let (table, counted) =
+                self.count(&running, delete, parameters.into(), settings).await?;
+            let waits = self.defers_deletions(table) && settings.aggregate_part.is_none();
+            if waits && (delete.is_truncate || !self.can_list(table, &counted)) {
+                self.hold_table(table).await;
+                return Ok((
+                    self.count(&running, delete, parameters.into(), settings).await?,
+                    waits,
+                ));
+            }
+            Ok(((table, counted), waits))
+        };
+        let outcome = match running.until_irrevocable(count).await {
+            Ok(((table, counted), false)) => {
+                let (total, now) = (counted.total(), self.progress.lock().effects.now);
+                self.deferred.delete((table, now), counted).await.map(|()| Some(total))
+            }
+            Ok(((_, counted), true)) if counted.total() == 0 => Ok(Some(0)),
+            Ok(((table, counted), true)) if self.can_list(table, &counted) => Ok(None),
+            Ok(((table, counted), true)) => {
+                let total = counted.total();
+                self.deferred.add_series(table, counted).map(|()| Some(total))
+            }
             Err(error) if matches!(error.kind, ErrorKind::Unsupported | ErrorKind::TooLarge) => {
-                running.finish(None);
-                return Ok(None);
+                Ok(None)
             }
             Err(error) => Err(error),
         };
         running.finish(outcome.as_ref().err());
-        outcome.map(|total| {
-            Some(match delete.is_truncate {
-                true => Outcome::Done("TRUNCATE TABLE"),
-                false => Outcome::Counted("DELETE", total),
-            })
-        })
+        outcome
+    }
+
+    /// Whether a deletion that waits should go by its rows' keys, which makes it one write with the rows that follow it.
+    fn can_list(&self, table: TableId, counted: &Counted) -> bool {
+        let catalog = self.engine.cluster().catalog();
+        let may = |privilege| {
+            catalog
+                .tables
+                .get(&table)
+                .is_some_and(|it| self.require_on(&it.table, privilege).is_ok())
+        };
+        self.deferred.has(table)
+            || counted.total() <= MAX_LISTED_ROWS
+                && may(Privilege::Select)
+                && may(Privilege::Delete)
     }
 
     /// Finds the rows, and changes nothing.
@@ -156,7 +188,7 @@ impl Session {
         delete: &Modification,
         parameters: Vec<ScalarValue>,
         settings: &Settings,
-    ) -> Result<Counted> {
+    ) -> Result<(TableId, Counted)> {
         let cluster = self.engine.cluster();
         let snapshot = self.fresh_snapshot().await?;
         self.require(Access::Write, || {
@@ -183,22 +215,7 @@ impl Session {
                 .await?;
         }
         running.enter(Phase::Running);
-        cluster.count_to_delete(&snapshot, id, rows).await
-    }
-
-    async fn log(&self, counted: Counted) -> Result<u64> {
-        let total = counted.total();
-
-        self.progress.lock().deleting = total > 0;
-        let outcome =
-            self.engine.cluster().delete(Counted { author: Some(self.author), ..counted }).await;
-        self.variables.settings.recency.note_write();
-        let kind = outcome.as_ref().err().map(|error| error.kind);
-        let mut progress = self.progress.lock();
-        progress.changed |=
-            progress.deleting && matches!(kind, None | Some(ErrorKind::OutcomeUnknown));
-        progress.deleting = false;
-        outcome.map(|()| total)
+        Ok((id, cluster.count_to_delete(&snapshot, id, rows).await?))
     }
 
     async fn list_combinations(

@@ -96,9 +96,15 @@ impl Session {
         Ok(())
     }
 
+    /// Holds back others' writes to a table that the transaction is about to empty.
+    pub(super) async fn hold_table(&mut self, table: TableId) {
+        let (cluster, author) = (self.engine.cluster().clone(), self.author);
+        self.current().replacements.holding.add(cluster, author, vec![table]).await;
+    }
+
     /// Says whether the connection is at work. Others do not wait for a client that is idle.
     pub(super) fn set_busy(&self, is_busy: bool) {
-        if let Some(open) = self.open().filter(|it| !it.replacements.since.is_empty()) {
+        if let Some(open) = self.open() {
             open.replacements.holding.set_busy(is_busy);
         }
     }

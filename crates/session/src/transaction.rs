@@ -1,6 +1,6 @@
 //! `BEGIN`, savepoints and their ends.
 //!
-//! A transaction groups no writes: each is saved as it is made. It exists because drivers open one
+//! Unless it [waits](super::message), each write is saved as it is made. A transaction exists because drivers open one
 //! around everything. What it can undo, it does undo, which is the effect of `SET`, `DECLARE` and
 //! [definitions](super::definitions), and the state of having failed.
 //! A rollback that would have to undo a write is an error that says so.
@@ -14,8 +14,8 @@ use trefoil_sql::variables::Variables;
 
 use super::Session;
 use super::definitions::Uncommitted;
+use super::effects::Moment;
 use super::isolation::HeldSnapshot;
-use super::message::Deletions;
 use super::replacements::Replacements;
 
 const MAX_SAVEPOINTS: usize = 1000;
@@ -29,10 +29,7 @@ pub(super) struct Transaction {
     pub modes: Modes,
     pub held: HeldSnapshot,
     pub definitions: Uncommitted,
-    pub deletions: Deletions,
     pub replacements: Replacements,
-    /// Whether it has tried to change anything that giving up its `definitions` does not undo.
-    pub has_gone_further: bool,
     /// How many cursors the connection had declared before it.
     cursors: u64,
     pub failed: bool,
@@ -48,9 +45,7 @@ struct Savepoint {
     cursors: u64,
     /// How many of the transaction's `definitions` came before it.
     definitions: usize,
-    /// Whether anything was written between the savepoint before this one, or `BEGIN`, and this
-    /// one. The session's `Progress` says the same of the time since the last savepoint.
-    follows_a_write: bool,
+    at: Moment,
 }
 
 /// Where a connection stands between `BEGIN` and `COMMIT`.
@@ -72,9 +67,7 @@ impl Transaction {
             modes: variables.defaults,
             held: HeldSnapshot::default(),
             definitions: Uncommitted::default(),
-            deletions: Deletions::default(),
             replacements: Replacements::default(),
-            has_gone_further: false,
             cursors: *cursors,
             failed: false,
             savepoints: Vec::new(),
@@ -86,11 +79,6 @@ impl Transaction {
         self.savepoints.iter().rposition(|savepoint| savepoint.name == name).ok_or_else(|| {
             ErrorKind::UndefinedSavepoint.error(format!("savepoint \"{name}\" does not exist"))
         })
-    }
-
-    /// Forgets the savepoints from `first` on, and says whether any of them followed a write.
-    fn forget(&mut self, first: usize) -> bool {
-        self.savepoints.drain(first..).any(|savepoint| savepoint.follows_a_write)
     }
 }
 
@@ -126,7 +114,6 @@ impl Session {
 
     pub(super) fn begin(&mut self) {
         if self.transaction.is_none() {
-            self.progress.lock().changed = false;
             self.current().replacements.is_interactive = true;
             self.transaction = self.implicit.take().map(|it| *it);
         }
@@ -162,10 +149,20 @@ impl Session {
 
     /// Ends the implicit transaction, if there is one. A door calls this before it says that it is ready.
     pub fn end_implicit(&mut self, commits: bool) {
-        self.has_queried &= self.transaction.is_some();
         self.set_busy(false);
-        if let Some(ended) = self.implicit.take() {
-            if !commits {
+        self.progress.lock().effects.end_batches();
+        if self.transaction.is_none() {
+            self.end(commits);
+        }
+    }
+
+    /// Ends the transaction of either kind, and gives up whatever still waits in it.
+    fn end(&mut self, commits: bool) {
+        self.has_queried = false;
+        self.deferred.roll_back(Moment::default());
+        self.progress.lock().effects.clear();
+        if let Some(ended) = self.transaction.take().or(self.implicit.take().map(|it| *it)) {
+            if !commits || ended.failed {
                 self.last_cursor_kept = Some(ended.cursors);
             }
             self.variables = if commits { ended.after_commit } else { ended.after_rollback };
@@ -173,50 +170,54 @@ impl Session {
         }
     }
 
-    /// Takes the transaction that is open, and says whether it has changed what no rollback undoes.
-    fn end(&mut self) -> Option<(Transaction, bool)> {
-        let mut transaction = self.transaction.take()?;
-        self.has_queried = false;
-        let has_written = transaction.forget(0) || self.progress.lock().changed;
-        let is_lasting = has_written && transaction.has_gone_further;
-        Some((transaction, is_lasting))
+    /// Whether anything was changed that no rollback undoes.
+    fn has_written(&self) -> bool {
+        let is_new = |table| self.open().is_some_and(|it| it.definitions.creates(table));
+        self.progress
+            .lock()
+            .effects
+            .since(Moment::default())
+            .any(|it| !it.table().is_some_and(is_new))
+    }
+
+    /// Fails the transaction. If that ends it, the error says what stays.
+    pub(super) fn abort(&mut self, error: &mut Error) {
+        if let Some(transaction) = &mut self.transaction {
+            transaction.failed = true;
+            return self.set_busy(false);
+        }
+        let effects = &mut self.progress.lock().effects;
+        effects.forget(|table| self.open().is_some_and(|it| it.definitions.creates(table)));
+        effects.own_up(error);
     }
 
     /// PostgreSQL answers `ROLLBACK` if the transaction had failed. We do only if that is true.
     pub(super) async fn commit(&mut self) -> Result<&'static str> {
-        self.commit_implicit_definitions().await?;
-        self.end_implicit(true);
-        let Some((transaction, has_written)) = self.end() else { return Ok("COMMIT") };
-        let has_defined = !transaction.definitions.is_empty();
-        if transaction.failed {
-            self.last_cursor_kept = Some(transaction.cursors);
-            if has_defined || !has_written {
-                return self.undo(transaction, has_written);
+        if let Some(failed) = self.transaction.as_ref().filter(|it| it.failed) {
+            let waits = !failed.definitions.is_empty() || !self.deferred.tables().is_empty();
+            if waits || !self.has_written() {
+                return self.rollback();
             }
         }
-        self.variables = transaction.after_commit;
-        if has_defined {
-            self.commit_definitions(transaction.definitions, Some(transaction.replacements))
-                .await?;
+        // From here on a failure ends it, as one ends a message.
+        if let Some(transaction) = self.transaction.take() {
+            self.implicit = Some(transaction.into());
         }
+        self.commit_implicit().await?;
+        self.end(true);
         Ok("COMMIT")
     }
 
     pub(super) fn rollback(&mut self) -> Result<&'static str> {
-        self.end_implicit(false);
-        let Some((transaction, has_written)) = self.end() else { return Ok("ROLLBACK") };
-        self.undo(transaction, has_written)
-    }
-
-    fn undo(&mut self, ended: Transaction, has_written: bool) -> Result<&'static str> {
-        self.variables = ended.after_rollback;
-        self.last_cursor_kept = Some(ended.cursors);
-        self.settle();
+        let has_written = self.has_written();
+        let has_waiting = !self.deferred.tables().is_empty();
+        self.end(false);
         if !has_written {
             return Ok("ROLLBACK");
         }
+        let which = if has_waiting { "some of this transaction's" } else { "this transaction's" };
         Err(ErrorKind::InvalidTransaction
-            .error("cannot roll back: this transaction's writes were saved as they were made")
+            .error(format!("cannot roll back: {which} writes were saved as they were made"))
             .with_hint("The transaction has ended, and changed no definition. To correct a row, write its key again."))
     }
 
@@ -234,7 +235,7 @@ impl Session {
             read_only: transaction.modes.read_only,
             definitions: transaction.definitions.len(),
             cursors: self.cursors,
-            follows_a_write: std::mem::take(&mut self.progress.lock().changed),
+            at: self.progress.lock().effects.advance(),
         });
         Ok("SAVEPOINT")
     }
@@ -242,7 +243,7 @@ impl Session {
     pub(super) fn release(&mut self, name: &str) -> Result<&'static str> {
         let transaction = self.transaction.as_mut().ok_or_else(|| outside("RELEASE SAVEPOINT"))?;
         let place = transaction.find(name)?;
-        self.progress.lock().changed |= transaction.forget(place);
+        transaction.savepoints.truncate(place);
         Ok("RELEASE")
     }
 
@@ -250,8 +251,8 @@ impl Session {
         let transaction =
             self.transaction.as_mut().ok_or_else(|| outside("ROLLBACK TO SAVEPOINT"))?;
         let place = transaction.find(name)?;
-        self.progress.lock().changed |= transaction.forget(place + 1);
-        if self.progress.lock().changed {
+        transaction.savepoints.truncate(place + 1);
+        if self.progress.lock().effects.since(transaction.savepoints[place].at).next().is_some() {
             let message = format!(
                 "cannot roll back: the writes since savepoint \"{name}\" were saved as they were made"
             );
@@ -265,6 +266,7 @@ impl Session {
         transaction.after_commit = savepoint.after_commit.clone();
         (transaction.modes.read_only, transaction.failed) = (savepoint.read_only, false);
         transaction.definitions.truncate(savepoint.definitions);
+        self.deferred.roll_back(savepoint.at);
         Ok("ROLLBACK")
     }
 }

@@ -115,10 +115,10 @@ impl Connection<'_> {
     }
 
     async fn save_rows(&mut self) -> Result<usize> {
-        let time_out = self.session.time_out();
+        let (time_out, is_deferred) = (self.session.time_out(), self.session.defers_batch());
         let saving = supervise(self.session.save_batch(), self.inbox.hung_up());
         let rows = Box::pin(supervise(saving, time_out)).await?;
-        self.pipeline.saved_rows += rows;
+        self.pipeline.saved_rows += if is_deferred { 0 } else { rows };
         Ok(rows)
     }
 

@@ -10,6 +10,43 @@ use super::{Nulls, Rows, is_all_null};
 use crate::{ColumnRole, ShardKey, ShardMap, Table, TimeRange};
 
 impl Rows {
+    /// Whether these and the `next` can be [joined](Self::join).
+    pub fn can_join(&self, next: &Self) -> bool {
+        let types =
+            |rows: &Self| Vec::from_iter(rows.values.iter().map(|it| it.data_type().clone()));
+        self.on_conflict == next.on_conflict
+            && types(self) == types(next)
+            && self.rounded.is_empty()
+            && next.rounded.is_empty()
+    }
+
+    /// The rows of one or more pieces, in turn.
+    pub fn join(mut pieces: Vec<Self>) -> crate::Result<Self> {
+        if pieces.len() == 1 {
+            return Ok(pieces.remove(0));
+        }
+        let tag = |tag| {
+            let (mut known, mut dictionary, mut codes) =
+                (std::collections::HashMap::new(), Vec::new(), Vec::new());
+            for value in pieces.iter().flat_map(|it| it.keys.rows().map(|at| it.keys.tag(tag, at)))
+            {
+                codes.push(*known.entry(value).or_insert_with(|| {
+                    dictionary.push(value.clone());
+                    dictionary.len() as u32 - 1
+                }));
+            }
+            super::TagColumn { dictionary, codes }
+        };
+        let value = |value: usize| {
+            arrow::compute::concat(&Vec::from_iter(pieces.iter().map(|it| &*it.values[value])))
+                .map_err(|error| crate::ErrorKind::Internal.error(error.to_string()))
+        };
+        let times = Vec::from_iter(pieces.iter().flat_map(|it| it.keys.times_of_rows()));
+        let keys = super::Keys::new(&times, (0..pieces[0].keys.tags.len()).map(tag).collect());
+        let values = (0..pieces[0].values.len()).map(value).collect::<crate::Result<_>>()?;
+        Ok(Self { on_conflict: pieces[0].on_conflict.clone(), ..Self::new(keys, values) })
+    }
+
     /// The windows that the rows fall in, oldest first, given the window of each time.
     pub fn windows(&self, window_of: impl Fn(i64) -> TimeRange) -> Vec<TimeRange> {
         let mut windows = BTreeMap::new();

@@ -56,7 +56,7 @@ impl Session {
     ) -> Result<Outcome> {
         let done = Outcome::Done(definition.tag());
         if let Definition::DropTemporary = definition {
-            self.drop_temporary();
+            self.discard_temporary();
             return Ok(done);
         }
         self.check_writable()?;
@@ -112,7 +112,7 @@ impl Session {
     }
 
     /// Whether changes wait for the end of a transaction or a message.
-    fn defers(&self) -> bool {
+    pub(crate) fn defers(&self) -> bool {
         self.transaction.is_some() || self.is_in_message
     }
 
@@ -132,21 +132,11 @@ impl Session {
         Ok(())
     }
 
-    /// Makes the changes that wait for the end of their message.
-    pub(crate) async fn commit_implicit_definitions(&mut self) -> Result<()> {
-        let Some(open) = self.implicit.as_mut().filter(|it| !it.definitions.is_empty()) else {
-            return Ok(());
-        };
-        let changes = std::mem::take(&mut open.definitions);
-        let replacements = std::mem::take(&mut open.replacements);
-        Box::pin(self.commit_definitions(changes, Some(replacements))).await
-    }
-
     /// Makes changes at one stamp. If they have `waited`, that is an event of its own in the audit log.
     pub(crate) async fn commit_definitions(
         &mut self,
         changes: Uncommitted,
-        waited: Option<Replacements>,
+        waited: Option<&Replacements>,
     ) -> Result<()> {
         let (lasting, temporary) = changes.split_by(&self.temporary);
         let outcome = self.commit_lasting(lasting, waited).await;
@@ -160,7 +150,7 @@ impl Session {
     async fn commit_lasting(
         &self,
         changes: Uncommitted,
-        waited: Option<Replacements>,
+        waited: Option<&Replacements>,
     ) -> Result<()> {
         if changes.is_empty() {
             return Ok(());
@@ -174,8 +164,7 @@ impl Session {
         let list = changes.list();
         // A replica turns away queries of a column that its node has yet to hear of.
         let must_spread = list.iter().any(|it| matches!(it, Redefinition::Edit(..)));
-        // Others are held back until `waited` is dropped.
-        let replaced = waited.as_ref().map_or(Vec::new(), |it| it.of(&list, &cluster.catalog()));
+        let replaced = waited.map_or(Vec::new(), |it| it.of(&list, &cluster.catalog()));
         let commit = async {
             cluster.replace(Change::Redefine(list), self.author, replaced).await?;
             changes.keep();
@@ -207,6 +196,22 @@ impl Session {
             return Ok(());
         }
         Err(trefoil_catalog::was_lost())
+    }
+
+    /// Drops the temporary tables in a way that a rollback undoes.
+    fn discard_temporary(&mut self) {
+        if !self.defers() {
+            return self.drop_temporary();
+        }
+        let changes = &self.variables.settings.uncommitted;
+        let drops = changes.iter().filter_map(|change| match change {
+            Redefinition::Show { table, schema, .. } if schema == trefoil_model::TEMPORARY => {
+                Some(Redefinition::Drop(*table))
+            }
+            _ => None,
+        });
+        let drops = Vec::from_iter(drops.filter(|it| !changes.contains(it)));
+        self.current().definitions.append(drops.into());
     }
 
     pub(crate) fn drop_temporary(&mut self) {

@@ -122,12 +122,4 @@ impl Session {
         let names = command.changed_tables();
         !names.is_empty() && names.iter().all(is_temporary)
     }
-
-    /// Whether a rollback would undo all that a command does.
-    pub(crate) fn would_undo(&self, command: &Command) -> bool {
-        let is_new =
-            |it: Arc<TableEntry>| self.open().is_some_and(|open| open.definitions.creates(it.id));
-        matches!(command, Command::CreateTable { .. } | Command::Define(_))
-            || matches!(command.changed_tables(), [name] if self.guess(name).is_some_and(is_new))
-    }
 }

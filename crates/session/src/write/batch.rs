@@ -38,6 +38,7 @@ impl Batch {
     pub fn new(mut load: Load, target: &Target, values: &Values) -> Result<Self> {
         let columns = target_columns(&load.table, &target.columns, values.width)?;
         load.assign(&columns);
+        load.is_batch = true;
         load.obey(target)?;
         let builder = load.builder(&columns);
         let (rows, statements, bytes) = Default::default();
@@ -47,6 +48,16 @@ impl Batch {
 
     pub fn is_empty(&self) -> bool {
         self.rows == 0
+    }
+
+    /// Whether its rows will wait for their transaction's end.
+    pub fn is_deferred(&self) -> bool {
+        self.load.deferred.is_some()
+    }
+
+    /// Leaves it without rows.
+    pub fn give_up(&mut self) {
+        (self.rows, self.statements, self.is_whole) = (0, 1, false);
     }
 
     /// Gives back its memory, and reserves it from this budget when it next grows.

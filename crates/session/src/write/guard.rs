@@ -1,7 +1,5 @@
 //! Keeps a `REPEATABLE READ` transaction from overwriting what others have saved since its snapshot.
 
-use std::hash::{BuildHasher, Hash, Hasher};
-
 use parking_lot::Mutex;
 use trefoil_model::{OnConflict, Rows, Stamp, TableId};
 
@@ -10,8 +8,8 @@ const MAX_OWN_KEYS: usize = 100_000;
 
 /// A transaction's snapshot, and the keys that it has written since.
 pub(crate) struct Guard {
-    read_at: Stamp,
-    own_keys: Mutex<foldhash::HashSet<u64>>,
+    pub(super) read_at: Stamp,
+    own_keys: Mutex<foldhash::HashSet<(TableId, u64)>>,
 }
 
 impl Guard {
@@ -23,13 +21,11 @@ impl Guard {
     pub(super) fn protect(&self, table: TableId, rows: &mut Rows) -> Option<Rows> {
         let OnConflict::Update(rules) = rows.on_conflict.clone() else { return None };
         let (mut own_keys, mut new, mut own) = (self.own_keys.lock(), Vec::new(), Vec::new());
-        for place @ (burst, row) in rows.keys.rows() {
-            let mut hasher = foldhash::quality::FixedState::default().build_hasher();
-            (table.0, rows.keys.times[burst]).hash(&mut hasher);
-            (0..rows.keys.tags.len()).for_each(|tag| rows.keys.tag(tag, place).hash(&mut hasher));
+        for place @ (_, row) in rows.keys.rows() {
+            let key = (table, super::deferred::key_hash(rows, place)[0]);
             let is_new = match own_keys.len() < MAX_OWN_KEYS {
-                true => own_keys.insert(hasher.finish()),
-                false => !own_keys.contains(&hasher.finish()),
+                true => own_keys.insert(key),
+                false => !own_keys.contains(&key),
             };
             if is_new { &mut new } else { &mut own }.push(row as u32);
         }

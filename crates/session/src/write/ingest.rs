@@ -21,6 +21,9 @@ use super::{BATCH_BYTES, Load, target_columns};
 
 /// What an array costs however short it is.
 const ARRAY_BYTES: usize = 256;
+/// The most that a query's answer may come to, and still be one write although it is longer than a batch.
+const MOST_WHOLE_BYTES: usize = 1 << 30;
+const MOST_WHOLE_ROWS: usize = 4_000_000;
 
 /// A write that is waiting for its Arrow batches. Dropping it saves nothing that is not yet saved.
 pub struct Ingest {
@@ -37,6 +40,8 @@ pub struct Ingest {
     sent_bytes: usize,
     /// Rows taken so far, saved or not.
     rows: usize,
+    /// Whether it goes on past [`BATCH_BYTES`] for as long as its rows fit in one write.
+    pub(super) keeps_whole: bool,
 }
 
 impl Ingest {
@@ -49,7 +54,7 @@ impl Ingest {
     /// For a load that has its rule, and batches that have these of its table's columns.
     pub(super) fn of_columns(load: Load, columns: Vec<usize>) -> Self {
         let (batches, batch_bytes, waiting, sent_bytes, rows) = Default::default();
-        Self { load, columns, batches, batch_bytes, waiting, sent_bytes, rows }
+        Self { load, columns, batches, batch_bytes, waiting, sent_bytes, rows, keeps_whole: false }
     }
 
     /// The memory that it holds.
@@ -59,7 +64,9 @@ impl Ingest {
 
     /// Waits for room for so many more bytes, which are about to be inflated.
     pub async fn make_room(&mut self, bytes: usize) -> Result<()> {
-        self.load.reserve(self.batch_bytes.max(self.sent_bytes) + bytes).await
+        let sent =
+            if self.keeps_whole { self.sent_bytes.min(BATCH_BYTES) } else { self.sent_bytes };
+        self.load.reserve(self.batch_bytes.max(sent) + bytes).await
     }
 
     /// Takes the next batch, which was sent as this many bytes.
@@ -68,7 +75,7 @@ impl Ingest {
         self.make_room(0).await?;
         self.waiting.extend(self.slices(batch)?);
         self.take_in(false).await?;
-        if self.sent_bytes > BATCH_BYTES {
+        if self.is_full_at(self.sent_bytes) {
             self.sent_bytes = 0;
             let rows = self.take()?;
             self.load.save(rows).await?;
@@ -78,7 +85,7 @@ impl Ingest {
 
     /// Brings the slices that wait to the table's types, as far as it can be told where they belong.
     async fn take_in(&mut self, ended: bool) -> Result<()> {
-        let is_long = self.load.saved > 0 || self.sent_bytes > BATCH_BYTES;
+        let is_long = self.load.saved > 0 || self.is_full_at(self.sent_bytes);
         while (is_long || ended || !self.load.held.is_nearly_full())
             && let Some((slice, will_take)) = self.waiting.pop_front()
         {
@@ -128,7 +135,14 @@ impl Ingest {
 
     /// Whether appending this many bytes would save a batch.
     pub(super) fn would_save(&self, bytes: usize) -> bool {
-        self.sent_bytes + bytes > BATCH_BYTES || !self.waiting.is_empty()
+        self.is_full_at(self.sent_bytes + bytes) || !self.waiting.is_empty()
+    }
+
+    fn is_full_at(&self, sent_bytes: usize) -> bool {
+        let fits = sent_bytes <= MOST_WHOLE_BYTES
+            && self.rows <= MOST_WHOLE_ROWS
+            && !self.load.held.is_nearly_full();
+        sent_bytes > BATCH_BYTES && !(self.keeps_whole && fits)
     }
 
     /// Checks a batch in every way, and keeps nothing of it.
@@ -157,9 +171,9 @@ impl Ingest {
         Ok(())
     }
 
-    /// Numbers the rows that follow from 1 again.
+    /// Numbers the rows that follow from 1 again, and saves them in batches.
     pub(super) fn rewind(&mut self) {
-        self.rows = 0;
+        (self.rows, self.keeps_whole) = (0, false);
     }
 
     fn check_times(&self, batch: &RecordBatch, first: usize) -> Result<()> {

@@ -284,6 +284,7 @@ pub(crate) async fn query(
     let answer = engine.run(query, parameters.clone(), &settings).await?;
     let mut ingest = Ingest::new(load, &target.columns, answer.schema.fields().len())?;
     ingest.load.obey(target)?;
+    ingest.keeps_whole = !ingest.load.is_unseen;
     save(ingest, answer, Box::pin(engine.run(query, parameters, &settings))).await
 }
 

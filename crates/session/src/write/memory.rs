@@ -35,6 +35,8 @@ pub struct Budget {
     small: Arc<Semaphore>,
     large: Arc<Semaphore>,
     overdraft: Arc<Semaphore>,
+    /// For the changes that wait for their transactions' ends, which may take any time.
+    kept: Arc<Semaphore>,
     waiting: Arc<AtomicUsize>,
     bytes: usize,
 }
@@ -66,17 +68,29 @@ impl Drop for Waiting<'_> {
 }
 
 impl Budget {
-    /// A budget of this many bytes, and one overdraft.
+    /// A budget of this many bytes, one overdraft, and half as many bytes to keep.
     pub fn new(bytes: usize) -> Self {
         let pool = |permits| Arc::new(Semaphore::new(permits));
         let (small, large) = (pool(bytes / 4), pool(bytes - bytes / 4));
-        Self { small, large, overdraft: pool(1), waiting: Arc::default(), bytes }
+        Self {
+            small,
+            large,
+            overdraft: pool(1),
+            kept: pool(bytes / 2),
+            waiting: Arc::default(),
+            bytes,
+        }
     }
 
     /// The bytes that are reserved, apart from any overdraft.
     pub fn used(&self) -> u64 {
         self.bytes.saturating_sub(self.small.available_permits() + self.large.available_permits())
             as u64
+    }
+
+    /// Room for changes that wait, if there is any.
+    pub(super) fn try_keep(&self, bytes: usize) -> Option<OwnedSemaphorePermit> {
+        self.kept.clone().try_acquire_many_owned(bytes.try_into().ok()?).ok()
     }
 
     /// A reservation of nothing yet.

@@ -18,6 +18,7 @@ mod conflict;
 mod conform;
 mod copy;
 mod declared;
+mod deferred;
 mod delimited;
 mod growth;
 mod guard;
@@ -34,7 +35,6 @@ mod rounds;
 mod slices;
 
 use std::borrow::Cow;
-use std::hash::{BuildHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -43,6 +43,7 @@ pub(crate) use buckets::store_buckets;
 use chrono::DateTime;
 pub use conform::convert;
 pub use copy::CopyIn;
+pub(super) use deferred::Deferred;
 pub(super) use guard::Guard;
 pub use ingest::Ingest;
 pub use line_protocol::Precision;
@@ -68,6 +69,7 @@ use self::collisions::Trace;
 use self::declared::Rules;
 use self::rounds::Rounds;
 use super::Session;
+use super::effects::{Effect, Effects, Moment};
 
 /// Input beyond this many bytes is saved in batches of this size.
 pub const BATCH_BYTES: usize = 64 << 20;
@@ -79,12 +81,11 @@ const FRESH_FOR: Duration = Duration::from_secs(1);
 /// What a connection has written.
 #[derive(Debug, Default)]
 pub(super) struct Progress {
-    /// Whether anything may have been changed since this was last cleared.
-    pub changed: bool,
+    pub effects: Effects,
     /// Whether a change to the catalog is under way.
     pub defining: bool,
-    /// Whether a deletion has been handed to the cluster, with no word yet of its outcome.
-    pub deleting: bool,
+    /// A deletion, or changes that have waited, that the cluster has been handed with no word yet of the outcome.
+    in_doubt: Vec<(Effect, Moment)>,
     /// The load that has begun and not succeeded.
     unfinished: Option<Tally>,
 }
@@ -96,9 +97,21 @@ struct Tally {
     in_doubt: usize,
     /// What to do instead of sending it again, if that could do harm.
     caution: Option<&'static str>,
+    effect: Option<Effect>,
 }
 
 impl Progress {
+    /// Takes note of something that the running statement may have done.
+    pub fn note(&mut self, effect: Effect) {
+        self.effects.note(effect, self.effects.now);
+    }
+
+    fn end_doubt(&mut self, may_be_done: bool) {
+        for (effect, at) in std::mem::take(&mut self.in_doubt).into_iter().filter(|_| may_be_done) {
+            self.effects.note(effect, at);
+        }
+    }
+
     pub fn is_loading(&self) -> bool {
         self.unfinished.is_some()
     }
@@ -111,20 +124,27 @@ impl Progress {
     /// The error to report for the statement that has just failed with `error`.
     pub fn account_for(&mut self, error: Error) -> Error {
         if std::mem::take(&mut self.defining) {
-            self.changed = true;
+            self.note(Effect::Catalog);
             return ErrorKind::OutcomeUnknown
                 .error(format!("{error}; the table may still be created or dropped"))
                 .with_hint("Send the statement again, with IF NOT EXISTS or IF EXISTS.");
         }
-        if std::mem::take(&mut self.deleting) {
-            self.changed = true;
+        if let Some(&(last, _)) = self.in_doubt.last() {
+            self.end_doubt(true);
+            self.unfinished = None;
+            let done = if let Effect::Deleted(_) = last { "deleted" } else { "changed" };
             return ErrorKind::OutcomeUnknown
-                .error(format!("{error}; the rows may still be deleted"));
+                .error(format!("{error}; the rows may still be {done}"));
         }
-        let Some(Tally { saved, in_doubt, caution }) = self.unfinished.take() else { return error };
-        self.changed |= in_doubt > 0;
+        let Some(Tally { saved, in_doubt, caution, effect }) = self.unfinished.take() else {
+            return error;
+        };
+        if let Some(effect) = effect.filter(|_| in_doubt > 0) {
+            self.note(effect);
+        }
         let message = format!("{error}; {saved} rows were saved");
         let error = match (saved, in_doubt) {
+            (0, 0) if error.kind == ErrorKind::OutcomeUnknown => return error,
             (0, 0) => return Error { message, ..error },
             (_, 0) => ErrorKind::OutcomeUnknown.error(message).with_hint(
                 "Those are the first rows sent. Send the rest, or all again: that duplicates nothing.",
@@ -202,6 +222,12 @@ pub(super) struct Load {
     saved: usize,
     /// How many of those `DO NOTHING` has passed over.
     skipped: usize,
+    /// Where its rows go instead, if they wait for their transaction's end, and how many of `saved` have gone there.
+    deferred: Option<Arc<Deferred>>,
+    waiting: usize,
+    is_batch: bool,
+    /// Whether its rows are given up if it fails.
+    is_unseen: bool,
     progress: Arc<Mutex<Progress>>,
     recency: Recency,
     uncommitted: Vec<Redefinition>,
@@ -249,6 +275,10 @@ impl Load {
             collisions: None,
             saved,
             skipped: 0,
+            deferred: session.defers_rows(id).then(|| session.deferred.clone()),
+            waiting: 0,
+            is_batch: false,
+            is_unseen: false,
             progress,
             recency: session.variables.settings.recency.clone(),
             uncommitted,
@@ -269,7 +299,7 @@ impl Load {
     /// The same, for rows that are given up if the statement fails, so that its error need not count them.
     pub fn unrecorded(self) -> Self {
         self.progress.lock().unfinished = None;
-        Self { progress: Arc::default(), ..self }
+        Self { progress: Arc::default(), deferred: None, is_unseen: true, ..self }
     }
 
     /// What it must wait for, if another transaction holds its table.
@@ -306,15 +336,31 @@ impl Load {
     pub fn of_stored_rows(mut self, columns: &[usize], deletes: bool) -> Self {
         self.rules =
             self.rules.take().and_then(Arc::into_inner).map(|it| it.with_stored_keys().into());
+        let read_at = self.guard.as_ref().map_or(self.snapshot.stamp, |it| it.read_at);
         self.on_conflict = match OnConflict::set(&self.table, columns) {
-            OnConflict::Update(rules) if !deletes => {
-                OnConflict::UpdateAsRead(self.snapshot.stamp, rules)
-            }
-            _ => OnConflict::DeleteAsRead(self.snapshot.stamp),
+            OnConflict::Update(rules) if !deletes => OnConflict::UpdateAsRead(read_at, rules),
+            _ => OnConflict::DeleteAsRead(read_at),
         };
         let entry = self.snapshot.catalog.tables[&self.id].as_of(self.snapshot.stamp);
         (self.columns, self.rounds) = (columns.into(), Some(Rounds::new(entry, BATCH_BYTES)));
         self
+    }
+
+    /// The same, for an `UPDATE` or a `DELETE` of this session's.
+    pub fn deferring_in(mut self, session: &Session) -> Self {
+        let deletes = matches!(self.effect(), Effect::Deleted(_)) && self.table.query().is_none();
+        let waits = session.deferred.has(self.id) || deletes && session.defers_deletions(self.id);
+        self.deferred = waits.then(|| session.deferred.clone());
+        self
+    }
+
+    fn effect(&self) -> Effect {
+        match self.on_conflict {
+            OnConflict::DeleteAsRead(_) => Effect::Deleted(self.id),
+            OnConflict::UpdateAsRead(..) => Effect::Updated(self.id),
+            _ if self.is_batch && self.deferred.is_none() => Effect::Batched(self.id),
+            _ => Effect::Inserted(self.id),
+        }
     }
 
     /// The stamp at which its rows were read, if they are stored ones.
@@ -359,13 +405,7 @@ impl Load {
     /// Refuses the next rows if one has the key of another in its batch.
     fn check_unique(&mut self, rows: &Rows) -> Result<()> {
         for place in rows.keys.rows() {
-            let half = |seed| {
-                let mut hasher = foldhash::quality::FixedState::with_seed(seed).build_hasher();
-                (0..rows.keys.tags.len())
-                    .for_each(|tag| rows.keys.tag(tag, place).hash(&mut hasher));
-                hasher.finish()
-            };
-            if !self.keys.insert([half(1), half(2)]) {
+            if !self.keys.insert(deferred::key_hash(rows, place)) {
                 return Err(self
                     .numbering
                     .locate(Expectation::Absent.error(), self.next_row() + place.1));
@@ -622,10 +662,36 @@ impl Load {
         (self.held.attempt, self.held.room) = (self.attempt, Some(self.memory.pin()));
         (self.held.author, self.held.columns) = (Some(self.author), self.columns.clone());
         let rows = std::mem::take(&mut self.held);
-        if rows.rows() > 0 {
-            self.write(rows).await?;
+        match self.deferred.clone() {
+            _ if rows.rows() == 0 => Ok(()),
+            Some(deferred) => Box::pin(self.defer(&deferred, rows)).await,
+            None => self.write(rows).await,
+        }
+    }
+
+    async fn defer(&mut self, deferred: &Deferred, rows: Gathered) -> Result<()> {
+        if self.on_conflict == OnConflict::Nothing {
+            // Only saving them tells how many are new.
+            self.stop_deferring(deferred).await?;
+            return self.write(rows).await;
+        }
+        let (count, effect) = (rows.rows(), self.effect());
+        let added = off_the_reactor(count, || deferred.add(effect, self.snapshot.stamp, rows))?;
+        self.saved += count;
+        self.waiting += count;
+        self.skipped += added.gone;
+        if !added.has_room {
+            self.stop_deferring(deferred).await?;
         }
         Ok(())
+    }
+
+    async fn stop_deferring(&mut self, deferred: &Deferred) -> Result<()> {
+        deferred.save(self.id).await?;
+        // A guard would take the transaction's own deletions for another's.
+        (self.deferred, self.waiting, self.guard, self.is_batch) = (None, 0, None, false);
+        self.record(0);
+        self.keep_fresh().await
     }
 
     /// Takes a new snapshot, if the last is too old to judge times by.
@@ -660,14 +726,20 @@ impl Load {
     /// Saves the last batch, and returns the number of rows in all of them that were not passed over.
     async fn finish(mut self, rows: Rows) -> Result<usize> {
         self.save(rows).await?;
-        self.progress.lock().unfinished = None;
+        let mut progress = self.progress.lock();
+        progress.unfinished = None;
+        progress.effects.advance();
         Ok(if self.has_clients_keys() { self.saved } else { self.saved - self.skipped })
     }
 
     fn record(&self, in_doubt: usize) {
         let mut progress = self.progress.lock();
-        progress.changed |= self.saved > self.skipped;
-        progress.unfinished = Some(Tally { saved: self.saved, in_doubt, caution: self.caution() });
+        let (saved, effect) = (self.saved - self.waiting, self.effect());
+        if saved > self.skipped {
+            progress.note(effect);
+        }
+        progress.unfinished =
+            Some(Tally { saved, in_doubt, caution: self.caution(), effect: Some(effect) });
     }
 }
 
@@ -798,7 +870,7 @@ mod tests {
                 "stop; 0 rows were saved for certain, and the next 3 may have been",
             ),
         ] {
-            let unfinished = Some(Tally { saved, in_doubt, caution: None });
+            let unfinished = Some(Tally { saved, in_doubt, ..Tally::default() });
             let mut progress = Progress { unfinished, ..Progress::default() };
             let error = progress.account_for(ErrorKind::Cancelled.error("stop"));
             assert_eq!((error.kind, &*error.message), (kind, message));

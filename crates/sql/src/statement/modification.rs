@@ -215,6 +215,22 @@ impl Modification {
         })
     }
 
+    /// Whether it may read other rows than those that it changes.
+    pub fn reads_more(&self) -> bool {
+        let names = Lexer::new(&self.rows.text).names();
+        self.is_join || names.filter(|it| matches!(&**it, "select" | "table")).count() > 1
+    }
+
+    /// Whether it may read its table, whose name is given, a second time.
+    pub fn names_again(&self, table: &str) -> bool {
+        let (mut lexer, mut times) = (Lexer::new(&self.rows.text), 0);
+        while let Some(token) = lexer.next().ok().filter(|it| *it != Token::End) {
+            let is_named = token.name().is_some_and(|it| trefoil_model::cut_name(&it) == table);
+            times += usize::from(is_named && !lexer.symbol(b'.'));
+        }
+        times > 1
+    }
+
     /// The same statement, with its clauses respelled.
     pub(super) fn respelled(&self, respell: impl Fn(&str) -> Result<String>) -> Result<Self> {
         let clauses = respell(&self.clauses)?;

@@ -1,0 +1,178 @@
+"""A transaction that fails loses no row that it deleted, and its end says truly what stays."""
+
+import threading
+
+import psycopg2
+import pytest
+from psycopg import errors
+
+from harness import eventually
+from harness.conversation import assert_goes_as_with
+
+ROWS = [(1, 10), (2, 20), (3, 30)]
+KINDS = {
+    "keyed": "(k int PRIMARY KEY, v int)",
+    "keyless": "(k int, v int)",
+    "series": "(k int, v int, time timestamptz DEFAULT '2026-03-01Z', PRIMARY KEY (time, k))",
+}
+FILL = "INSERT INTO t (k, v) VALUES (1, 10), (2, 20), (3, 30)"
+
+
+@pytest.fixture
+def one(shared_cluster):
+    shared_cluster.sql("DROP TABLE IF EXISTS t, u CASCADE")
+    with shared_cluster.node(1).connect() as connection:
+        connection.execute(f"CREATE TABLE t {KINDS['keyed']}; {FILL}")
+        yield connection
+
+
+@pytest.fixture
+def other(shared_cluster):
+    return shared_cluster.node(2)
+
+
+def rows(node):
+    return node.sql("SELECT k, v FROM t ORDER BY k")
+
+
+def put(*values):
+    return f"INSERT INTO t (k, v) VALUES {', '.join(map(str, values))}"
+
+
+LOOK = "SELECT k, v FROM t ORDER BY k, v"
+CONVERSATIONS = {
+    "undone": f"""BEGIN | DELETE FROM t WHERE k < 3 | {put((1, 11))} | {put((2, "x"))} | ROLLBACK | {LOOK}
+        | BEGIN | TRUNCATE t | INSERT INTO t (k, v) SELECT 1, 1 / 0 | COMMIT | {LOOK}
+        | DELETE FROM t; BEGIN | ROLLBACK | DELETE FROM t; ROLLBACK | TRUNCATE t; {put((7, 7))}; {put((8, "x"))}""",
+    "committed": f"""BEGIN | DELETE FROM t WHERE k = 1 | DELETE FROM t WHERE t.v < 30 | {put((1, 11), (4, 40))}
+        | {put((2, 21))} | COMMIT | {LOOK} | BEGIN | DELETE FROM t WHERE k = 1 | UPDATE t SET v = v + 1 | COMMIT""",
+    "read back": f"""CREATE VIEW w AS SELECT k FROM t | BEGIN | DELETE FROM t WHERE k = 1 | SELECT count(*) FROM w
+        | DELETE FROM t WHERE k = 2 | DELETE FROM t WHERE k = (SELECT min(k) FROM t) | {put((3, 31), (5, 50))}
+        | DELETE FROM t WHERE k = 5 | {LOOK} | COMMIT | DROP VIEW w""",
+    "savepoints": f"""BEGIN | DELETE FROM t WHERE k = 1 | SAVEPOINT a | DELETE FROM t WHERE k = 2 | {put((1, 11))}
+        | ROLLBACK TO a | {put((1, 12))} | SAVEPOINT b | {LOOK} | ROLLBACK TO b | COMMIT""",
+    "definitions": f"""BEGIN | DELETE FROM t | DROP TABLE t | ROLLBACK | BEGIN | DELETE FROM t WHERE k = 1
+        | ALTER TABLE t ADD w int | INSERT INTO t (k, w) VALUES (1, 5) | ALTER TABLE t RENAME TO u | COMMIT
+        | SELECT k, w FROM u ORDER BY k | ALTER TABLE u RENAME TO t""",
+    "a widened column": " | ".join(
+        f"""BEGIN | ALTER TABLE t ADD w bigint | UPDATE t SET w = v WHERE {end == "COMMIT"} | ALTER TABLE t DROP v
+        | ALTER TABLE t RENAME w TO v | {put((4, 40))} | {end} | {LOOK}"""
+        for end in ["ROLLBACK", "COMMIT"]
+    ),
+    "temporary tables": f"""CREATE TEMP TABLE t AS SELECT 0 AS k, 0 AS v | BEGIN | DISCARD TEMP | {LOOK} | ROLLBACK | {LOOK}
+        | BEGIN | CREATE TEMP TABLE u (k int) | DISCARD TEMP | COMMIT | TABLE u""",
+}
+
+
+@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize("name", CONVERSATIONS)
+def test_a_transaction_that_deletes_goes_as_with_postgres(other, postgres, name, kind):
+    other.sql("DROP TABLE IF EXISTS t, u CASCADE")
+    steps = f"CREATE TABLE t {KINDS[kind]} | {FILL} | {CONVERSATIONS[name]} | {LOOK} | DROP TABLE t"
+    assert_goes_as_with(postgres, other, steps)
+
+
+def test_a_client_or_a_node_that_vanishes_deletes_nothing(cluster):
+    cluster.sql(f"CREATE TABLE t {KINDS['keyless']}; {FILL}")
+    leaving, doomed = cluster.node(2).connect(), cluster.node(1).connect()
+    for connection in leaving, doomed:
+        connection.execute("BEGIN; DELETE FROM t WHERE k IN (SELECT generate_series(1, 2))")
+    leaving.close()
+    cluster.node(1).kill()
+    doomed.close()
+    assert eventually(lambda: rows(cluster.node(2))) == ROWS
+
+
+def test_a_deletion_of_many_rows_waits_too(one, other):
+    one.execute("INSERT INTO t SELECT g, 0 FROM generate_series(4, 120000) g")
+    one.execute("BEGIN; TRUNCATE t; ROLLBACK")
+    one.execute(f"BEGIN; DELETE FROM t; {put((1, 11))}")
+    other.sql(put((0, 0)))
+    with pytest.raises(errors.SerializationFailure):
+        one.execute("COMMIT")
+    assert other.value("SELECT count(*) FROM t") == 120_001
+    one.execute(f"BEGIN; TRUNCATE t; {put((1, 11))}; COMMIT")
+    assert rows(other) == [(1, 11)]
+
+
+def test_rows_that_follow_a_deletion_one_by_one_come_with_it(one, other, shared_cluster):
+    new = [(k, -k) for k in range(2, 500)]
+    with psycopg2.connect(other.url) as connection, connection.cursor() as cursor:
+        cursor.executemany("DELETE FROM t WHERE k = %s", [[1], [2], [3]])
+        cursor.executemany("INSERT INTO t VALUES (%s, %s)", new)
+        assert rows(other) == ROWS
+    connection.close()
+    assert rows(other) == new
+    shared_cluster.verify()
+
+
+def test_a_commit_that_meets_anothers_write_or_a_taken_key_changes_nothing(one, other):
+    one.execute(f"BEGIN; DELETE FROM t WHERE k = 1; {put((4, 40))}")
+    other.sql("UPDATE t SET v = 0 WHERE k = 1")
+    with pytest.raises(errors.SerializationFailure):
+        one.execute("COMMIT")
+    with pytest.raises((errors.UniqueViolation, errors.SerializationFailure), match="key"):
+        one.execute(f"BEGIN; DELETE FROM t WHERE k = 1; {put((2, 21))}; COMMIT")
+    assert rows(other) == [(1, 0), *ROWS[1:]]
+
+
+def test_a_deletion_does_not_outlive_the_archive_that_could_not_be_made(one, other):
+    one.execute("BEGIN; CREATE TABLE u AS TABLE t; DELETE FROM t")
+    other.sql("CREATE TABLE u (k int)")
+    with pytest.raises(errors.DuplicateTable):
+        one.execute("COMMIT")
+    assert rows(other) == ROWS
+
+
+@pytest.mark.parametrize(
+    ("write", "note"),
+    [
+        ("UPDATE t SET v = v + 1", "stay updated"),
+        ("INSERT INTO t SELECT max(k) + 1, 0 FROM t", "stay saved"),
+        ("DELETE FROM t WHERE k = (SELECT min(k) FROM t); TABLE t", "stay deleted"),
+    ],
+)
+def test_every_end_of_a_transaction_owns_up_to_what_stays(one, other, write, note):
+    with pytest.raises(errors.DivisionByZero, match=note):
+        one.execute(f"{write}; SELECT 1 / 0")
+    one.execute(f"{write}; BEGIN")
+    with pytest.raises(errors.InvalidTransactionState):
+        one.execute("ROLLBACK")
+    one.execute(f"BEGIN; CREATE TABLE u (k int); {write}")
+    other.sql("CREATE TABLE u (k int)")
+    with pytest.raises(errors.DuplicateTable, match=note):
+        one.execute("COMMIT")
+    with pytest.raises(errors.DivisionByZero) as raised:
+        one.execute("SELECT 1; SELECT 1 / 0")
+    assert "stay" not in str(raised.value)
+
+
+def test_a_pipelines_truncate_removes_no_row_that_is_written_afterwards(one, other):
+    with one.pipeline():
+        one.execute("TRUNCATE t")
+        one.execute("SELECT 1").fetchall()
+        writer = threading.Thread(target=other.sql, args=[put((4, 40))])
+        writer.start()
+        writer.join(1)
+    writer.join()
+    assert rows(other) == [(4, 40)]
+
+
+@pytest.mark.parametrize("change", ["UPDATE t SET v = u.v FROM u", "DELETE FROM t WHERE k IN (SELECT v FROM u)"])
+def test_a_change_that_reads_another_table_takes_the_transactions_snapshot(one, other, change):
+    one.execute("CREATE TABLE u AS SELECT 1 AS v")
+    one.execute(f"BEGIN ISOLATION LEVEL SERIALIZABLE; {change}")
+    other.sql("UPDATE u SET v = 2")
+    assert one.execute("TABLE u").fetchall() == [(1,)]
+    with pytest.raises(errors.FeatureNotSupported):
+        one.execute(change)
+    one.close()
+
+
+def test_a_long_insert_from_a_query_is_one_write(one, other):
+    one.execute("CREATE TABLE u (k int PRIMARY KEY, note text)")
+    insert = "INSERT INTO u SELECT g % 90000, repeat('x', 1000) || g FROM generate_series({}, 90000) g ORDER BY g".format
+    with pytest.raises(errors.UniqueViolation):
+        one.execute(insert(0))
+    assert other.value("SELECT count(*) FROM u") == 0
+    assert one.execute(insert(1)).rowcount == 90_000
