@@ -18,16 +18,20 @@ impl Session {
         self.is_in_message = true;
     }
 
-    /// Ends a message whose statements have all succeeded.
-    pub async fn end_message(&mut self) -> Result<()> {
+    /// Ends a message whose statements have all succeeded. Returns its commit, if anything waits for one.
+    pub fn end_message(&mut self) -> Option<impl Future<Output = Result<()>>> {
         self.is_in_message = false;
-        self.commit_implicit().await
+        self.awaits_implicit_commit().then(|| self.commit_implicit())
+    }
+
+    fn awaits_implicit_commit(&self) -> bool {
+        let has_defined = self.implicit.as_ref().is_some_and(|it| !it.definitions.is_empty());
+        self.transaction.is_none() && (has_defined || !self.deferred.tables().is_empty())
     }
 
     /// Makes the changes that wait for the end of their message.
     pub(super) async fn commit_implicit(&mut self) -> Result<()> {
-        let has_defined = self.implicit.as_ref().is_some_and(|it| !it.definitions.is_empty());
-        if self.transaction.is_some() || !has_defined && self.deferred.tables().is_empty() {
+        if !self.awaits_implicit_commit() {
             return Ok(());
         }
         let changes = std::mem::take(&mut self.current().definitions);

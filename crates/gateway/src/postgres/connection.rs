@@ -258,7 +258,9 @@ impl<'a> Connection<'a> {
     async fn end_message(&mut self) -> Result<()> {
         self.save_batch().await?;
         let time_out = self.session.time_out();
-        supervise(supervise(self.session.end_message(), self.inbox.hung_up()), time_out).await
+        // No time-out may fail a message whose work is done.
+        let Some(commit) = self.session.end_message() else { return Ok(()) };
+        supervise(supervise(commit, self.inbox.hung_up()), time_out).await
     }
 
     async fn run_simply(&mut self, statement: &Statement) -> Result<()> {
