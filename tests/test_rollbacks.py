@@ -51,7 +51,7 @@ CONVERSATIONS = {
         | DELETE FROM t WHERE k = 5 | {LOOK} | COMMIT | DROP VIEW w""",
     "savepoints": f"""BEGIN | DELETE FROM t WHERE k = 1 | SAVEPOINT a | DELETE FROM t WHERE k = 2 | {put((1, 11))}
         | ROLLBACK TO a | {put((1, 12))} | SAVEPOINT b | {LOOK} | ROLLBACK TO b | COMMIT""",
-    "definitions": f"""BEGIN | DELETE FROM t | DROP TABLE t | ROLLBACK | BEGIN | DELETE FROM t WHERE k = 1
+    "definitions": """BEGIN | DELETE FROM t | DROP TABLE t | ROLLBACK | BEGIN | DELETE FROM t WHERE k = 1
         | ALTER TABLE t ADD w int | INSERT INTO t (k, w) VALUES (1, 5) | ALTER TABLE t RENAME TO u | COMMIT
         | SELECT k, w FROM u ORDER BY k | ALTER TABLE u RENAME TO t""",
     "a widened column": " | ".join(
