@@ -79,7 +79,8 @@ def test_a_transactions_lost_temporary_table_does_not_uncover_the_lasting_one(up
     node.sql("CREATE TABLE t AS SELECT generate_series(1, 100) AS k")
     cluster.settle()
     lost = [number for (number,) in node.sql("SELECT node FROM system.replicas WHERE node <> 1")][:2]
-    with node.connect() as db:
+    with node.connect() as db, node.connect() as committed:
+        committed.execute("CREATE TEMP TABLE t AS TABLE t")
         db.execute("BEGIN; CREATE TEMP TABLE t AS TABLE t; SAVEPOINT made")
         cluster.kill([cluster.node(it) for it in lost])
         eventually(lambda: node.sql(f"RECOVER WITHOUT NODE {lost[0]}, {lost[1]}"))
@@ -88,6 +89,11 @@ def test_a_transactions_lost_temporary_table_does_not_uncover_the_lasting_one(up
             with refused("42P01"):
                 db.execute("DELETE FROM t")
             db.execute("ROLLBACK TO made")
+            with refused("42P01"):
+                committed.execute("DELETE FROM t")
+        committed.execute("CREATE TEMP TABLE t (k int); DELETE FROM t")
+        committed.execute("DISCARD TEMP")
+        assert rows(committed, "SELECT count(*) FROM t") == [(100,)]
         db.execute("ROLLBACK")
         assert rows(db, "SELECT count(*) FROM t") == [(100,)]
 
@@ -167,3 +173,10 @@ def test_temporary_tables_have_their_place_in_the_search_path(db):
     assert rows(db, "TABLE t") == rows(db, "TABLE pg_temp.t") == [("temporary",)]
     db.execute(f"SET search_path = {db.first}, pg_temp; UPDATE t SET v = v || '!'")
     assert rows(db, "TABLE t") == rows(db, f"TABLE {db.first}.t") == [("lasting!",)]
+
+
+def test_a_column_is_not_taken_for_the_key_by_its_name(db):
+    db.execute('CREATE TABLE t (k int PRIMARY KEY, v int, "stored column 0" int); INSERT INTO t VALUES (1, 10, 2), (2, 20, 3), (3, 30, 1)')
+    for statement in ["UPDATE t SET v = 0 WHERE k = 1", "DELETE FROM t WHERE v = 20", "DELETE FROM t WHERE k % 4 = 3"]:
+        db.execute(statement)
+    assert rows(db, "TABLE t") == [(1, 0, 2)]

@@ -5,6 +5,7 @@ import pytest
 
 from harness import eventually, readings, wait_until
 from harness.readings import grid, row
+from harness.relays import Relays
 
 QUERY = "SELECT trefoil_snapshot() AS stamp, count(*) AS rows, now() AS now FROM readings"
 
@@ -85,3 +86,24 @@ def test_a_stale_read_never_goes_back_behind_its_connections_writes_or_reads(fil
 
         connection.execute(readings.create("another"))
         assert connection.execute("SELECT count(*) FROM another").fetchone()[0] == 0
+
+
+def test_a_node_that_is_cut_off_goes_by_no_rights_of_the_past(unstarted):
+    cluster = unstarted()
+    with Relays(cluster) as relays:
+        cluster.sql("CREATE TABLE t AS SELECT 1 AS k; CREATE USER ann PASSWORD 'a' IN ROLE reader; CREATE USER bob PASSWORD 'b'")
+        cluster.settle()
+        url = cluster.node(3).url
+        with (
+            psycopg.connect(url, user="ann", password="a", autocommit=True) as ann,
+            psycopg.connect(url, user="bob", password="b", autocommit=True) as bob,
+        ):
+            ann.execute("SET trefoil.max_staleness = '5min'")
+            first = ann.execute("SELECT trefoil_snapshot() FROM t").fetchone()
+            wait_until(lambda: ann.execute("SELECT trefoil_snapshot() FROM t").fetchone() > first, "the node has taken a cut")
+            relays.cut.add(3)
+            for change in ["GRANT SELECT ON t TO bob", "REVOKE reader FROM ann"]:
+                eventually(lambda change=change: cluster.node(1).sql(change))
+            for connection in ann, bob:
+                with pytest.raises(psycopg.errors.CannotConnectNow):
+                    connection.execute("TABLE t")

@@ -88,3 +88,10 @@ def test_a_dropped_column_takes_just_the_views_that_use_it(db, query, uses):
     else:
         db.execute("ALTER TABLE b DROP note CASCADE")
     assert rows(db, "TABLE v") == before
+
+
+def test_a_view_and_an_insert_see_the_settings(db):
+    query = "SELECT setting FROM pg_settings WHERE name = 'TimeZone'"
+    db.execute(f"CREATE VIEW v AS {query}; CREATE TABLE t (setting text)")
+    db.execute(f"{ELSEWHERE}; INSERT INTO t {query}")
+    assert rows(db, "TABLE v") == rows(db, "TABLE t") == [("Asia/Tokyo",)]

@@ -15,8 +15,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use trefoil_catalog::Catalog;
-use trefoil_model::{Error, ErrorKind, Result, Stamp};
+use trefoil_catalog::{Catalog, Change};
+use trefoil_model::{Error, ErrorKind, FIRST_USER, Result, Stamp};
 
 use crate::{Cluster, Settings, Snapshot, StaleSnapshot};
 
@@ -86,6 +86,9 @@ impl Floor {
 pub async fn snapshot(cluster: &dyn Cluster, settings: &Settings) -> Result<Snapshot> {
     if settings.snapshot.is_none() {
         let stale = (!settings.max_staleness.is_zero()).then(|| cluster.stale_snapshot()).flatten();
+        if !settings.max_staleness.is_zero() {
+            confirm_rights(cluster, settings, stale.as_ref()).await?;
+        }
         let mut floor = settings.recency.0.lock();
         // A forced recovery ends the connection's own last snapshot too.
         if let Some(old) = floor.choose(stale.as_ref(), Instant::now(), settings.max_staleness)
@@ -98,6 +101,21 @@ pub async fn snapshot(cluster: &dyn Cluster, settings: &Settings) -> Result<Snap
         }
     }
     current_snapshot(cluster, settings).await
+}
+
+/// Takes a stamp, and with it the catalog, unless one was taken within the [lease](Change::RIGHTS_LEASE). The first user cannot lose a right.
+async fn confirm_rights(
+    cluster: &dyn Cluster,
+    settings: &Settings,
+    stale: Option<&StaleSnapshot>,
+) -> Result<()> {
+    let own = settings.recency.0.lock().last_fresh.as_ref().map(|it| it.asked);
+    let has_lapsed =
+        own.max(stale.map(|it| it.asked)).is_some_and(|it| it.elapsed() >= Change::RIGHTS_LEASE);
+    if has_lapsed && settings.client.as_ref().is_some_and(|it| it.user != FIRST_USER) {
+        cluster.snapshot(None).await?;
+    }
+    Ok(())
 }
 
 fn predates_role(cluster: &dyn Cluster, settings: &Settings, stamp: Stamp) -> bool {

@@ -288,6 +288,7 @@ impl Session {
 
     /// Records that a statement has failed or was stopped, and returns the error for the client.
     pub fn fail(&mut self, error: Error) -> Error {
+        self.record_refusal(&error);
         if self.progress.lock().is_loading() {
             self.guard().inspect(|guard| guard.forget());
         }
@@ -335,6 +336,7 @@ impl Session {
         declared: &[Option<DataType>],
     ) -> Result<Signature> {
         self.check_transaction(statement)?;
+        self.look_for_grant(statement).await?;
         self.authorize(statement)?;
         self.variables.settings.recency.note_arrival(Instant::now());
         let settings = &self.at_held_snapshot(self.cleared_settings());
@@ -398,6 +400,7 @@ impl Session {
         arrived: Instant,
     ) -> Result<Outcome> {
         self.check_transaction(statement)?;
+        self.look_for_grant(statement).await?;
         let access = self.authorize(statement)?;
         self.set_busy(true);
         self.variables.settings.clear_by(&self.engine.cluster().catalog());

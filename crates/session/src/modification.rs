@@ -146,7 +146,12 @@ impl Session {
             }
             Ok(((table, counted), waits))
         };
-        let outcome = match running.until_irrevocable(count).await {
+        let counted = running.until_irrevocable(count).await;
+        let covered = counted
+            .as_ref()
+            .ok()
+            .map(|((table, it), waits)| ((*table, it.stamp), it.rows.clone(), *waits));
+        let mut outcome = match counted {
             Ok(((table, counted), false)) => {
                 let (total, now) = (counted.total(), self.progress.lock().effects.now);
                 self.deferred.delete((table, now), counted).await.map(|()| Some(total))
@@ -162,6 +167,9 @@ impl Session {
             }
             Err(error) => Err(error),
         };
+        if let (Ok(_), Some((table, rows, waits))) = (&outcome, covered) {
+            outcome = self.deferred.purge_within(table, &rows, waits).await.and(outcome);
+        }
         running.finish(outcome.as_ref().err());
         outcome
     }
@@ -170,10 +178,10 @@ impl Session {
     fn can_list(&self, table: TableId, counted: &Counted) -> bool {
         let catalog = self.engine.cluster().catalog();
         let may = |privilege| {
-            catalog
-                .tables
-                .get(&table)
-                .is_some_and(|it| self.require_on(&it.table, privilege).is_ok())
+            let entry = catalog.tables.get(&table);
+            entry.is_some_and(|it| {
+                trefoil_cluster::require_on(&catalog, &self.client, &it.table, privilege).is_ok()
+            })
         };
         self.deferred.has(table)
             || counted.total() <= MAX_LISTED_ROWS

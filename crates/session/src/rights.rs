@@ -9,7 +9,7 @@
 use std::borrow::Cow;
 
 use trefoil_cluster::{Clearance, Settings, holder, require, require_on};
-use trefoil_model::{Client, ErrorKind, FIRST_USER, Privilege, Result, Role, Scope, Table};
+use trefoil_model::{Client, Error, ErrorKind, FIRST_USER, Privilege, Result, Role, Scope, Table};
 use trefoil_sql::statement::{Command, Definition, Statement};
 
 use super::Session;
@@ -131,16 +131,30 @@ impl Session {
 
     /// Fails unless the user has this access now. A refusal is recorded, as one of `action`.
     pub(super) fn require(&self, access: Access, action: impl FnOnce() -> String) -> Result<()> {
+        self.recorded(self.check_access(access), action)
+    }
+
+    /// Brings the catalog up to date if it would refuse a read or a write, since a grant may have passed this node by.
+    pub(super) async fn look_for_grant(&self, statement: &Statement) -> Result<()> {
+        let access = Access::of(&statement.0, &self.client);
+        if matches!(access, Access::Read | Access::Write)
+            && self.check_access(access).is_err_and(|it| it.kind == ErrorKind::Forbidden)
+        {
+            self.engine.cluster().snapshot(None).await?;
+        }
+        Ok(())
+    }
+
+    fn check_access(&self, access: Access) -> Result<()> {
         let catalog = self.engine.cluster().catalog();
-        let outcome = require(&catalog, &self.client, access.role()).or_else(|refusal| {
+        require(&catalog, &self.client, access.role()).or_else(|refusal| {
             let user = holder(&catalog, &self.client)?;
             let live = catalog.tables.values().filter(|it| it.dropped.is_none());
             let mut rights = live.map(|it| &it.table.declaration.rights);
             let has_one =
                 rights.any(|all| access.privileges().iter().any(|&it| all.allow(user, it)));
             has_one.then_some(()).ok_or(refusal)
-        });
-        self.recorded(outcome, action)
+        })
     }
 
     /// Fails unless the user may write to a table in this way. Returns the rows that it may, unless those are all.
@@ -150,7 +164,18 @@ impl Session {
     }
 
     fn recorded<T>(&self, outcome: Result<T>, action: impl FnOnce() -> String) -> Result<T> {
-        outcome.inspect_err(|error| self.engine.audit().denied(&self.client, &action(), error))
+        outcome.inspect_err(|error| {
+            self.progress.lock().is_refusal_recorded = true;
+            self.engine.audit().denied(&self.client, &action(), error);
+        })
+    }
+
+    /// Records a statement's error if it is a refusal that came from its plan or its rows.
+    pub(super) fn record_refusal(&self, error: &Error) {
+        let is_recorded = std::mem::take(&mut self.progress.lock().is_refusal_recorded);
+        if error.kind == ErrorKind::Forbidden && !is_recorded {
+            self.engine.audit().denied(&self.client, "read or write", error);
+        }
     }
 
     /// The connection's settings, with the clearance that its user has now.

@@ -57,6 +57,16 @@ impl Call for CatchUp {
     const TIMEOUT: Duration = Duration::from_secs(2);
 }
 
+/// As [`CatchUp`], but says whether the node has got that far. Since format 17.
+#[derive(Serialize, Deserialize)]
+struct ConfirmVersion(u64);
+
+impl Call for ConfirmVersion {
+    type Reply = bool;
+    const NAME: &'static str = "confirm-catalog-version";
+    const TIMEOUT: Duration = CatchUp::TIMEOUT;
+}
+
 type Reopener = (Transition, oneshot::Sender<Result<()>>);
 
 pub(crate) struct CatalogClient {
@@ -114,10 +124,10 @@ impl CatalogClient {
         });
         batch::serve(&client, handlers);
         handlers.serve(&client, |client, CatchUp(version)| async move {
-            if client.copy.get().version < version {
-                // Any stamp brings the changes below it. A node that gets none follows when it can.
-                let _ = client.write_stamps(None, 1).await;
-            }
+            client.catch_up_to(version).await;
+        });
+        handlers.serve(&client, |client, ConfirmVersion(version)| async move {
+            client.catch_up_to(version).await
         });
         {
             // A query then gets its stamp without waking any other thread of this node.
@@ -256,13 +266,39 @@ impl CatalogClient {
 
     /// Changes the catalog, and the copy with it.
     pub async fn change(&self, change: Change) -> Result<()> {
-        self.request(change.subjects(), |request| CatalogOp::Change(request, change.clone())).await
+        self.request(change.subjects(), |request| CatalogOp::Change(request, change.clone()))
+            .await?;
+        self.outlast_old_rights(&change).await;
+        Ok(())
     }
 
     /// The same, on a condition.
     pub async fn change_if(&self, change: Change, condition: Unwritten) -> Result<()> {
         let op = |request| CatalogOp::ChangeIf(request, change.clone(), condition.clone());
-        self.request(change.subjects(), op).await
+        self.request(change.subjects(), op).await?;
+        self.outlast_old_rights(&change).await;
+        Ok(())
+    }
+
+    /// Waits until no node serves stale reads by rights that a change has withdrawn.
+    async fn outlast_old_rights(&self, change: &Change) {
+        let catalog = self.copy.get();
+        if change.withdraws_rights() && catalog.has_format_17() {
+            // Another node's clock may run slower.
+            let lease = tokio::time::sleep(Change::RIGHTS_LEASE.mul_f32(1.05));
+            let (peers, call) = (&self.leaders.peers, ConfirmVersion(catalog.version));
+            let nodes = catalog.nodes.keys().filter(|&&node| !catalog.is_removed(node));
+            let replies =
+                join_all(Vec::from_iter(nodes.map(|&node| peers.call(node, &call)))).await;
+            if !replies.iter().all(|it| matches!(it, Ok(true))) {
+                lease.await;
+            }
+        }
+    }
+
+    async fn catch_up_to(&self, version: u64) -> bool {
+        // Any stamp brings the changes below it. A node that gets none follows when it can.
+        self.copy.get().version >= version || self.write_stamps(None, 1).await.is_ok()
     }
 
     /// Closes, seals or reopens partitions.

@@ -153,11 +153,12 @@ impl Uncommitted {
         self.shown().any(|it| !catalog.tables.contains_key(&it.0))
     }
 
-    /// Forgets the tables that the catalog no longer has, and says whether there were any.
+    /// Gives up the tables that the catalog no longer has, and says whether there were any. Their names stay
+    /// taken, so that a statement which is sent again reaches no other table.
     pub fn forget_lost(&mut self, catalog: &Catalog) -> bool {
-        let before = self.len();
-        self.0.retain(|it| it.0.table().is_none_or(|id| catalog.tables.contains_key(&id)));
-        self.len() < before
+        let is_lost =
+            |it: &Redefinition| it.table().is_some_and(|id| !catalog.tables.contains_key(&id));
+        self.0.iter_mut().filter(|it| is_lost(&it.0)).filter_map(|it| it.1.take()).count() > 0
     }
 
     /// What the audit log says of their commit.

@@ -13,11 +13,11 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
-use trefoil_catalog::table_was_dropped;
+use trefoil_catalog::{Change, TrashKey, table_was_dropped};
 use trefoil_cluster::{Cluster, Counted, Recency, Snapshot, recency};
 use trefoil_model::{
     Author, Deletion, EncodedRows, Error, ErrorKind, Expectation, Gathered, OnConflict, PART_BYTES,
-    Result, Rows, Stamp, Table, TableId, TableKind,
+    Result, Rows, Stamp, Table, TableId, TableKind, TimeRange,
 };
 use trefoil_sql::off_the_reactor;
 
@@ -48,6 +48,8 @@ struct Waiting {
     /// A deletion of too many rows to list their keys. It comes before the steps, and is a write of its own.
     series: Option<(Moment, Counted)>,
     steps: Vec<Step>,
+    /// Expired windows that a deletion covers.
+    trash: Vec<(Moment, TrashKey)>,
     bytes: usize,
     deleted: HashMap<KeyHash, Moment>,
     /// Only if the table refuses a key that it has.
@@ -117,7 +119,8 @@ impl Deferred {
             it.bytes = it.steps.iter().map(|step| step.rows.size()).sum();
             it.deleted.retain(|_, at| *at < to);
             it.added.retain(|_, at| *at < to);
-            it.series.is_some() || !it.steps.is_empty()
+            it.trash.retain(|it| it.0 < to);
+            it.series.is_some() || !it.steps.is_empty() || !it.trash.is_empty()
         });
     }
 
@@ -131,9 +134,9 @@ impl Deferred {
         let now = self.progress.lock().effects.now;
         let mut tables = self.tables.lock();
         let waiting = tables.entry(table).or_insert_with(|| {
-            let (columns, series, steps, bytes, deleted, added) = Default::default();
+            let (columns, series, steps, trash, bytes, deleted, added) = Default::default();
             let seen = (seen, entry.table_as_of(seen));
-            Waiting { seen, columns, series, steps, bytes, deleted, added }
+            Waiting { seen, columns, series, steps, trash, bytes, deleted, added }
         });
         change(waiting, now)
     }
@@ -143,6 +146,38 @@ impl Deferred {
         self.change((table, counted.stamp), |waiting, now| {
             waiting.series = Some((now, counted));
             Ok(())
+        })
+    }
+
+    /// Purges the expired windows that a deletion covers, now or once it is saved. A longer retention would bring them back.
+    pub async fn purge_within(
+        &self,
+        (table, seen): (TableId, Stamp),
+        rows: &Deletion,
+        waits: bool,
+    ) -> Result<()> {
+        let covers = |it: TimeRange| rows.time.contains(it.first) && rows.time.contains(it.last);
+        let mut trash = self.cluster.catalog().trash();
+        trash.retain(|it| it.entry.id == table && it.window.iter().any(|it| covers(it.time)));
+        let keys = trash.iter().map(|it| it.key());
+        match waits {
+            _ if trash.is_empty() || !rows.tags.is_empty() || !rows.listed.is_empty() => Ok(()),
+            true => self.change((table, seen), |waiting, now| {
+                waiting.trash.extend(keys.map(|it| (now, it)));
+                Ok(())
+            }),
+            false => {
+                let keys = Vec::from_iter(keys);
+                self.purge(keys).await
+            }
+        }
+    }
+
+    async fn purge(&self, keys: Vec<TrashKey>) -> Result<()> {
+        self.cluster.change(Change::Purge(keys)).await.map_err(|error| {
+            let message =
+                format!("{error}; the rows are deleted, but expired ones may be in the trash");
+            ErrorKind::OutcomeUnknown.error(message).with_hint("Run PURGE TRASH OF the table.")
         })
     }
 
@@ -233,8 +268,9 @@ impl Deferred {
                 _ => error,
             })?;
         }
-        self.forget(table);
-        Ok(())
+        let saved = self.tables.lock().remove(&table);
+        let trash = Vec::from_iter(saved.into_iter().flat_map(|it| it.trash).map(|it| it.1));
+        if trash.is_empty() { Ok(()) } else { self.purge(trash).await }
     }
 
     /// Deletes whole series at once, for the statement of this moment.

@@ -30,6 +30,7 @@ mod memory;
 mod points;
 mod refusals;
 mod repeat;
+mod rights;
 mod rounding;
 mod rounds;
 mod slices;
@@ -81,6 +82,8 @@ const FRESH_FOR: Duration = Duration::from_secs(1);
 /// What a connection has written.
 #[derive(Debug, Default)]
 pub(super) struct Progress {
+    /// Whether the audit log has the refusal with which the statement is failing.
+    pub is_refusal_recorded: bool,
     pub effects: Effects,
     /// Whether a change to the catalog is under way.
     pub defining: bool,
@@ -488,20 +491,10 @@ impl Load {
     /// Refuses the next rows if the policies keep one of them from its user.
     fn check_scope(&self, rows: &Rows) -> Result<()> {
         let scopes = self.scopes()?;
-        if scopes.is_empty() {
-            return Ok(());
+        match off_the_reactor(rows.len() * scopes.len(), || self.outside(rows, &scopes).next()) {
+            Some(row) => Err(self.numbering.locate(self.violation(), self.next_row() + row)),
+            None => Ok(()),
         }
-        let tag =
-            |column| self.table.tags.iter().position(|&it| it == column).expect("it is a tag");
-        let is_outside = |&place: &_| {
-            !scopes.iter().all(|it| it.contains(|column| rows.keys.tag(tag(column), place)))
-        };
-        let Some((_, row)) = off_the_reactor(rows.len(), || rows.keys.rows().find(is_outside))
-        else {
-            return Ok(());
-        };
-        let message = format!("a row violates the row-level security of table \"{}\"", self.name);
-        Err(self.numbering.locate(ErrorKind::Forbidden.error(message), self.next_row() + row))
     }
 
     /// Waits for the memory for what it holds, and for so many bytes of its source's.
@@ -538,6 +531,10 @@ impl Load {
             return Err(self.numbering.locate(too_much_text(), self.next_row() + row));
         }
         self.trace(rows)?;
+        if self.collisions.is_none() {
+            let first = self.held.rows();
+            self.spare_stored_values(rows, |row| (first + row + 1) as u32);
+        }
         if self.on_conflict == OnConflict::Fail {
             off_the_reactor(rows.len(), || self.check_unique(rows))?;
         }
@@ -714,7 +711,7 @@ impl Load {
             // Only the partitions that found one have refused their rows.
             self.record(if rows > 0 { count } else { 0 });
             let row = self.saved + number as usize - 1;
-            return Err(self.numbering.locate(collisions::collision_with_stored(), row));
+            return Err(self.numbering.locate(self.collision(), row));
         }
         self.saved += count - collisions.count;
         self.skipped += count - collisions.count - rows;
