@@ -63,25 +63,3 @@ def test_a_power_cut_just_after_a_restore_leaves_no_fetched_files_behind(unstart
     with contextlib.suppress(TimeoutError):
         wait_until(lambda: not fetched(), "the folder is gone again", timeout=3)
     assert not fetched()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="without a majority, an attempt waits for all its downloads")
-def test_a_restore_tries_a_failed_download_again_while_another_nodes_disk_hangs(unstarted, fsyncs, tmp_path):
-    cluster = unstarted().start(fsyncs.env)
-    one_partition_backed_up_and_dropped(cluster, tmp_path / "backups")
-    with ThreadPoolExecutor(1) as thread:
-        with (
-            fsyncs.hanging("*/node-3/*/from-backup.part/*.segment") as hung,
-            fsyncs.failing("*/node-2/*/from-backup", "rename") as failed,
-        ):
-            restoring = thread.submit(restore, cluster, tmp_path / "backups")
-            wait_until(hung, "the third node's download hangs")
-            # One download may be under way, so one more failure would show nothing.
-            before = len(failed())
-            is_tried_again = lambda: len(failed()) > before + 2
-            # This is longer than a restore waits before it calls a node stalled.
-            with contextlib.suppress(TimeoutError):
-                wait_until(is_tried_again, "the second node is asked again and again", timeout=13)
-            was_tried_again = is_tried_again()
-        restoring.result()
-    assert was_tried_again

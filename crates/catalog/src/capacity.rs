@@ -114,7 +114,11 @@ impl Catalog {
         let are_current = windows.iter().all(|&window| is_current(window, self.time.at(stamp)));
 
         let (usage, rise) = (self.usage(), entry.claim_with(more) - entry.claim());
-        let limit = usage.share(if are_current { FOR_CURRENT_WINDOWS } else { FOR_OTHER_WINDOWS });
+        let limit = usage.share(match are_current {
+            true => FOR_CURRENT_WINDOWS,
+            false if entry.restoring.is_some() && self.has_format_17() => FOR_TABLES,
+            false => FOR_OTHER_WINDOWS,
+        });
         if rise > 0 && usage.claimed + rise > limit {
             let kept = if are_current { "" } else { ", and the rest is kept for current rows" };
             return Err(ErrorKind::Overloaded

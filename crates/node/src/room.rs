@@ -10,7 +10,7 @@ use trefoil_resources::Share;
 
 use crate::Config;
 use crate::catalog::client::CatalogClient;
-use crate::disk::{Disk, size_and_available};
+use crate::disk::{Disk, entries_named, size_and_available};
 use crate::runtime::threads::blocking;
 
 const ROUND: Duration = Duration::from_secs(1);
@@ -23,6 +23,8 @@ const MOST_REPLICAS: u64 = 65_536;
 /// By default the trash is given up while less than a twentieth of the disk is free, within these bounds. The
 /// lower one is above the point at which the log starts to refuse writes.
 const WANTED_FREE_BYTES: (u64, u64) = (128 << 20, 16 << 30);
+/// By default, a trash that is smaller than that by over this factor is kept, since its room would hardly help.
+const NEGLIGIBLE: u64 = 16;
 
 pub(crate) async fn keep_room(
     client: Arc<CatalogClient>,
@@ -38,8 +40,8 @@ pub(crate) async fn keep_room(
         let mut change = None;
         if catalog.capacities.get(&me.node) != Some(&capacity) {
             change = catalog.is_current(me).then_some(Change::SetCapacity(me.node, capacity));
-        } else if let Some(item) = oldest_trash_on(&catalog, me)
-            && needs_room(&disk, keep_free, purged.clone()).await
+        } else if let trash @ [item, ..] = &trash_on(&catalog, me)[..]
+            && needs_room(&disk, keep_free, trash, purged.clone()).await
         {
             let what =
                 if item.window.is_some() { "a window of table" } else { "the dropped table" };
@@ -71,21 +73,30 @@ fn default_capacity() -> u64 {
     ((Share::Replicas.bytes() + caches.iter().sum::<u64>() / 2) / REPLICA_BYTES).min(MOST_REPLICAS)
 }
 
-fn oldest_trash_on(catalog: &Catalog, me: MemberId) -> Option<TrashItem> {
+fn trash_on(catalog: &Catalog, me: MemberId) -> Vec<TrashItem> {
     let is_here = |item: &TrashItem| item.partitions().any(|it| it.nodes().any(|n| n == me.node));
-    catalog.trash().into_iter().find(is_here)
+    catalog.trash().into_iter().filter(is_here).collect()
 }
 
-/// Whether the disk is low even though the files of the partitions that were `purged` last are gone.
-async fn needs_room(disk: &Disk, keep_free: Option<u64>, purged: Vec<PartitionId>) -> bool {
+/// Whether the disk wants the room of the `trash`, even though the files of the partitions that were `purged` last are gone.
+async fn needs_room(
+    disk: &Disk,
+    keep_free: Option<u64>,
+    trash: &[TrashItem],
+    purged: Vec<PartitionId>,
+) -> bool {
     let replicas = disk.replicas();
+    let trash = Vec::from_iter(trash.iter().flat_map(|it| it.partitions().map(|it| it.id)));
     blocking(move || {
+        let folder = |id: &PartitionId| replicas.join(id.to_string());
         let is_low = size_and_available(&replicas).is_some_and(|(size, available)| {
             let (least, most) = WANTED_FREE_BYTES;
-            let by_default = (size / 20).clamp(least, most);
-            available < keep_free.unwrap_or(by_default)
+            let wanted = keep_free.unwrap_or((size / 20).clamp(least, most));
+            let files = trash.iter().flat_map(|id| entries_named(&folder(id), ""));
+            let sizes = files.filter_map(|it| Some(it.metadata().ok()?.len()));
+            available < wanted && (keep_free.is_some() || sizes.sum::<u64>() >= wanted / NEGLIGIBLE)
         });
-        is_low && !purged.iter().any(|id| replicas.join(id.to_string()).exists())
+        is_low && !purged.iter().any(|id| folder(id).exists())
     })
     .await
 }

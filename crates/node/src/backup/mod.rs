@@ -6,8 +6,8 @@
 //! - [take] has every partition held at one stamp, and then sent;
 //! - [restore] has every partition of some unseen tables filled, and then makes them visible.
 
-mod downloads;
 mod restore;
+mod stalls;
 mod take;
 
 use std::collections::HashMap;
@@ -21,7 +21,7 @@ use tokio::time::Instant;
 use trefoil_backup::{Action, JobProgress, Part, Report, Repository, Request, TableBackup};
 use trefoil_model::{Client, Error, ErrorKind, NodeId, Result};
 
-use self::downloads::Downloads;
+use self::stalls::Stalls;
 use crate::cluster::ClusterHandle;
 use crate::net::call::Call;
 use crate::net::peers::Peers;
@@ -54,7 +54,7 @@ struct Job<'a> {
     number: u64,
     /// Drawn at random.
     id: u64,
-    downloads: Arc<Mutex<Downloads>>,
+    stalls: Arc<Mutex<Stalls>>,
     /// Those of stalled nodes, which go on until the job ends.
     overdue: Mutex<JoinSet<()>>,
 }
@@ -74,8 +74,8 @@ pub(crate) async fn run(
     let is_in_data_dir =
         matches!(action, Action::Backup { .. }) && cluster.local.check_place(&location)?;
     let place = Place { location, id: repository.id.clone() };
-    let (downloads, overdue) = Default::default();
-    let job = Job { cluster, repository, place, number, id: rand::random(), downloads, overdue };
+    let (stalls, overdue) = Default::default();
+    let job = Job { cluster, repository, place, number, id: rand::random(), stalls, overdue };
     match action {
         Action::Backup { full, keep } => {
             let mut report = job.take(full, keep).await?;
@@ -133,6 +133,11 @@ fn report(backup: String, snapshot: i64, tables: &[TableBackup]) -> Report {
     Report { backup, snapshot, tables: tables.len() as u64, rows, bytes, ..Report::default() }
 }
 
+fn may_pass(error: &Error) -> bool {
+    use ErrorKind::{Io, OutcomeUnknown, Overloaded, Unavailable};
+    matches!(error.kind, Unavailable | Overloaded | OutcomeUnknown | Io)
+}
+
 /// Decides whether something that has failed is tried again.
 #[derive(Default)]
 struct Retries {
@@ -144,9 +149,7 @@ struct Retries {
 impl Retries {
     /// Pauses and succeeds if one of the errors may pass, and it is not too late.
     async fn after(&mut self, errors: Vec<Error>) -> Result<()> {
-        use ErrorKind::{Io, OutcomeUnknown, Overloaded, Unavailable};
-        let may_pass =
-            |it: &Error| matches!(it.kind, Unavailable | Overloaded | OutcomeUnknown | Io);
+        use ErrorKind::{OutcomeUnknown, Unavailable};
         let first_failure = *self.first_failure.get_or_insert_with(Instant::now);
         let unknown = errors.iter().find(|it| it.kind == OutcomeUnknown);
         self.unknown = self.unknown.take().or(unknown.cloned());

@@ -9,9 +9,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use futures::future::join_all;
-use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 use trefoil_backup::{Backup, Part, Report, TableBackup, WindowBackup};
 use trefoil_catalog::{
     Change, Partition, RESTORE_LEASE, Redefinition, RestoreStep, TableEntry, restore_was_dropped,
@@ -21,8 +20,8 @@ use trefoil_model::{
     Client, Error, ErrorKind, FIRST_USER, LogIndex, NodeId, Result, Table, TableId, format,
 };
 
-use super::downloads::patience;
-use super::{Cleanup, Job, RETRY_AFTER, Retries, call_node, report, while_renewing};
+use super::stalls::patience;
+use super::{Cleanup, Job, Retries, may_pass, report, while_renewing};
 use crate::catalog::windows;
 use crate::net::leaders::GroupMembers;
 use crate::replica::backup::{Download, Install, Installed};
@@ -39,16 +38,24 @@ impl Job<'_> {
     }
 
     /// Has some node read a part, beginning with the one whose `turn` it is.
-    async fn check(&self, mut turn: usize, part: &Part) -> Result<()> {
-        let call = Download { place: self.place.clone(), part: part.clone(), partition: None };
+    async fn check(&self, turn: usize, part: &Part) -> Result<()> {
+        let call =
+            Arc::new(Download { place: self.place.clone(), part: part.clone(), partition: None });
         let mut retries = Retries::default();
         loop {
-            let nodes = Vec::from_iter(self.cluster.catalog().nodes.keys().copied());
-            match self.call(nodes[turn % nodes.len()], &call).await {
+            let mut nodes = Vec::from_iter(self.cluster.catalog().nodes.keys().copied());
+            let first = turn % nodes.len();
+            nodes.rotate_left(first);
+            nodes.sort_by_cached_key(|&node| self.stalls.lock().is_stalled(node));
+            let mut nodes = nodes.into_iter();
+            let next = |errors: &[Error]| {
+                let node = nodes.next().filter(|_| errors.iter().all(may_pass))?;
+                Some((node, self.watched(node, call.clone())))
+            };
+            match self.ask_any(part.bytes, next).await {
                 Ok(_) => break,
-                Err(error) => retries.after(vec![error]).await?,
+                Err(mut errors) => retries.after(Vec::from_iter(errors.pop())).await?,
             }
-            turn += 1;
         }
         self.note(part.bytes, 0);
         Ok(())
@@ -72,7 +79,8 @@ impl Job<'_> {
             return Err(ErrorKind::UnknownFormat.error(message).with_hint(hint));
         }
         if let Some((table, new_name)) = only {
-            narrow(&mut backup, &table, new_name)?;
+            let Snapshot { stamp, catalog } = self.cluster.snapshot(None).await?;
+            narrow(&mut backup, &table, new_name, &Vec::from_iter(catalog.schemas_at(stamp)))?;
         }
         self.check_present(&backup.tables).await?;
         let mut report = report(name, backup.snapshot.0, &backup.tables);
@@ -204,14 +212,23 @@ impl Job<'_> {
         let mut asks_all = false;
         let index: LogIndex = loop {
             let now = self.placed(&partition)?;
-            let is_stalled = |&node: &NodeId| self.downloads.lock().is_stalled(node);
+            let is_stalled = |&node: &NodeId| self.stalls.lock().is_stalled(node);
             let mut lacking = Vec::from_iter(now.nodes().filter(|node| !is_stalled(node)));
             if asks_all || !is_majority(&now, &lacking) {
                 lacking = now.nodes().collect();
             }
             let leaves_some_out = lacking.len() < now.nodes().count();
             lacking.retain(|node| !staged.contains(node));
-            let mut errors = self.stage(&now, &download, lacking, &mut staged, fetched).await?;
+            let have = now.nodes().filter(|node| staged.contains(node)).count();
+            let needed = (now.replicas.len() / 2 + 1).saturating_sub(have);
+            let (done, mut errors) = self.ask_all(lacking, &download, needed).await;
+            if let Some(damage) = errors.iter().find(|it| it.kind == ErrorKind::Corrupt) {
+                return Err(damage.clone());
+            }
+            for (node, bytes) in done {
+                staged.push(node);
+                fetched.fetch_add(bytes, Relaxed);
+            }
             if is_majority(&now, &staged) {
                 let install = Install { partition: id, content: part.content };
                 match self.cluster.leaders.ask(&GroupMembers::from(&*now), &install).await {
@@ -259,54 +276,6 @@ impl Job<'_> {
         Ok(())
     }
 
-    /// Has the `lacking` nodes fetch a partition's files, and adds those that do to `staged`. Returns the errors
-    /// of the others, but for any that are [stalled](super::downloads).
-    async fn stage(
-        &self,
-        partition: &Partition,
-        download: &Arc<Download>,
-        mut lacking: Vec<NodeId>,
-        staged: &mut Vec<NodeId>,
-        fetched: &AtomicU64,
-    ) -> Result<Vec<Error>> {
-        let began = Instant::now();
-        let ask = |&node: &NodeId| {
-            let (peers, downloads) = (self.cluster.leaders.peers.clone(), self.downloads.clone());
-            let download = download.clone();
-            async move {
-                let reply = call_node(&peers, node, &*download).await;
-                downloads.lock().note_end(node, began, Instant::now());
-                (node, reply)
-            }
-        };
-        let (mut replies, mut errors) =
-            (FuturesUnordered::from_iter(lacking.iter().map(ask)), Vec::new());
-        while !lacking.is_empty() {
-            let gives_up =
-                |&node: &NodeId| self.downloads.lock().gives_up_on(node, began, Instant::now());
-            if is_majority(partition, staged) && lacking.iter().all(gives_up) {
-                // Their ends will show that those nodes are back.
-                let mut overdue = self.overdue.lock();
-                while overdue.try_join_next().is_some() {}
-                overdue.spawn(replies.for_each(async |_| {}));
-                break;
-            }
-            let Ok(Some((node, reply))) = timeout(RETRY_AFTER, replies.next()).await else {
-                continue;
-            };
-            lacking.retain(|it| *it != node);
-            match reply {
-                Ok(bytes) => {
-                    staged.push(node);
-                    fetched.fetch_add(bytes, Relaxed);
-                }
-                Err(error) if error.kind == ErrorKind::Corrupt => return Err(error),
-                Err(error) => errors.push(error),
-            }
-        }
-        Ok(errors)
-    }
-
     /// A partition as it is now. Its replicas may have been moved.
     fn placed(&self, partition: &Partition) -> Result<Arc<Partition>> {
         self.cluster.catalog().partition(partition.key()).cloned().ok_or_else(restore_was_dropped)
@@ -340,25 +309,40 @@ fn notes(snapshot: &Snapshot, backup: &Backup) -> Vec<String> {
     notes
 }
 
-/// Leaves only one table in a backup, under a new name.
-fn narrow(backup: &mut Backup, table: &str, name: String) -> Result<()> {
+/// Leaves only one table in a backup, under a new name. That may begin with a schema of the backup, or one of those `here`.
+fn narrow(backup: &mut Backup, table: &str, name: String, here: &[&str]) -> Result<()> {
     if name.is_empty() {
         return Err(ErrorKind::InvalidParameter.error("a table cannot have an empty name"));
     }
     trefoil_model::check_name(&name)?;
     (backup.users, backup.decoys) = Default::default();
-    let names = backup.tables.iter().map(|it| (&*it.table.name, &it.table.name));
-    let stored = trefoil_model::find_named(names, table).cloned().unwrap_or_default();
+    let find = |name| {
+        trefoil_model::find_named(
+            backup.tables.iter().map(|it| (&*it.table.name, &it.table.name)),
+            name,
+        )
+    };
+    let stored =
+        find(table).or_else(|| find(table.strip_prefix("public.")?)).cloned().unwrap_or_default();
     let named = |name: &str| {
         Vec::from_iter(backup.tables.iter().map(|it| &*it.table).filter(|it| it.name == name))
     };
     let locked = named(&stored).first().and_then(|it| it.locked(named));
     backup.tables.retain(|it| it.table.name == stored);
-    let name = if name == table { stored } else { trefoil_model::cut_name(&name).into() };
     let missing =
         || ErrorKind::UndefinedTable.error(format!("the backup has no table \"{table}\""));
     let only = backup.tables.first_mut().ok_or_else(missing)?;
-    only.table = Arc::new(Table { name, ..locked.unwrap_or_else(|| Table::clone(&only.table)) });
+    let restored = locked.unwrap_or_else(|| Table::clone(&only.table));
+    let is_known = |schema| {
+        schema == "public" || here.contains(&schema) || backup.schemas.iter().any(|it| it == schema)
+    };
+    let (schema, own) =
+        name.split_once('.').filter(|it| is_known(it.0)).unwrap_or(("public", &name));
+    only.table = Arc::new(if name == table {
+        restored
+    } else {
+        restored.moved(schema, trefoil_model::cut_name(own))
+    });
     backup.schemas.retain(|schema| schema == only.table.schema());
     Ok(())
 }

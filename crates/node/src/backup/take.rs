@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::Relaxed};
 
 use futures::future::join_all;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use trefoil_backup::{
     Activity, Backup, Destination, MARKER_RENEWAL, Owner, Part, Pruned, Report, Repository, Start,
@@ -21,9 +21,10 @@ use trefoil_backup::{
 };
 use trefoil_catalog::{Partition, TableEntry};
 use trefoil_cluster::{Cluster, Snapshot};
-use trefoil_model::{Content, ErrorKind, NodeId, Result, Stamp, Table, Threshold, format};
+use trefoil_model::{Content, Error, ErrorKind, NodeId, Result, Stamp, Table, Threshold, format};
 
 use super::{Cleanup, Job, REQUESTS_AT_ONCE, Retries, report, while_renewing};
+use crate::net::call::Call;
 use crate::net::peers::Peers;
 use crate::replica::backup::{Download, Held, Hold, Release, RenewHolds, Upload};
 
@@ -268,11 +269,7 @@ impl Taking<'_> {
     }
 
     /// Has all the replicas that can hold a partition, unless it has the rows of `earlier`. Fails if none does.
-    async fn hold(
-        &self,
-        wanted: &Wanted,
-        earlier: Option<&Part>,
-    ) -> Result<Found, Vec<trefoil_model::Error>> {
+    async fn hold(&self, wanted: &Wanted, earlier: Option<&Part>) -> Result<Found, Vec<Error>> {
         let (job, Wanted { partition, threshold, .. }) = (self.job, wanted);
         let catalog = job.cluster.catalog();
         let nodes = Vec::from_iter(catalog.partition(partition.key()).unwrap_or(partition).nodes());
@@ -284,14 +281,7 @@ impl Taking<'_> {
             threshold: *threshold,
             unless: earlier.map(|part| part.content),
         };
-        let (mut held, mut errors) = (Vec::<(NodeId, Held)>::new(), Vec::new());
-        let replies = join_all(nodes.iter().map(|&node| job.call(node, &call))).await;
-        for (node, reply) in nodes.into_iter().zip(replies) {
-            match reply {
-                Ok(reply) => held.push((node, reply)),
-                Err(error) => errors.push(error),
-            }
-        }
+        let (held, errors) = job.ask_all(nodes, &Arc::new(call), 1).await;
         let Some(&(_, Held { content, bytes })) = held.first() else { return Err(errors) };
         if held.iter().any(|(_, other)| other.content != content) {
             let error = ErrorKind::Mismatch.error("its replicas hold different rows");
@@ -307,17 +297,21 @@ impl Taking<'_> {
 
     /// Has one of `readers` read every byte of an earlier part. Fails unless it is whole.
     async fn check(&self, wanted: &Wanted, part: &Part, mut readers: Vec<NodeId>) -> Result<()> {
-        let call = Download { place: self.job.place.clone(), part: part.clone(), partition: None };
-        while let Some(reader) = self.choose(wanted, &mut readers) {
-            let outcome = self.job.call(reader, &call).await;
-            self.sending.lock().entry(reader).and_modify(|count| *count -= 1);
-            match outcome {
-                // If it is the store that fails, the next might only find the files in a cache.
-                Err(error) if !matches!(error.kind, ErrorKind::Corrupt | ErrorKind::Io) => {}
-                outcome => return outcome.map(drop),
-            }
-        }
-        Err(ErrorKind::Unavailable.error("no node could read the last backup's files"))
+        let call = Arc::new(Download {
+            place: self.job.place.clone(),
+            part: part.clone(),
+            partition: None,
+        });
+        // If it is the store that fails, the next might only find the files in a cache.
+        let is_the_stores = |it: &Error| matches!(it.kind, ErrorKind::Corrupt | ErrorKind::Io);
+        let next = |errors: &[Error]| {
+            (!errors.iter().any(is_the_stores))
+                .then(|| self.begin(wanted, &mut readers, call.clone()))?
+        };
+        self.job.ask_any(part.bytes, next).await.map(drop).map_err(|errors| {
+            let unread = ErrorKind::Unavailable.error("no node could read the last backup's files");
+            errors.into_iter().find(is_the_stores).unwrap_or(unread)
+        })
     }
 
     /// Returns the holders of a partition that has to be sent after all, since its earlier part is not whole.
@@ -364,17 +358,19 @@ impl Taking<'_> {
         };
         let (mut retries, mut to) = (Retries::default(), wanted.to.clone());
         loop {
-            let mut errors =
-                match self.send_from_any(wanted, &mut to, content, holders.clone()).await {
-                    Ok(part) => {
-                        let release =
-                            Release { job: self.job.id, partition: Some(wanted.partition.id) };
-                        tell(&self.job.cluster.leaders.peers, holders, release).await;
-                        self.job.note(bytes, 0);
-                        return Ok(Some(part));
-                    }
-                    Err(errors) => errors,
-                };
+            let mut errors = match self
+                .send_from_any(wanted, &mut to, (content, bytes), holders.clone())
+                .await
+            {
+                Ok(part) => {
+                    let release =
+                        Release { job: self.job.id, partition: Some(wanted.partition.id) };
+                    tell(&self.job.cluster.leaders.peers, holders, release).await;
+                    self.job.note(bytes, 0);
+                    return Ok(Some(part));
+                }
+                Err(errors) => errors,
+            };
             // That would not help if it is the store that fails.
             if errors.iter().all(|error| error.kind == ErrorKind::Unavailable) {
                 match self.hold(wanted, None).await {
@@ -394,37 +390,48 @@ impl Taking<'_> {
         &self,
         wanted: &Wanted,
         to: &mut Destination,
-        content: Content,
+        (content, bytes): (Content, u64),
         mut untried: Vec<NodeId>,
-    ) -> Result<Part, Vec<trefoil_model::Error>> {
-        let mut errors = Vec::new();
-        while let Some(source) = self.choose(wanted, &mut untried) {
-            let (job, place) = (self.job.id, self.job.place.clone());
-            let call = Upload { job, partition: wanted.partition.id, place, to: to.clone() };
-            let outcome = self.job.call(source, &call).await;
-            self.sending.lock().entry(source).and_modify(|count| *count -= 1);
-            match outcome {
-                Ok(sent) => {
-                    self.sent_bytes.fetch_add(sent.sent_bytes, Relaxed);
-                    self.format.fetch_max(sent.format, Relaxed);
-                    return Ok(Part { content, bytes: sent.bytes, list: sent.list, source });
-                }
-                Err(error) => {
-                    // It may be an fsync of the folder that has failed. Another would prove nothing
-                    // about the names that it had, so they are made again.
-                    to.full |=
-                        error.kind == ErrorKind::Io && call.place.location.folder().is_some();
-                    errors.push(error)
-                }
-            }
-        }
-        Err(errors)
+    ) -> Result<Part, Vec<Error>> {
+        let (job, place) = (self.job.id, &self.job.place);
+        let next = |errors: &[Error]| {
+            // It may be an fsync of the folder that has failed. Another would prove nothing
+            // about the names that it had, so they are made again.
+            to.full |= errors.iter().any(|it| it.kind == ErrorKind::Io)
+                && place.location.folder().is_some();
+            let call = Upload {
+                job,
+                partition: wanted.partition.id,
+                place: place.clone(),
+                to: to.clone(),
+            };
+            self.begin(wanted, &mut untried, Arc::new(call))
+        };
+        let (source, sent) = self.job.ask_any(bytes, next).await?;
+        self.sent_bytes.fetch_add(sent.sent_bytes, Relaxed);
+        self.format.fetch_max(sent.format, Relaxed);
+        Ok(Part { content, bytes: sent.bytes, list: sent.list, source })
     }
 
-    /// Takes the node that sent the earlier part, or else the one that is sending least.
+    /// Gives a transfer to one of the `untried` nodes.
+    fn begin<'a, T, C: Call<Reply = Result<T>>>(
+        &'a self,
+        wanted: &Wanted,
+        untried: &mut Vec<NodeId>,
+        call: Arc<C>,
+    ) -> Option<(NodeId, impl Future<Output = (NodeId, Result<T>)> + use<'a, T, C>)> {
+        let (node, sending) = (self.choose(wanted, untried)?, &self.sending);
+        let count_off = move |_: &_| _ = sending.lock().entry(node).and_modify(|count| *count -= 1);
+        Some((node, self.job.watched(node, call).inspect(count_off)))
+    }
+
+    /// Takes the node that sent the earlier part, or else the one that is sending least. Stalled ones come last.
     fn choose(&self, wanted: &Wanted, untried: &mut Vec<NodeId>) -> Option<NodeId> {
         let (mut sending, last) = (self.sending.lock(), wanted.to.earlier().map(|it| it.source));
-        let drawbacks = |node| (Some(node) != last, sending.get(&node).copied().unwrap_or(0));
+        let drawbacks = |node| {
+            let is_stalled = self.job.stalls.lock().is_stalled(node);
+            (is_stalled, Some(node) != last, sending.get(&node).copied().unwrap_or(0))
+        };
         let node = untried.remove((0..untried.len()).min_by_key(|&at| drawbacks(untried[at]))?);
         *sending.entry(node).or_default() += 1;
         Some(node)
@@ -432,6 +439,6 @@ impl Taking<'_> {
 }
 
 /// A node that does not hear this lets its holds go by itself in the end.
-async fn tell(peers: &Arc<Peers>, nodes: Vec<NodeId>, call: impl crate::net::call::Call) {
+async fn tell(peers: &Arc<Peers>, nodes: Vec<NodeId>, call: impl Call) {
     join_all(nodes.into_iter().map(|node| peers.call(node, &call))).await;
 }
