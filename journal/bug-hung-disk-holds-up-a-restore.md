@@ -6,7 +6,7 @@ An independent review found it.
 
 **The cause.** [A restore](../crates/node/src/backup/restore.rs) waited for every replica's download before it counted a majority, and a download may take a week. It also waited without end for every replica that was installing the files.
 
-**The fix.** A download says nothing until it ends, so [a node is judged by the others](../crates/node/src/backup/downloads.rs). Once a majority has the files, the restore gives up on a node that has ended no download for 10 s, and for three times
+**The fix.** A download says nothing until it ends, so [a node is judged by the others](../crates/node/src/backup/stalls.rs). Once a majority has the files, the restore gives up on a node that has ended no download for 10 s, and for three times
 as long as any has taken. That download goes on, and the node gets no other until it ends, unless a majority needs the node. So a large restore pays the wait once, and the hung node does not gather threads and buffers. The wait for a last replica to
 install its files has the same kind of limit. A replica that comes to the log's entry without the files copies a peer, as one on a node that was away always did. No call has changed.
 
