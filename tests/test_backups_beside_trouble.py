@@ -1,6 +1,5 @@
 """Backups, restores and the trash do their work beside a disk that hangs or fills, and in a cluster that is nearly full."""
 
-import contextlib
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -40,13 +39,9 @@ def test_a_restore_tries_a_failed_download_again_while_another_nodes_disk_hangs(
             wait_until(hung, "the third node's download hangs")
             # One download may be under way, so one more failure would show nothing.
             before = len(failed())
-            is_tried_again = lambda: len(failed()) > before + 2
             # This is longer than a restore waits before it calls a node stalled.
-            with contextlib.suppress(TimeoutError):
-                wait_until(is_tried_again, "the second node is asked again and again", timeout=13)
-            was_tried_again = is_tried_again()
+            wait_until(lambda: len(failed()) > before + 2, "the second node is asked again and again", timeout=13)
         restoring.result()
-    assert was_tried_again
 
 
 def test_a_table_is_restored_into_the_schema_that_its_new_name_has(up, tmp_path):

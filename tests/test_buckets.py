@@ -4,6 +4,8 @@ from datetime import date
 
 import pytest
 
+from harness import releases
+
 
 @pytest.fixture
 def db(shared_cluster):
@@ -30,6 +32,8 @@ def test_all_spellings_agree_and_no_bucket_begins_after_its_rows(db, zone, width
 @pytest.mark.parametrize(
     "arguments, start",
     [
+        ("'1 day', timestamptz '2026-07-01 23:30Z', timezone => interval '2 hours'", "2026-07-02 00:00:00+02"),
+        ("'1 day', timestamptz '2026-07-01 23:30Z', origin => NULL::timestamptz", "2026-07-01 02:00:00+02"),
         ("'1 month', date '2026-02-01'", "2026-02-01"),
         ("'1 week', date '2026-02-01', origin => '2026-01-04'", "2026-02-01"),
         ("'1 year', date '2026-02-01', interval '3 months'", "2025-04-01"),
@@ -56,3 +60,29 @@ def test_subqueries_are_answered_for_filled_buckets(db):
     assert rows(db, f"SELECT (SELECT count(*) FROM one WHERE time <= b) FROM {periods}") == [(1,)] * 3
     rated = "(SELECT kw FROM one o WHERE o.turbine = one.turbine)"
     assert rows(db, f"SELECT {rated} FROM one GROUP BY {bucket}, turbine HAVING max(kw) <= {rated}") == [(7,)] * 3
+
+
+def test_each_row_may_have_its_own_zone(db):
+    query = """SELECT time_bucket('1 day', timestamptz '2026-07-01 12:00Z', timezone => zone)::text
+        FROM (VALUES ('Asia/Tokyo'), ('Europe/Berlin'), (NULL)) sites (zone) ORDER BY zone"""
+    assert rows(db, query) == [("2026-06-30 17:00:00+02",), ("2026-07-01 00:00:00+02",), (None,)]
+
+
+def test_a_bucket_that_the_clocks_cut_short_is_filled_too(db):
+    rest, start, end = "'25 minutes', t, 'Atlantic/Azores'", "timestamptz '2025-10-26 00:00Z'", "timestamptz '2025-10-26 03:00Z'"
+    minutes = f"generate_series({start}, {end} - interval '1 minute', '1 minute') s (t)"
+    filled = f"SELECT time_bucket_gapfill({rest}, {start}, {end})::text FROM (SELECT {start} AS t) s GROUP BY time_bucket_gapfill({rest}, {start}, {end})"
+    assert set(rows(db, filled)) == set(rows(db, f"SELECT time_bucket({rest})::text FROM {minutes}"))
+
+
+def test_buckets_change_with_finish_upgrade_and_then_in_cached_plans_too(unstarted):
+    queries = [f"SELECT time_bucket('1 day', {it})::text, count(*) FROM t GROUP BY 1" for it in ("time, 'CET'", "time::date")]
+    with releases.previous():
+        cluster = unstarted(nodes=1).start()
+    cluster.sql("CREATE TABLE t (time timestamptz PRIMARY KEY); INSERT INTO t VALUES ('2026-07-01 12:00Z')")
+    before = [cluster.sql(it) for it in queries]
+    releases.restart(cluster.node(1), releases.current)
+    for _ in range(5):
+        assert [cluster.sql(it) for it in queries] == before
+    releases.finish_upgrade(cluster)
+    assert [cluster.sql(it) for it in queries] == [[("2026-06-30 23:00:00+00", 1)], [("2026-07-01", 1)]]

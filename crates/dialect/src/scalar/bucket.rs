@@ -234,13 +234,35 @@ impl ScalarUDFImpl for Bucket {
     }
 
     fn invoke_with_args(&self, args: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        let constant = |index: usize| match &args.args[index] {
-            ColumnarValue::Scalar(value) => Ok(value),
-            _ => not_impl_err!("argument {} of {} must be a constant", index + 1, self.name),
+        let ColumnarValue::Scalar(width) = &args.args[0] else {
+            return not_impl_err!("argument 1 of {} must be a constant", self.name);
         };
-        let rest: Vec<_> =
-            (2..args.args.len()).map(|at| constant(at).cloned()).collect::<Result<_>>()?;
-        let Some(grid) = self.grid(constant(0)?, &rest, args.return_type())? else {
+        let rest_at = |row| {
+            let value = |argument: &ColumnarValue| match argument {
+                ColumnarValue::Scalar(value) => Ok(value.clone()),
+                ColumnarValue::Array(values) => ScalarValue::try_from_array(values, row),
+            };
+            args.args[2..].iter().map(value).collect::<Result<Vec<_>>>()
+        };
+        // Each site may have a zone of its own.
+        if args.args[2..].iter().any(|it| matches!(it, ColumnarValue::Array(_))) {
+            let times = args.args[1].to_array(args.number_rows)?;
+            let times: &TimestampMicrosecondArray = times.as_primitive();
+            let start = |(row, time): (usize, Option<i64>)| {
+                let both = self.grid(width, &rest_at(row)?, args.return_type())?.zip(time);
+                both.map(|(grid, time)| Ok(grid.span(time).ok_or_else(out_of_range)?.value))
+                    .transpose()
+            };
+            let starts = times
+                .iter()
+                .enumerate()
+                .map(start)
+                .collect::<Result<TimestampMicrosecondArray>>()?;
+            return Ok(ColumnarValue::Array(Arc::new(
+                starts.with_data_type(args.return_type().clone()),
+            )));
+        }
+        let Some(grid) = self.grid(width, &rest_at(0)?, args.return_type())? else {
             return Ok(ScalarValue::try_from(args.return_type())?.into());
         };
         super::map(&args.args[1], |times| {
@@ -281,7 +303,14 @@ impl Grid {
         };
         let times = (start..finish).step_by(step as usize);
         (times.size_hint().0 <= most).then_some(())?;
-        let times = times.chain((start < finish).then_some(finish - 1));
+        let around_changes = |zone: Zone| {
+            let first = (start.div_euclid(QUARTER_HOUR) + 1).saturating_mul(QUARTER_HOUR);
+            let quarters = (first..finish).step_by(QUARTER_HOUR as usize).map(|it| [it - 1, it]);
+            quarters.filter(move |it| zone.offset_at(it[0]) != zone.offset_at(it[1])).flatten()
+        };
+        let cut_short =
+            self.zone.filter(|_| step <= QUARTER_HOUR).into_iter().flat_map(around_changes);
+        let times = times.chain(cut_short).chain((start < finish).then_some(finish - 1));
         let mut starts =
             times.map(|time| Some(self.span(time)?.value)).collect::<Option<Vec<_>>>()?;
         starts.sort();

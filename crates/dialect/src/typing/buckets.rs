@@ -20,9 +20,12 @@ impl Typer<'_> {
             text.map_or(it.ty.is_string(), is_zone)
         };
         let has = |ty| arguments[1..].iter().any(|it| it.ty == ty);
-        let is_zoned = has(Type::Timestamptz) || arguments[2..].iter().any(may_be_zone);
+        let is_zoned = has(Type::Timestamptz)
+            || (!self.has_old_buckets || arguments.len() > 3)
+                && arguments[2..].iter().any(may_be_zone);
         // PostgreSQL's own form takes a date for the connection's midnight.
         let is_of_dates = arguments[1].ty == Type::Date
+            && !self.has_old_buckets
             && !(is_zoned || has(Type::Timestamp) || (name, arguments.len()) == ("date_bin", 3));
         let is_local = is_of_dates || has(Type::Timestamp) && !is_zoned;
         let time = if is_local { Type::Timestamp } else { Type::Timestamptz };

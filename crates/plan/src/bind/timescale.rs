@@ -61,7 +61,9 @@ pub(super) fn is_null(syntax: &ast::Expr) -> bool {
 impl Planner<'_> {
     /// Whether a replica of 0.2.0 may compute some of a query's buckets.
     pub(crate) fn has_old_buckets(&self) -> bool {
-        self.snapshot.is_some_and(|it| !it.catalog.has_format_17())
+        let is_old = self.snapshot.is_some_and(|it| !it.catalog.has_format_17());
+        self.named.borrow_mut().has_old_buckets = is_old;
+        is_old
     }
 }
 
@@ -93,15 +95,26 @@ impl Binder<'_> {
                 "Add the offset to the origin.",
             ));
         }
-        // In 0.2.0 a zone alone is read otherwise than one that is named.
-        let zero = (self.typer.has_old_buckets && zone.is_some())
+        // In 0.2.0 a zone alone is read otherwise than one that is named. An origin alone may not be null.
+        let zero = if self.typer.has_old_buckets { zone } else { origin }
+            .is_some()
             .then(|| self.embed(lit(ScalarValue::new_interval_mdn(0, 0, 0))));
         let offset = offset.or(zero.as_ref());
         let mut arguments = vec![self.resolved(width)?, self.resolved(time)?];
-        arguments.extend(zone.map(|it| self.argument_as(it, Type::Text)).transpose()?);
+        arguments.extend(zone.map(|it| self.zone_argument(it)).transpose()?);
         arguments.extend(origin.map(|it| self.resolved(it)).transpose()?);
         arguments.extend(offset.map(|it| self.argument_as(it, Type::Interval)).transpose()?);
         self.scalar(call("time_bucket", arguments))
+    }
+
+    /// An interval counts eastwards, and a text westwards.
+    fn zone_argument(&mut self, syntax: &ast::Expr) -> Result<ast::Expr> {
+        let bound = self.expression(syntax)?;
+        let is_interval = matches!(self.type_of(&bound)?, arrow::datatypes::DataType::Interval(_));
+        let zone = self.embed(bound);
+        let westwards =
+            || ast::Expr::UnaryOp { op: ast::UnaryOperator::Minus, expr: zone.clone().into() };
+        self.argument_as(&if is_interval { westwards() } else { zone.clone() }, Type::Text)
     }
 
     fn argument_as(&mut self, syntax: &ast::Expr, ty: Type) -> Result<ast::Expr> {
