@@ -78,10 +78,11 @@ def test_a_bucket_that_the_clocks_cut_short_is_filled_too(db):
 def test_buckets_change_with_finish_upgrade_and_then_in_cached_plans_too(unstarted):
     queries = [f"SELECT time_bucket('1 day', {it})::text, count(*) FROM t GROUP BY 1" for it in ("time, 'CET'", "time::date")]
     with releases.previous():
-        cluster = unstarted(nodes=1).start()
+        cluster = unstarted().start()
     cluster.sql("CREATE TABLE t (time timestamptz PRIMARY KEY); INSERT INTO t VALUES ('2026-07-01 12:00Z')")
     before = [cluster.sql(it) for it in queries]
-    releases.restart(cluster.node(1), releases.current)
+    for node in cluster.nodes:
+        releases.restart(node, releases.current)
     for _ in range(5):
         assert [cluster.sql(it) for it in queries] == before
     releases.finish_upgrade(cluster)
