@@ -12,7 +12,7 @@ from harness import eventually, faketime, readings, trefoil, wait_until
 from harness.cluster import Cluster, Node
 from harness.readings import grid
 from harness.relays import Relays
-from test_old_disks import back_up, reboot, write_in_turn
+from test_old_disks import back_up, reboot, snapshot_volume, write_in_turn
 
 
 def snapshot(through: Cluster | Node) -> int:
@@ -37,7 +37,7 @@ def test_no_snapshot_from_a_forgotten_time_is_answered_whatever_the_clocks_say(c
     cluster.sql(readings.create())
     write_in_turn(cluster, range(5))
     survivor.kill()
-    pins, restore = [snapshot(cluster)], back_up(old)
+    pins, restore = [snapshot(cluster)], snapshot_volume(old)
     eventually(lambda: readings.copy(cluster, grid(range(5, 10))))
     # The first is mostly below the copy's ceiling, and the last is above it.
     pins.append(snapshot(cluster))
@@ -86,7 +86,7 @@ def write_lost_by_a_partition(cluster: Cluster, with_mark: bool) -> Iterator[tup
         (holder, ignorant), [outsider] = holders - {forgetful}, set(cluster.nodes) - holders
         ignorant.kill()
         relays.delays[forgetful.number, outsider.number] = 3600
-        restore = back_up(forgetful, with_mark)
+        restore = back_up(forgetful, with_mark) if with_mark else snapshot_volume(forgetful)
         eventually(lambda: readings.copy(holder, grid(range(5, 10)), table))
         pin = snapshot(holder)
         assert eventually(lambda: readings.read(holder, table, snapshot=pin)) == sorted(grid(10))

@@ -696,15 +696,17 @@ def test_a_cluster_restored_from_copies_waits_until_an_operator_trusts_them(clus
 
 def test_an_idle_cursor_does_not_keep_an_emptied_node_from_being_rebuilt(cluster):
     reader, other, emptied = cluster.nodes
-    cluster.sql(readings.create(shards=6))
-    cluster.sql("""INSERT INTO readings SELECT now() - i / 100 * interval '1 second', 'r',
-        (i % 100)::text, 'm', (i % 100)::text, 's', random() FROM generate_series(1, 3000000) AS i""")
+    cluster.sql("CREATE TABLE t (time timestamptz, k int, v float8, PRIMARY KEY (time, k)) WITH (shards = 6)")
+    cluster.sql("""INSERT INTO t SELECT timestamptz '2026-01-01' + i / 100 * interval '1 second', i % 100, random()
+        FROM generate_series(1, 3000000) AS i""")
     trefoil("status", "--wait", "--url", other.url)
     with ExitStack() as connections:
-        for layout in LAYOUTS:
+        for layout in "by_time", "by_k":
             connection = connections.enter_context(closing(reader.connect()))
             connection.execute(f"SET trefoil.layout = '{layout}'")
-            connection.execute("BEGIN; DECLARE c CURSOR FOR SELECT * FROM readings; FETCH 10 FROM c")
+            connection.execute("BEGIN; DECLARE c CURSOR FOR SELECT * FROM t; FETCH 10 FROM c")
+        # Nothing shows when the scans have filled their buffers, and are no longer read.
+        time.sleep(3)
         emptied.kill()
         wipe(emptied)()
         emptied.start()
