@@ -5,7 +5,7 @@ import re
 import shutil
 import signal
 import time
-from contextlib import contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 
 import psycopg
@@ -31,6 +31,19 @@ def back_up(node, with_mark=False):
             mark.write_bytes(content)
 
     return restore
+
+
+def snapshot_volume(node):
+    """As `back_up`, but the log's mark keeps its inode, as all files of a volume would."""
+    restore, mark, inode = back_up(node), node.data / "log" / "mark", node.dir / "inode"
+
+    def roll_back():
+        mark.rename(inode)
+        restore()
+        inode.write_bytes(mark.read_bytes())
+        inode.rename(mark)
+
+    return roll_back
 
 
 def is_frozen(node):
@@ -142,6 +155,50 @@ def test_a_power_cut_that_empties_one_disk_needs_no_operator(cluster):
         node.start()
     assert_all_there(cluster, grid(10))
     assert "unproven_disks" in [problem.kind for problem in problems(cluster)]
+
+
+def lose_writes_to_two_bad_disks(cluster, copy):
+    """Returns the node that has lost its disk, the one that has gone back, and the one that was away."""
+    emptied, old, survivor = cluster.nodes
+    cluster.sql(readings.create())
+    write_in_turn(cluster, range(5))
+    survivor.kill()
+    restore = copy(old)
+    eventually(lambda: readings.copy(cluster, grid(range(5, 10))))
+    cluster.kill([emptied, old])
+    wipe(emptied)()
+    restore()
+    reboot(cluster.nodes)
+    return emptied, old, survivor
+
+
+def test_a_power_cut_that_empties_one_disk_and_puts_back_a_copy_of_another_waits_for_an_operator(cluster):
+    emptied, old, survivor = lose_writes_to_two_bad_disks(cluster, back_up)
+    for _ in range(2):
+        says_what_to_do = lambda: any(f"recover --lost {emptied.number}" in it.message for it in problems(survivor))
+        wait_until(says_what_to_do, "it names the command")
+        assert_refuses(survivor)
+        old.kill()
+        old.start()
+    eventually(lambda: old.connect().close())
+    trefoil("recover", "--lost", emptied.number, "--url", survivor.url)
+    assert_all_there(cluster, grid(5))
+
+
+def test_a_disk_that_was_moved_earlier_needs_no_operator_when_a_power_cut_empties_another(cluster):
+    moved, emptied, _ = cluster.nodes
+    cluster.sql(readings.create())
+    readings.copy(cluster, grid(10))
+    wait_until((moved.data / "inode").exists, "it knows its files")
+    moved.kill()
+    original = moved.data.rename(moved.dir / "original")
+    shutil.copytree(original, moved.data)
+    reboot([moved])
+    wait_until(lambda: (moved.data / "inode").read_bytes() != (original / "inode").read_bytes(), "the copy is its own")
+    cluster.kill(cluster.nodes)
+    wipe(emptied)()
+    reboot(cluster.nodes)
+    assert_all_there(cluster, grid(10))
 
 
 def test_an_emptied_node_with_no_live_seed_finds_its_cluster_and_founds_no_rival(up):
@@ -343,7 +400,7 @@ def test_a_snapshot_from_a_time_that_two_bad_disks_have_forgotten_is_refused(clu
     write_in_turn(cluster, range(5))
     remembered = stamp()
     survivor.kill()
-    damages = [mishap(forgetful[0]), back_up(forgetful[1])]
+    damages = [mishap(forgetful[0]), snapshot_volume(forgetful[1])]
     copied = stamp()
     eventually(lambda: readings.copy(cluster, grid(range(5, 10))))
     forgotten = wait_until(lambda: (now := stamp()) > copied + 4_000_000 and now, "no copy's ceiling is this high")
@@ -635,3 +692,23 @@ def test_a_cluster_restored_from_copies_waits_until_an_operator_trusts_them(clus
     for node in cluster.nodes:
         node.start()
     assert_all_there(cluster, grid(5))
+
+
+def test_an_idle_cursor_does_not_keep_an_emptied_node_from_being_rebuilt(cluster):
+    reader, other, emptied = cluster.nodes
+    cluster.sql("CREATE TABLE t (time timestamptz, k int, v float8, PRIMARY KEY (time, k)) WITH (shards = 6)")
+    cluster.sql("""INSERT INTO t SELECT timestamptz '2026-01-01' + i / 100 * interval '1 second', i % 100, random()
+        FROM generate_series(1, 3000000) AS i""")
+    trefoil("status", "--wait", "--url", other.url)
+    with ExitStack() as connections:
+        for layout in "by_time", "by_k":
+            connection = connections.enter_context(closing(reader.connect()))
+            connection.execute(f"SET trefoil.layout = '{layout}'")
+            connection.execute("BEGIN; DECLARE c CURSOR FOR SELECT * FROM t; FETCH 10 FROM c")
+        # Nothing shows when the scans have filled their buffers, and are no longer read.
+        time.sleep(3)
+        emptied.kill()
+        wipe(emptied)()
+        emptied.start()
+        wait_until(lambda: eventually(lambda: other.value("SELECT max(incarnation) FROM system.nodes")), "it has joined")
+        wait_until(lambda: "redundancy" not in [it.kind for it in problems(other)], "it is rebuilt")
