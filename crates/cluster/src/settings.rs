@@ -38,8 +38,8 @@ pub struct Settings {
     pub time_zone: String,
     /// `DateStyle` and `search_path`.
     pub conventions: Conventions,
-    /// Every setting as `SHOW` gives it, if the query may ask for them.
-    pub variables: Vec<(String, String)>,
+    /// Every setting as `SHOW` gives it.
+    pub variables: Arc<[(String, String)]>,
     /// The connection's prepared statements and cursors, if the query may ask for them.
     pub inventory: Vec<InventoryItem>,
     /// Its temporary tables, and what its transaction has done to definitions so far.
@@ -116,7 +116,7 @@ impl Default for Settings {
             row_security: true,
             time_zone: "+00:00".into(),
             conventions: Conventions::default(),
-            variables: Vec::new(),
+            variables: Arc::default(),
             inventory: Vec::new(),
             uncommitted: Vec::new(),
             aggregate_part: None,

@@ -178,8 +178,17 @@ impl Declared {
 }
 
 /// The name by which the server's own queries can select a stored column of a key, even a hidden one.
-pub fn stored_name(column: usize) -> String {
-    format!("stored column {column}")
+/// No column that SQL sees has it.
+pub fn stored_name(table: &Table, column: usize) -> String {
+    let shown = |at| match table.declaration.columns.get(&at) {
+        Some(declared) => declared.as_ref().map(|it| &it.name),
+        None => Some(&table.columns[at].name),
+    };
+    let mut name = format!("stored column {column}");
+    while (0..table.columns.len()).any(|at| shown(at) == Some(&name)) {
+        name.push('_');
+    }
+    name
 }
 
 /// The [name](Table::name) of a table in a schema.

@@ -537,7 +537,7 @@ impl Session {
         parameters: Vec<ScalarValue>,
     ) -> Result<Answer> {
         let answered = setting_functions::answer(query, &self.variables, Some(&parameters))?;
-        let settings = self.at_held_snapshot(self.variables.settings_for(&query.text));
+        let settings = self.at_held_snapshot(Cow::Borrowed(&self.variables.settings));
         let mut answer = self.engine.run_coded(&answered.query, parameters, &settings).await;
         if settings.snapshot.is_none() {
             answer = answer.map_err(recency::for_unpinned).map(|Answer { schema, batches }| {
@@ -717,6 +717,7 @@ impl Session {
     /// Brings up to date what follows from the transaction and the variables.
     fn settle(&mut self) {
         self.variables.in_transaction = self.open().map(|it| it.modes);
+        self.variables.publish();
         let own = [&self.temporary].into_iter().chain(self.open().map(|it| &it.definitions));
         let has_temporary = own.clone().any(Uncommitted::has_temporary);
         self.variables.settings.uncommitted = own.flat_map(Uncommitted::list).collect();

@@ -235,7 +235,7 @@ impl Session {
         settings: &Settings,
     ) -> Result<()> {
         let names = Vec::from_iter(rows.listed.iter().map(|&at| table.columns[at].name.as_str()));
-        let stored = Vec::from_iter(rows.listed.iter().copied().map(stored_name));
+        let stored = Vec::from_iter(rows.listed.iter().map(|&at| stored_name(table, at)));
         let query = delete.combinations(&stored, MAX_COMBINATIONS + 1);
         let (mut answer, mut bytes) =
             (self.engine.run_as(running.part(), &query, parameters, settings).await?, 0);
@@ -274,7 +274,7 @@ fn privilege_for(statement: &Modification) -> Privilege {
 pub(super) fn new_rows(statement: &Modification, table: &Table) -> Result<(Query, Vec<usize>)> {
     let mut columns = [&[table.time], &table.tags[..]].concat();
     let (key, mut expressions) =
-        (Vec::from_iter(columns.iter().copied().map(stored_name)), Vec::new());
+        (Vec::from_iter(columns.iter().map(|&at| stored_name(table, at))), Vec::new());
     for (name, expression) in &statement.assignments {
         let at = table.declared_named(name)?;
         if !table.values.contains(&at) {

@@ -1,6 +1,5 @@
 //! The settings of one connection: what `SET` accepts, and what `SHOW` says.
 
-use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +11,6 @@ use trefoil_model::{Client, DateOrder, Error, ErrorKind, Result, Role, SnapshotI
 use trefoil_router::Policy;
 
 use super::literal::{self, excerpt};
-use crate::lexer::mentions;
 use crate::modes::{Isolation, Modes};
 
 const MAX_VALUE_BYTES: usize = 1024;
@@ -210,15 +208,12 @@ impl Variables {
         VARIABLES.iter().map(|variable| self.show(variable))
     }
 
-    /// The settings to run a query under. Only `pg_settings` and `current_setting` need the text
-    /// of them all.
-    pub fn settings_for(&self, sql: &str) -> Cow<'_, Settings> {
-        let mut settings = Cow::Borrowed(&self.settings);
-        if mentions(sql, "_setting") {
-            settings.to_mut().variables =
+    /// Brings the list up to date that queries have for `pg_settings`, which any view may read.
+    pub fn publish(&mut self) {
+        if !self.settings.variables.iter().map(|it| (&*it.0, &*it.1)).eq(self.all()) {
+            self.settings.variables =
                 self.all().map(|(name, value)| (name.into(), value.into())).collect();
         }
-        settings
     }
 
     /// Those of the transaction that a statement would now run in.

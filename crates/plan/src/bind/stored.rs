@@ -112,7 +112,8 @@ impl Binder<'_> {
         // A template takes a condition that lies directly on a scan to use the table's own names.
         let is_bare = computed.is_empty() && !is_renamed;
         let plan = if is_bare { scan.plan } else { extend(scan.plan, computed)? };
-        let named = |&at: &usize| Named { name: stored_name(at), expr: stored[at].clone().into() };
+        let named =
+            |&at: &usize| Named { name: stored_name(&table, at), expr: stored[at].clone().into() };
         let identity = [table.time].iter().chain(&table.tags).map(named).collect();
         Ok(Stored { relation: Relation { plan, columns, order: Vec::new() }, key, identity })
     }

@@ -1,5 +1,6 @@
 //! `CREATE TABLE`, `CREATE VIEW` and `CREATE SCHEMA`.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
@@ -145,7 +146,7 @@ impl Session {
             }
             name => name?,
         };
-        let settings = self.at_held_snapshot(self.variables.settings_for(&query.text)).into_owned();
+        let settings = self.at_held_snapshot(Cow::Borrowed(&self.variables.settings)).into_owned();
         let types = Vec::from_iter(parameters.iter().map(|it| Some(it.data_type())));
         let answer = self.engine.prepare(query, &types, &settings).await?.schema;
         let stored = TableDefinition { name: str::to_owned(&name), ..*options.clone() };

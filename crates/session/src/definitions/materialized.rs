@@ -1,5 +1,6 @@
 //! Creating and refreshing materialized views.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -122,7 +123,7 @@ impl Session {
         let mut created = self.create_unseen(&table).await?;
         let mut rows = None;
         if new.with_data && !new.is_continuous {
-            let settings = self.variables.settings_for(&new.query.text);
+            let settings = Cow::Borrowed(&self.variables.settings);
             let query = (&new.query, Vec::new(), &*self.at_held_snapshot(settings));
             rows = Some(self.fill_unseen(name, &created, query).await?);
         }
@@ -133,7 +134,7 @@ impl Session {
 
     /// Fills a copy of a plain materialized view, which then takes its place at one stamp.
     async fn refresh(&mut self, name: &TableName, with_data: bool) -> Result<()> {
-        let settings = self.at_held_snapshot(self.variables.settings_for("")).into_owned();
+        let settings = self.at_held_snapshot(Cow::Borrowed(&self.variables.settings)).into_owned();
         let snapshot = settings.view(self.engine.cluster().snapshot(settings.snapshot).await?);
         let old = self.find_as(&snapshot, name, Some(Noun::MaterializedView))?;
         if old.table.continuous().is_some() {
