@@ -325,6 +325,9 @@ mod tests {
         assert_eq!(may(&demoted), [true, false]);
         let replaced = users.after(2, &own).unwrap();
         assert_eq!(may(&replaced), [false, false]);
+        assert!(replaced.of(&client).is_none());
+        let replaced = demoted.after(3, &own).unwrap();
+        assert_eq!(may(&replaced), [false, false]);
         assert!(replaced.of(&client).is_some());
         assert!(replaced.of(&Client { outlives_password: false, ..client }).is_none());
     }
