@@ -176,3 +176,23 @@ def test_a_long_insert_from_a_query_is_one_write(one, other):
         one.execute(insert(0))
     assert other.value("SELECT count(*) FROM u") == 0
     assert one.execute(insert(1)).rowcount == 90_000
+
+
+def test_rows_that_are_moved_are_never_gone_from_both_tables(one, other):
+    one.execute("CREATE TABLE u AS SELECT 7 AS k, 70 AS v")
+    one.execute("BEGIN; DELETE FROM t; INSERT INTO t TABLE u; DELETE FROM u; TABLE u")
+    one.close()
+    assert (7, 70) in other.sql("TABLE t UNION TABLE u")
+
+
+def test_now_stands_still_in_a_transaction_and_the_statements_time_does_not(one):
+    one.execute("CREATE TABLE u (k int, at timestamptz DEFAULT now())")
+    times, seen = "SELECT now(), statement_timestamp(), clock_timestamp() FROM t WHERE k = 1", []
+    for _ in range(2):
+        with one.transaction():
+            own = [one.execute(times).fetchone() for _ in range(8)]
+            one.execute("INSERT INTO u (k) VALUES (1); INSERT INTO u VALUES (2, current_timestamp)")
+            assert one.execute("SELECT count(*) FROM u WHERE at = now()").fetchone() == (2,)
+        assert [len(set(column)) for column in zip(*own, strict=True)] == [1, 8, 8]
+        seen.append(own[0][0])
+    assert seen[0] < seen[1] < one.execute(times).fetchone()[0]

@@ -15,6 +15,8 @@ use crate::{Clearance, Recency, Snapshot};
 pub struct Settings {
     /// `trefoil.snapshot`: read at this stamp instead of a fresh one.
     pub snapshot: Option<SnapshotId>,
+    /// What `now()` gives, if an earlier statement of the transaction has settled that.
+    pub transaction_time: Option<i64>,
     /// `trefoil.max_staleness`: how old a snapshot may be. A fresh one always satisfies it.
     pub max_staleness: Duration,
     /// What the connection has read and written, which a stale snapshot must not lack.
@@ -83,6 +85,11 @@ impl Settings {
         Some(if self.row_security { clearance } else { clearance.without_row_security() })
     }
 
+    /// What `now()` gives in a statement with this snapshot.
+    pub fn now(&self, snapshot: &Snapshot) -> i64 {
+        self.transaction_time.unwrap_or_else(|| snapshot.now())
+    }
+
     /// A snapshot as the connection sees it.
     pub fn view(&self, snapshot: Snapshot) -> Snapshot {
         snapshot.with_uncommitted(&self.uncommitted)
@@ -105,6 +112,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             snapshot: None,
+            transaction_time: None,
             max_staleness: Duration::ZERO,
             recency: Recency::default(),
             layout: None,

@@ -12,6 +12,8 @@ use trefoil_model::{Conventions, InventoryItem, Role, Table, TableId};
 pub struct Database {
     /// The snapshot's time, in microseconds since 1970.
     pub now: i64,
+    /// What `statement_timestamp()` gives.
+    pub statement_time: i64,
     /// The users' tables and views.
     pub tables: Vec<(TableId, Arc<Table>)>,
     /// The schemas that users have made.

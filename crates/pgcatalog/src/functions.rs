@@ -69,8 +69,9 @@ static OF_ANY_QUERY: &[Function] = functions! {
         |_, catalog| give(catalog.database.listed().first().copied());
     "current_user session_user current_role user" ("") -> "name" =
         |_, catalog| give(&*catalog.database.current_user);
-    "now current_timestamp transaction_timestamp statement_timestamp" ("") -> "timestamptz" =
+    "now current_timestamp transaction_timestamp" ("") -> "timestamptz" =
         |_, catalog| give(catalog.database.now);
+    "statement_timestamp" ("") -> "timestamptz" = |_, catalog| give(catalog.database.statement_time);
     // The session has put each call's result in the place of its arguments.
     "trefoil.current_setting trefoil.set_config" ("text") -> "text" = |given, _| give(given[0].text());
 };

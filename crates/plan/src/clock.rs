@@ -13,18 +13,19 @@ use datafusion::logical_expr::{
 };
 use trefoil_cluster::Snapshot;
 
-/// `now()`, in microseconds like the time column, and `trefoil_snapshot()`.
-pub(super) fn functions(time_zone: &str) -> [Arc<ScalarUDF>; 2] {
+/// `now()` and `statement_timestamp()`, in microseconds like the time column, and `trefoil_snapshot()`.
+pub(super) fn functions(time_zone: &str) -> [Arc<ScalarUDF>; 3] {
     let function = |name, ty| {
         let signature = Signature::nullary(Volatility::Stable);
         ScalarUDF::from(StampAs { name, ty, signature, stamp: None })
     };
-    let now = function("now", DataType::Timestamp(TimeUnit::Microsecond, Some(time_zone.into())));
-    [now, function("trefoil_snapshot", DataType::Int64)].map(Arc::new)
+    let time =
+        |name| function(name, DataType::Timestamp(TimeUnit::Microsecond, Some(time_zone.into())));
+    [time("now"), time("statement_timestamp"), function("trefoil_snapshot", DataType::Int64)]
+        .map(Arc::new)
 }
 
-/// The function as a query at `snapshot` calls it. The optimiser knows only the time, from which the
-/// stamp does not follow, so `trefoil_snapshot()` is given that here.
+/// The function as a query at `snapshot` calls it. The optimiser knows only `now()`, so the others are given their values here.
 pub(super) fn at_snapshot(
     function: &Arc<ScalarUDF>,
     snapshot: Option<&Snapshot>,
@@ -33,6 +34,9 @@ pub(super) fn at_snapshot(
         Some(own) if own.ty == DataType::Int64 => {
             let stamp = snapshot.map(|snapshot| snapshot.id().0);
             Arc::new(StampAs { stamp, ..own.clone() }.into())
+        }
+        Some(own) if own.name == "statement_timestamp" => {
+            Arc::new(StampAs { stamp: snapshot.map(Snapshot::now), ..own.clone() }.into())
         }
         _ => function.clone(),
     }
@@ -63,7 +67,7 @@ impl ScalarUDFImpl for StampAs {
         let Some(stamp) = info.query_execution_start_time() else {
             return Ok(ExprSimplifyResult::Original(args));
         };
-        let micros = Some(stamp.timestamp_micros());
+        let micros = self.stamp.or(Some(stamp.timestamp_micros()));
         Ok(ExprSimplifyResult::Simplified(lit(match &self.ty {
             DataType::Timestamp(_, zone) => ScalarValue::TimestampMicrosecond(micros, zone.clone()),
             _ => ScalarValue::Int64(self.stamp),

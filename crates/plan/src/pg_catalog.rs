@@ -42,7 +42,8 @@ pub fn database(snapshot: &Snapshot, system: &dyn SystemTables, settings: &Setti
         connection_limit: user.connection_limit,
     });
     Database {
-        now: snapshot.now(),
+        now: settings.now(snapshot),
+        statement_time: snapshot.now(),
         tables: catalog
             .tables_at(*stamp)
             .map(|entry| (entry.id, entry.table_as_of(*stamp)))

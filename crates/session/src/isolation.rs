@@ -103,7 +103,7 @@ impl Session {
             for (table, name) in self.deferred_names() {
                 match copies {
                     true => _ = self.current().held.written.insert(name),
-                    false => self.deferred.save(table).await?,
+                    false => self.deferred.save_early(table).await?,
                 }
             }
             let snapshot = recency::snapshot(&**self.engine.cluster(), &self.variables.settings);

@@ -52,8 +52,8 @@ use trefoil_sql::statement::{
 use trefoil_sql::variables::{self, Variables};
 pub use upkeep::keep_aggregates;
 pub use write::{
-    Argument, BATCH_BYTES, Budget, CopyIn, Ingest, Precision, Refusals, Repeat, Reservation,
-    RoundedOff, convert, nanoseconds_in,
+    Argument, BATCH_BYTES, BatchOutcome, Budget, CopyIn, Ingest, Precision, Refusals, Repeat,
+    Reservation, RoundedOff, convert, nanoseconds_in,
 };
 use write::{Batch, Deferred, Load, Progress, insert};
 
@@ -207,6 +207,20 @@ impl Session {
             match batch {
                 Some(batch) => batch.save().await,
                 None => Ok(0),
+            }
+        }
+    }
+
+    /// The same, given the number of rows of each statement, so that those before a duplicate key can be saved.
+    pub fn save_statements(
+        &mut self,
+        rows: Vec<usize>,
+    ) -> impl Future<Output = Result<BatchOutcome>> + use<> {
+        let batch = self.batch.take();
+        async move {
+            match batch {
+                Some(batch) => batch.save_statements(&rows).await,
+                None => Ok(BatchOutcome::Saved(0)),
             }
         }
     }
@@ -400,6 +414,7 @@ impl Session {
         self.check_transaction(statement)?;
         let access = self.authorize(statement)?;
         self.set_busy(true);
+        self.keep_time();
         self.variables.settings.clear_by(&self.engine.cluster().catalog());
         self.check_temporary(access)?;
         self.variables.settings.recency.note_arrival(arrived);

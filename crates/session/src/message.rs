@@ -58,12 +58,11 @@ impl Session {
             self.commit_definitions(definitions, Some(&replacements)).await?;
         }
         for table in deferred.tables() {
-            match is_redefined(table) {
-                true => {
-                    deferred.save_at(table, self.engine.cluster().snapshot(None).await?).await?
-                }
-                false => deferred.save(table).await?,
-            }
+            let snapshot = match is_redefined(table) {
+                true => self.engine.cluster().snapshot(None).await?,
+                false => deferred.check(table).await?,
+            };
+            deferred.save_at(table, snapshot).await?;
         }
         Ok(())
     }
@@ -113,7 +112,7 @@ impl Session {
                 _ => statement.has_name(|it| it == name),
             };
             if is_read || self.names_a_view_of(statement, table) {
-                self.deferred.save(table).await?;
+                self.deferred.save_early(table).await?;
             }
         }
         Ok(())

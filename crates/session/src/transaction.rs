@@ -28,6 +28,8 @@ pub(super) struct Transaction {
     /// At first, the connection's defaults when it began.
     pub modes: Modes,
     pub held: HeldSnapshot,
+    /// Its `now()`: the time of the first snapshot that one of its statements has read at.
+    time: Option<i64>,
     pub definitions: Uncommitted,
     pub replacements: Replacements,
     /// How many cursors the connection had declared before it.
@@ -66,6 +68,7 @@ impl Transaction {
             after_commit: variables.clone(),
             modes: variables.defaults,
             held: HeldSnapshot::default(),
+            time: None,
             definitions: Uncommitted::default(),
             replacements: Replacements::default(),
             cursors: *cursors,
@@ -117,6 +120,17 @@ impl Session {
             self.current().replacements.is_interactive = true;
             self.transaction = self.implicit.take().map(|it| *it);
         }
+    }
+
+    /// Gives the next statement its transaction's `now()`, unless the client has pinned a snapshot.
+    pub(super) fn keep_time(&mut self) {
+        let settings = &mut self.variables.settings;
+        let last = settings.recency.take_last_time();
+        let open = self.transaction.as_mut().filter(|_| settings.snapshot.is_none());
+        settings.transaction_time = open.and_then(|open| {
+            open.time = open.time.or(last);
+            open.time
+        });
     }
 
     /// The transaction that is open, or else the implicit one if it has begun.

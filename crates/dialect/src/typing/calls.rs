@@ -113,9 +113,11 @@ impl Typer<'_> {
     pub(super) fn function(&self, name: &str, mut arguments: Vec<Typed>) -> Result<Typed> {
         let now_as = |ty| self.cast(self.now()?, ty);
         match (name, arguments.len()) {
-            // Nothing reads a clock: all of these are the time of the query's snapshot.
-            ("now" | "transaction_timestamp" | "statement_timestamp" | "clock_timestamp", 0) => {
-                self.now()
+            // Nothing reads a clock: these are the times of the transaction's first snapshot, and of the query's.
+            ("now" | "transaction_timestamp", 0) => self.now(),
+            ("statement_timestamp" | "clock_timestamp", 0) => {
+                let time = self.installed("statement_timestamp")?.call(Vec::new());
+                Ok(Typed::new(time, Type::Timestamptz))
             }
             ("current_date", 0) => now_as(Type::Date),
             ("current_timestamp" | "localtimestamp" | "localtime", 0 | 1) => {

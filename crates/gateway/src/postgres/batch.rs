@@ -4,13 +4,14 @@
 //! outbox, which is not flushed meanwhile. The batch is saved when the client asks for its replies,
 //! pauses, or sends a statement that cannot join it. If the saving fails, the waiting replies are
 //! withdrawn, and the error takes the place of the first: to the client, that statement failed and
-//! the rest were skipped. The error says how many rows are in doubt, if any are.
+//! the rest were skipped. The error says how many rows are in doubt, if any are. Only a duplicate key is traced to its own statement.
 
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::FutureExt;
 use trefoil_model::{Error, Result};
+use trefoil_session::BatchOutcome;
 use trefoil_sql::statement::Statement;
 
 use super::cancel::Registration;
@@ -34,6 +35,8 @@ const MAX_WAITING_BYTES: usize = 1 << 20;
 pub(super) struct Pipeline {
     /// Where in the outbox the replies begin that wait for a batch to be saved, and when that began.
     waiting_from: Option<(usize, Instant)>,
+    /// For each statement of that batch, its rows, and where its replies end.
+    pub statements: Vec<(usize, usize)>,
     saved_rows: usize,
     /// The body of the last `Parse` of the unnamed statement.
     pub last_parse: Bytes,
@@ -70,6 +73,7 @@ impl Connection<'_> {
     pub fn note_batched(&mut self, rows: usize) {
         self.pipeline.waiting_from.get_or_insert_with(|| (self.outbox.gathered(), Instant::now()));
         self.outbox.complete(format!("INSERT 0 {rows}"));
+        self.pipeline.statements.push((rows, self.outbox.gathered()));
     }
 
     /// Some drivers parse the same unnamed statement again for each row of a batch. Finding its
@@ -116,8 +120,19 @@ impl Connection<'_> {
 
     async fn save_rows(&mut self) -> Result<usize> {
         let (time_out, is_deferred) = (self.session.time_out(), self.session.defers_batch());
-        let saving = supervise(self.session.save_batch(), self.inbox.hung_up());
-        let rows = Box::pin(supervise(saving, time_out)).await?;
+        let statements = std::mem::take(&mut self.pipeline.statements);
+        let saving = self.session.save_statements(statements.iter().map(|it| it.0).collect());
+        let rows =
+            match Box::pin(supervise(supervise(saving, self.inbox.hung_up()), time_out)).await? {
+                BatchOutcome::Saved(rows) => rows,
+                BatchOutcome::RefusedAt(statement, error) => {
+                    for &(rows, end) in &statements[..statement] {
+                        self.pipeline.saved_rows += rows;
+                        self.pipeline.waiting_from.iter_mut().for_each(|from| from.0 = end);
+                    }
+                    return Err(error);
+                }
+            };
         self.pipeline.saved_rows += if is_deferred { 0 } else { rows };
         Ok(rows)
     }
@@ -148,6 +163,7 @@ impl Connection<'_> {
         if let Some((kept, _)) = self.pipeline.waiting_from.take() {
             self.outbox.withdraw(kept);
             self.session.drop_batch();
+            self.pipeline.statements.clear();
             // The reply to its `Parse` may have been among them.
             self.statements.remove("");
         }

@@ -67,12 +67,15 @@ impl Connection<'_> {
             if next.is_described {
                 self.outbox.send(NoData::new());
             }
-            match rows {
-                Ok(rows) if tag.is_empty() => tag = format!("INSERT 0 {rows}\0"),
-                Ok(_) => {}
+            let rows = match rows {
+                Ok(rows) => rows,
                 Err(error) => break Err(error),
+            };
+            if tag.is_empty() {
+                tag = format!("INSERT 0 {rows}\0");
             }
             self.outbox.send_with(b'C', |out| out.extend_from_slice(tag.as_bytes()));
+            self.pipeline.statements.push((rows, self.outbox.gathered()));
         };
         let taken = arrived.len() - rest.len();
         self.inbox.pass_over(taken);

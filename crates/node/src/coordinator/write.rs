@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -29,7 +29,7 @@ use crate::replica::backpressure::stores_are_catching_up;
 use crate::replica::deduplication::may_be_duplicates;
 use crate::replica::delete::{LogDelete, LogDeleteIf};
 use crate::replica::lead::{AwaitApplying, LARGE_WRITE, Logged, Save, SaveIf, into_message};
-use crate::replica::premise::Premise;
+use crate::replica::premise::{HasTakenKey, Premise};
 use crate::replica::verdict::{GetVerdict, attempt_is_stale};
 use crate::runtime::threads::blocking;
 
@@ -88,9 +88,28 @@ impl Writer {
         } else {
             blocking(move || encode(&entry, rows, now)).await?
         };
+        if writes.len() > 1 && catalog.has_format_17() {
+            self.check_new_keys(&writes, &abandoned).await?;
+        }
         // Each is copied several times on its way, also by this node if it has a replica.
         let most = (Share::Log.bytes() / 2) as usize;
         outcome_of_writes(self.save_all(writes, most, &origin, &abandoned).await, total)
+    }
+
+    /// Finds a duplicate key before any partition has saved its rows, unless another statement brings it meanwhile.
+    async fn check_new_keys(&self, writes: &[Write], abandoned: &CancellationToken) -> Result<()> {
+        let mut checks = Vec::new();
+        for Write { partition, rows, .. } in writes.iter().filter(|it| it.needs_new_keys) {
+            checks.push(async move {
+                let (members, call) =
+                    (GroupMembers::from(&**partition), HasTakenKey(partition.id, rows.clone()));
+                match self.leaders.ask_unless(Some(abandoned), &members, &call).await {
+                    Ok(true) => Err(Expectation::Absent.error()),
+                    other => other.map(drop).map_err(|it| it.error),
+                }
+            });
+        }
+        futures::stream::iter(checks).buffer_unordered(WRITES_AT_ONCE).try_collect().await
     }
 
     /// Has `most` bytes on their way at a time, or one write.
@@ -349,6 +368,8 @@ struct Origin {
 
 /// The rows of a statement that fall in one partition.
 struct Write {
+    /// Whether a stored row with the key of one of its own has it refused.
+    needs_new_keys: bool,
     partition: Arc<Partition>,
     count: usize,
     rows: Parts,
@@ -381,6 +402,7 @@ impl Write {
             may_be_duplicates,
             values,
             counts_new_rows,
+            needs_new_keys: false,
             may_be_refused,
             skips_collisions,
             expectation: None,
@@ -414,6 +436,7 @@ fn encode(entry: &TableEntry, rows: Gathered, now: i64) -> Result<Vec<Write>> {
             write.may_be_refused |= rows.may_keep_text() || !rows.rounded.is_empty();
             write.skips_collisions |= rows.rounded.skips_collisions;
             write.expectation = write.expectation.or(rows.on_conflict.expectation());
+            write.needs_new_keys |= rows.on_conflict == OnConflict::Fail;
             write.values = rows.values.len();
             write.counts_new_rows = rows.on_conflict == OnConflict::Nothing;
         }

@@ -84,6 +84,7 @@ struct InputKey {
     plan: LogicalPlan,
     scans: Vec<Scan>,
     purpose: Purpose,
+    now: i64,
     zone: Arc<str>,
     values: Vec<ScalarValue>,
     /// That of each scan, since one without partitions leaves no trace among those.
@@ -126,6 +127,7 @@ impl Arguments {
             literals: shape.literals.clone(),
             parameters: parameters.into(),
             snapshot: snapshot.clone(),
+            now: settings.now(snapshot),
             zone: settings.time_zone.as_str().into(),
             style: TimeStyle {
                 zone: Zone::of_connection(&settings.time_zone)?,
@@ -139,11 +141,11 @@ impl Arguments {
     /// A placeholder has none if its literal cannot be read. Planning in full then gives the error.
     pub(super) fn value(&self, placeholder: &Placeholder) -> Option<ScalarValue> {
         let snapshot = &self.snapshot;
+        let time =
+            |time| Some(ScalarValue::TimestampMicrosecond(Some(time), Some(self.zone.clone())));
         match (placeholder.id.as_str(), parameters::position(placeholder)) {
-            ("$now", _) => Some(ScalarValue::TimestampMicrosecond(
-                Some(snapshot.now()),
-                Some(self.zone.clone()),
-            )),
+            ("$now", _) => time(self.now),
+            ("$statement_timestamp", _) => time(snapshot.now()),
             ("$trefoil_snapshot", _) => Some(snapshot.id().0.into()),
             (_, Some(at)) => self.parameters.get(at).cloned(),
             _ => blanks::read(placeholder, &self.literals, self.style)
@@ -259,8 +261,9 @@ impl Run<'_> {
         purpose: &Purpose,
         scans: &Scans,
     ) -> Option<(InputKey, Stamp)> {
-        let is_lasting =
-            |it: &Placeholder| !["$now", "$trefoil_snapshot"].contains(&it.id.as_str());
+        let is_lasting = |it: &Placeholder| {
+            !["$now", "$statement_timestamp", "$trefoil_snapshot"].contains(&it.id.as_str())
+        };
         fragment.placeholders.iter().all(is_lasting).then_some(())?;
         let matching = scans.entries.iter().zip(&scans.filters);
         let partitions = matching.flat_map(|(entry, filter)| entry.partitions_matching(filter));

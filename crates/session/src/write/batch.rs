@@ -9,7 +9,7 @@ use std::sync::Arc;
 use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use trefoil_cluster::Settings;
-use trefoil_model::Result;
+use trefoil_model::{ErrorKind, OnConflict, Result};
 use trefoil_query::Engine;
 use trefoil_sql::statement::{Target, Values};
 
@@ -18,6 +18,14 @@ use super::{Budget, Load, Tally, insert, target_columns};
 
 /// A batch that has this many bytes of statements and parameters takes no more.
 pub(super) const FULL_BYTES: usize = 8 << 20;
+
+/// What came of saving the statements of a batch.
+pub enum BatchOutcome {
+    /// All of them, with this many rows.
+    Saved(usize),
+    /// Only so many, since the next has a duplicate key.
+    RefusedAt(usize, trefoil_model::Error),
+}
 
 pub(crate) struct Batch {
     pub(super) load: Load,
@@ -100,6 +108,39 @@ impl Batch {
         self.statements += 1;
         self.rows += times.len();
         Ok(times.len())
+    }
+
+    /// Saves statements of so many rows each, up to the first with a duplicate key. A partition does not say which that is, so it is found by halving.
+    pub async fn save_statements(mut self: Box<Self>, counts: &[usize]) -> Result<BatchOutcome> {
+        if self.statements < 2 || self.load.on_conflict != OnConflict::Fail || self.is_deferred() {
+            return self.save().await.map(BatchOutcome::Saved);
+        }
+        let rows = self.load.take_from(&mut self.builder);
+        let mut load = self.load;
+        load.record(0);
+        load.refresh().await?;
+        let (mut next, mut at_once) = (0, counts.len());
+        while next < counts.len() {
+            let tried = &counts[next..counts.len().min(next + at_once)];
+            let end = load.saved + tried.iter().sum::<usize>();
+            match load.save(rows.slice(load.saved..end)).await {
+                Ok(()) => next += tried.len(),
+                Err(error) if error.kind != ErrorKind::DuplicateKey => {
+                    return Err(
+                        error.context(format_args!("a batch of {} statements", counts.len()))
+                    );
+                }
+                Err(error) if tried.len() == 1 => {
+                    load.progress.lock().unfinished = Some(Tally::default());
+                    return Ok(BatchOutcome::RefusedAt(next, error));
+                }
+                Err(_) => {
+                    (load.held, load.oldest, load.keys) = Default::default();
+                    at_once = tried.len().div_ceil(2);
+                }
+            }
+        }
+        load.finish(rows.slice(0..0)).await.map(BatchOutcome::Saved)
     }
 
     /// Saves the rows of the statements that were accepted, and returns their number.

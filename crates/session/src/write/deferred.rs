@@ -88,11 +88,11 @@ impl Deferred {
         Self { cluster, author, progress, recency, memory, tables: Mutex::default() }
     }
 
-    /// The tables that have any. Those that only lose rows come last, since these may have been copied to the others.
+    /// The tables that have any. They are in the order of their deletions, whose rows may have been copied to the tables before.
     pub fn tables(&self) -> Vec<TableId> {
         let tables = self.tables.lock();
         let mut ids = Vec::from_iter(tables.keys().copied());
-        ids.sort_by_key(|id| tables[id].only_deletes());
+        ids.sort_by_key(|id| tables[id].last_deletion());
         ids
     }
 
@@ -185,15 +185,20 @@ impl Deferred {
         Ok(snapshot)
     }
 
-    /// Saves a table's changes, if it has any.
-    pub async fn save(&self, table: TableId) -> Result<()> {
-        match self.has(table) {
-            true => Box::pin(async { self.save_at(table, self.check(table).await?).await }).await,
-            false => Ok(()),
+    /// Saves a table's changes before the commit. Rows that it loses may have been copied to others, which go first.
+    pub async fn save_early(&self, table: TableId) -> Result<()> {
+        let deleted = self.tables.lock().get(&table).and_then(Waiting::last_deletion);
+        let is_copy =
+            |step: &Step| !matches!(step.effect, Effect::Deleted(_)) && Some(step.at) < deleted;
+        let mut tables = self.tables();
+        tables.retain(|id| *id == table || self.tables.lock()[id].steps.iter().any(is_copy));
+        for table in tables {
+            Box::pin(async { self.save_at(table, self.check(table).await?).await }).await?;
         }
+        Ok(())
     }
 
-    /// The same, once they are checked. After a failure they still wait, so that no commit can pass over them.
+    /// Saves a table's changes, once they are checked. After a failure they still wait, so that no commit can pass over them.
     pub async fn save_at(&self, table: TableId, mut snapshot: Snapshot) -> Result<()> {
         let _pass = self.cluster.turnstile().enter(table);
         let (series, effects, mut rows) = {
@@ -287,6 +292,11 @@ impl Deferred {
 }
 
 impl Waiting {
+    fn last_deletion(&self) -> Option<Moment> {
+        let step = self.steps.iter().rfind(|it| matches!(it.effect, Effect::Deleted(_)));
+        step.map(|it| it.at).or(self.series.as_ref().map(|it| it.0))
+    }
+
     fn only_deletes(&self) -> bool {
         // No deletion follows a step of another kind.
         self.steps.last().is_none_or(|it| matches!(it.effect, Effect::Deleted(_)))

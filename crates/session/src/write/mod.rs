@@ -39,6 +39,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 pub(super) use batch::Batch;
+pub use batch::BatchOutcome;
 pub(crate) use buckets::store_buckets;
 use chrono::DateTime;
 pub use conform::convert;
@@ -687,7 +688,7 @@ impl Load {
     }
 
     async fn stop_deferring(&mut self, deferred: &Deferred) -> Result<()> {
-        deferred.save(self.id).await?;
+        deferred.save_early(self.id).await?;
         // A guard would take the transaction's own deletions for another's.
         (self.deferred, self.waiting, self.guard, self.is_batch) = (None, 0, None, false);
         self.record(0);

@@ -338,6 +338,17 @@ impl View {
         Ok(bytes)
     }
 
+    /// Whether a live row has the key of any of these.
+    pub fn has_any_key(&self, rows: &Rows) -> Result<bool> {
+        let version = &self.0.awake()?;
+        let known = (0..).zip(version.dictionary.find_each(rows));
+        let (picked, series) = known.filter_map(|(row, id)| Some((row, id?))).unzip();
+        let mut keys = Rows::new(rows.select(picked).keys, Vec::new());
+        keys.on_conflict = OnConflict::DeleteAsRead(Visibility::NEVER);
+        let found = look_up_all(version, &keys, series, usize::MAX);
+        found.map(|it| it.removed.0 > 0).inspect_err(|error| version.alarm.note(error))
+    }
+
     /// Whether writing `rows` now would change nothing. It takes as long as applying them would if
     /// so, and next to no time if their last is new.
     pub fn holds(&self, rows: &Rows) -> Result<bool> {
