@@ -37,6 +37,8 @@ struct Floor {
     /// When its last write ended. Any stamp that is asked for later is above all that it has saved.
     written: Option<Instant>,
     last_fresh: Option<StaleSnapshot>,
+    /// The time of its last snapshot.
+    last_time: Option<i64>,
     /// When the statement that is running had arrived by.
     arrived: Option<Instant>,
 }
@@ -54,6 +56,11 @@ impl Recency {
     /// To be called before each statement is run, with a moment at which the client had sent it.
     pub fn note_arrival(&self, arrived: Instant) {
         self.0.lock().arrived = Some(arrived);
+    }
+
+    /// The time of the last snapshot that was read at since this was last called.
+    pub fn take_last_time(&self) -> Option<i64> {
+        self.0.lock().last_time.take()
     }
 
     /// To be called when a write or a change to the catalog has ended, whatever its outcome.
@@ -93,7 +100,7 @@ pub async fn snapshot(cluster: &dyn Cluster, settings: &Settings) -> Result<Snap
             && !settings.clearance.postdates(old.stamp)
             && !predates_role(cluster, settings, old.stamp)
         {
-            floor.read = old.stamp;
+            (floor.read, floor.last_time) = (old.stamp, Some(old.now()));
             return Ok(old);
         }
     }
@@ -130,6 +137,7 @@ pub async fn current_snapshot(cluster: &dyn Cluster, settings: &Settings) -> Res
     }
     let mut floor = settings.recency.0.lock();
     floor.read = floor.read.max(snapshot.stamp);
+    floor.last_time = Some(snapshot.now());
     if settings.snapshot.is_none() {
         floor.last_fresh = Some(StaleSnapshot { snapshot: snapshot.clone(), asked });
     }
