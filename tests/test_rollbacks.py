@@ -196,3 +196,11 @@ def test_now_stands_still_in_a_transaction_and_the_statements_time_does_not(one)
         assert [len(set(column)) for column in zip(*own, strict=True)] == [1, 8, 8]
         seen.append(own[0][0])
     assert seen[0] < seen[1] < one.execute(times).fetchone()[0]
+
+
+def test_a_write_does_not_follow_a_deletion_into_a_table_that_has_replaced_its_own(one, other):
+    one.execute("BEGIN; DELETE FROM t WHERE k = 1")
+    other.sql("CREATE TABLE u AS TABLE t; DROP TABLE t; ALTER TABLE u RENAME TO t")
+    with pytest.raises(errors.UndefinedTable):
+        one.execute(put((1, 11)))
+    assert rows(other) == ROWS

@@ -168,7 +168,7 @@ mod tests {
             (11, Some(12), Some(11), 13, 5, None),
         ] {
             let (written, last_fresh) = (written.map(at), last_fresh.map(stale));
-            let floor = Floor { read: Stamp(read), written, last_fresh, arrived: None };
+            let floor = Floor { read: Stamp(read), written, last_fresh, ..Floor::default() };
             let snapshot = floor.choose(Some(&stale(10)), at(now), Duration::from_secs(allowed));
             assert_eq!(snapshot.map(|it| it.stamp.0), chosen, "{floor:?} at {now}");
         }
@@ -187,6 +187,7 @@ mod tests {
             (9, None, 500, false),
         ] {
             let floor = Floor {
+                last_time: None,
                 read: Stamp(7),
                 written: written.map(at),
                 last_fresh: Some(StaleSnapshot { snapshot: snapshot.clone(), asked: at(10) }),

@@ -774,6 +774,8 @@ impl Session {
     fn load_at(&self, snapshot: Snapshot, table: &TableName, privilege: Privilege) -> Result<Load> {
         // Every write begins here, with or without a statement, and the catalog is now up to date.
         self.require(Access::Write, || trefoil_sql::statement::writing_to(&table.to_string()))?;
+        // Or it could be saved at once, in a table that has replaced one for which writes wait.
+        self.deferred.check_at(&snapshot, None)?;
         let load = Load::begin(self, snapshot, table, self.variables.settings.uncommitted.clone())?;
         let deletes = matches!(privilege, Privilege::Delete | Privilege::Truncate);
         if !deletes || load.table().continuous().is_none() {

@@ -47,7 +47,7 @@ impl Session {
     ) -> Result<()> {
         let (changes, deferred) = (definitions.list(), self.deferred.clone());
         let is_redefined = |table| changes.iter().any(|it| it.table() == Some(table));
-        for table in deferred.tables().into_iter().filter(|&it| is_redefined(it)) {
+        for table in deferred.tables() {
             match changes.contains(&Redefinition::Drop(table)) {
                 true => deferred.forget(table),
                 false => drop(deferred.check(table).await?),
@@ -99,8 +99,8 @@ impl Session {
             return Ok(());
         }
         if super::isolation::may_read(statement) {
-            // Another node may have made a view just now.
-            self.engine.cluster().snapshot(None).await?;
+            // Another node may have made a view, or replaced one of the tables, just now.
+            self.deferred.check_at(&self.engine.cluster().snapshot(None).await?, None)?;
         }
         for (table, name) in self.deferred_names() {
             let is_read = match &*statement.0 {

@@ -84,7 +84,6 @@ struct InputKey {
     plan: LogicalPlan,
     scans: Vec<Scan>,
     purpose: Purpose,
-    now: i64,
     zone: Arc<str>,
     values: Vec<ScalarValue>,
     /// That of each scan, since one without partitions leaves no trace among those.
@@ -109,6 +108,7 @@ pub(crate) struct Arguments {
     literals: Arc<[Box<str>]>,
     parameters: Arc<[ScalarValue]>,
     pub(super) snapshot: Snapshot,
+    now: i64,
     zone: Arc<str>,
     style: TimeStyle,
     clearance: Clearance,

@@ -166,15 +166,24 @@ impl Deferred {
         })
     }
 
-    /// A fresh snapshot, unless others have changed what a table's statements meant.
+    /// A fresh snapshot that has been [checked](Self::check_at), once no other transaction holds a table.
     pub async fn check(&self, table: TableId) -> Result<Snapshot> {
         self.cluster.turnstile().until_open(table, self.author).await;
         let snapshot = self.cluster.snapshot(None).await?;
-        let Snapshot { stamp, catalog } = &snapshot;
-        if let Some(Waiting { seen: (seen, before), columns, .. }) = self.tables.lock().get(&table)
-        {
+        self.check_at(&snapshot, Some(table)).map(|()| snapshot)
+    }
+
+    /// Fails if others have changed what the statements meant that wait for one table, or for any.
+    pub fn check_at(
+        &self,
+        Snapshot { stamp, catalog }: &Snapshot,
+        only: Option<TableId>,
+    ) -> Result<()> {
+        let tables = self.tables.lock();
+        for (table, waiting) in tables.iter().filter(|it| only.is_none_or(|only| only == *it.0)) {
+            let Waiting { seen: (seen, before), columns, .. } = waiting;
             catalog.check_barrier(*seen).map_err(recency::for_unpinned)?;
-            let entry = catalog.tables.get(&table).filter(|it| it.dropped.is_none());
+            let entry = catalog.tables.get(table).filter(|it| it.dropped.is_none());
             let now = entry.ok_or_else(table_was_dropped)?.table_as_of(*stamp);
             if now.name != before.name {
                 let message = format!("table \"{}\" was renamed meanwhile", before.name);
