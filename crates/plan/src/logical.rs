@@ -82,6 +82,8 @@ pub(super) enum Found<'v> {
 /// The users' tables and views that a plan's names have meant.
 #[derive(Default)]
 pub struct Named {
+    /// Whether it was planned before format 17, with the `time_bucket` of then.
+    pub has_old_buckets: bool,
     /// Those that its own text names.
     pub sources: Vec<ViewSource>,
     /// Every view that it has been made from.
@@ -462,7 +464,8 @@ impl ContextProvider for Planner<'_> {
 
 impl OptimizerConfig for Planner<'_> {
     fn query_execution_start_time(&self) -> Option<DateTime<Utc>> {
-        DateTime::from_timestamp_micros(self.snapshot.filter(|_| !self.is_generic)?.now())
+        let snapshot = self.snapshot.filter(|_| !self.is_generic)?;
+        DateTime::from_timestamp_micros(self.settings.map_or(snapshot.now(), |it| it.now(snapshot)))
     }
 
     fn alias_generator(&self) -> &Arc<AliasGenerator> {

@@ -191,7 +191,7 @@ impl Deferred {
             }
             now.check_takes_rows_of(before, &Vec::from_iter(columns.iter().copied()))?;
         }
-        Ok(snapshot)
+        Ok(())
     }
 
     /// Saves a table's changes before the commit. Rows that it loses may have been copied to others, which go first.
