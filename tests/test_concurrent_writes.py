@@ -85,6 +85,15 @@ def test_a_replacement_commits_only_if_nobody_else_has_written(one, other, repla
     assert other.sql("SELECT k, v FROM t ORDER BY k") == [(1, 10), (2, 20)]
 
 
+def test_a_column_that_the_client_has_copied_is_not_dropped_with_anothers_value(one, other):
+    one.execute("BEGIN; ALTER TABLE t ADD w int; TABLE t")
+    other.sql("INSERT INTO t VALUES (2, 20)")
+    one.execute("INSERT INTO t (k, w) VALUES (1, 10) ON CONFLICT (k) DO UPDATE SET w = excluded.w")
+    with pytest.raises(errors.SerializationFailure):
+        one.execute("ALTER TABLE t DROP v; COMMIT")
+    assert other.sql("SELECT * FROM t ORDER BY k") == [(1, 10), (2, 20)]
+
+
 def test_a_copy_is_refused_if_its_column_was_replaced(one, other):
     with pytest.raises(errors.SerializationFailure), one.cursor().copy("COPY t (k, v) FROM STDIN") as copy:
         other.sql("ALTER TABLE t DROP v; ALTER TABLE t ADD v bigint")

@@ -25,18 +25,20 @@ pub(super) fn functions(time_zone: &str) -> [Arc<ScalarUDF>; 3] {
         .map(Arc::new)
 }
 
-/// The function as a query at `snapshot` calls it. The optimiser knows only `now()`, so the others are given their values here.
+/// The function as a query at `snapshot` calls it. The optimiser knows only the snapshot's time, so the stamp
+/// and a transaction's `now()` are given here.
 pub(super) fn at_snapshot(
     function: &Arc<ScalarUDF>,
     snapshot: Option<&Snapshot>,
+    transaction_time: Option<i64>,
 ) -> Arc<ScalarUDF> {
     match function.inner().downcast_ref::<StampAs>() {
         Some(own) if own.ty == DataType::Int64 => {
             let stamp = snapshot.map(|snapshot| snapshot.id().0);
             Arc::new(StampAs { stamp, ..own.clone() }.into())
         }
-        Some(own) if own.name == "statement_timestamp" => {
-            Arc::new(StampAs { stamp: snapshot.map(Snapshot::now), ..own.clone() }.into())
+        Some(own) if own.name == "now" => {
+            Arc::new(StampAs { stamp: transaction_time, ..own.clone() }.into())
         }
         _ => function.clone(),
     }

@@ -417,7 +417,11 @@ impl ContextProvider for Planner<'_> {
         if function.signature().volatility == Volatility::Stable {
             self.need(Needs::Snapshot);
         }
-        Some(clock::at_snapshot(function, self.snapshot))
+        Some(clock::at_snapshot(
+            function,
+            self.snapshot,
+            self.settings.and_then(|it| it.transaction_time),
+        ))
     }
 
     fn get_higher_order_meta(&self, name: &str) -> Option<Arc<HigherOrderUDF>> {
@@ -464,8 +468,7 @@ impl ContextProvider for Planner<'_> {
 
 impl OptimizerConfig for Planner<'_> {
     fn query_execution_start_time(&self) -> Option<DateTime<Utc>> {
-        let snapshot = self.snapshot.filter(|_| !self.is_generic)?;
-        DateTime::from_timestamp_micros(self.settings.map_or(snapshot.now(), |it| it.now(snapshot)))
+        DateTime::from_timestamp_micros(self.snapshot.filter(|_| !self.is_generic)?.now())
     }
 
     fn alias_generator(&self) -> &Arc<AliasGenerator> {

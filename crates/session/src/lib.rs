@@ -425,9 +425,7 @@ impl Session {
         if self.is_isolated() {
             Box::pin(self.isolate(statement)).await?;
         }
-        if self.defers() && Replacements::may_copy(&statement.0) {
-            self.current().replacements.note_copy();
-        }
+        self.note_copy(&statement.0);
         let outcome = match &*statement.0 {
             Command::Query(query) => Outcome::Rows(
                 self.query(query, coerce(parameters, types, &self.variables.settings)?).await?,

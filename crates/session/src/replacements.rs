@@ -25,19 +25,6 @@ pub(super) struct Replacements {
 }
 
 impl Replacements {
-    pub fn may_copy(command: &Command) -> bool {
-        match command {
-            Command::InsertQuery(..) => true,
-            Command::Modify(it) => !it.assignments.is_empty(),
-            Command::Define(it) => it.query().is_some(),
-            _ => false,
-        }
-    }
-
-    pub fn note_copy(&mut self) {
-        self.has_copied = true;
-    }
-
     /// The tables that nobody else may have written to, and since when, if these changes are to be made.
     pub fn of(&self, changes: &[Redefinition], before: &Catalog) -> Vec<(TableId, Stamp)> {
         if !self.has_copied && !self.is_interactive {
@@ -77,6 +64,23 @@ fn may_replace(change: &Redefinition) -> bool {
 }
 
 impl Session {
+    /// Takes note of a statement that may write rows which were read from a table.
+    pub(super) fn note_copy(&mut self, command: &Command) {
+        let may_copy = match command {
+            Command::InsertQuery(..) => true,
+            // The client may have fetched them.
+            Command::InsertValues(..) | Command::CopyIn(..) => {
+                self.open().is_some_and(|it| !it.replacements.since.is_empty())
+            }
+            Command::Modify(it) => !it.assignments.is_empty(),
+            Command::Define(it) => it.query().is_some(),
+            _ => false,
+        };
+        if may_copy && self.defers() {
+            self.current().replacements.has_copied = true;
+        }
+    }
+
     /// Holds back others' writes to the tables of changes that will wait for their commit.
     pub(super) async fn reserve_tables(&mut self, changes: &[Redefinition]) -> Result<()> {
         let (cluster, author) = (self.engine.cluster().clone(), self.author);
