@@ -55,7 +55,7 @@ pub fn database(snapshot: &Snapshot, system: &dyn SystemTables, settings: &Setti
         system_tables: system::TABLES.iter().filter_map(columns).collect(),
         users: users.collect(),
         current_user: settings.client.as_ref().map_or(FIRST_USER, |client| &client.user).into(),
-        settings: settings.variables.clone(),
+        settings: settings.variables.to_vec(),
         inventory: settings.inventory.clone(),
         zone: settings.time_zone.as_str().into(),
         conventions: settings.conventions,

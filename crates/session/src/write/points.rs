@@ -17,7 +17,7 @@ use trefoil_sql::off_the_reactor;
 use trefoil_sql::statement::TableName;
 
 use super::builder::{Field, RowsBuilder, in_column};
-use super::collisions::{self, collision_with, collision_with_stored};
+use super::collisions::{self, collision_with};
 use super::growth::Growth;
 use super::line_protocol::{Parser, Point, Precision};
 use super::{
@@ -99,7 +99,7 @@ impl Session {
 
         // Each load carries on the count of the one before, so that a failure reports all that was saved.
         for mut target in targets {
-            let rows = off_the_reactor(text.len() / 8, || target.take(&mut refusals));
+            let rows = off_the_reactor(text.len() / 8, || target.take(&mut refusals))?;
             let mut load = target.load;
             (load.saved, load.numbering) = (refusals.saved, Numbering::Rows);
             // Or else the load could wait for an overdraft that this request holds.
@@ -108,11 +108,15 @@ impl Session {
             let Collisions { count, first } = load.collisions.take().unwrap_or_default();
             refusals.refused += count - first.len();
             for line in first.into_iter().map(|line| line as usize) {
-                refusals.add(line, || at_line(collision_with_stored(), line));
+                refusals.add(line, || at_line(load.collision(), line));
             }
             (refusals.saved, memory) = (load.saved, load.memory);
         }
         self.progress.lock().unfinished = None;
+        if let Some((_, error)) = refusals.lines.iter().find(|it| it.1.kind == ErrorKind::Forbidden)
+        {
+            self.record_refusal(error);
+        }
         Ok(refusals)
     }
 
@@ -252,7 +256,7 @@ impl Target {
     }
 
     /// Takes the rows of the good lines.
-    fn take(&mut self, refusals: &mut Refusals) -> Rows {
+    fn take(&mut self, refusals: &mut Refusals) -> Result<Rows> {
         let (mut rows, mut origins) = (self.rows.take(), std::mem::take(&mut self.origins));
         if origins.iter().any(|origin| origin.nanoseconds != 0) {
             let numbers = origins.iter().map(|it| if it.nanoseconds == 0 { 0 } else { it.line });
@@ -265,10 +269,18 @@ impl Target {
                 refusals.add(line, || at_line(collision_with(&format!("line {other}")), line));
             });
         }
-        match origins.iter().any(|origin| origin.is_refused) {
+        for row in self.load.outside(&rows, &self.load.scopes()?) {
+            let line = origins[row].line as usize;
+            if !std::mem::replace(&mut origins[row].is_refused, true) {
+                refusals.add(line, || at_line(self.load.violation(), line));
+            }
+        }
+        self.load.spare_stored_values(&mut rows, |row| origins[row].line);
+        rows.rounded.skips_collisions = !rows.rounded.is_empty();
+        Ok(match origins.iter().any(|origin| origin.is_refused) {
             true => rows.select(good_rows(&origins).map(|row| row as u32).collect()),
             false => rows,
-        }
+        })
     }
 
     fn push_fields(&mut self, point: &Point, time: i64) -> Result<()> {
