@@ -210,7 +210,7 @@ impl Variables {
 
     /// Brings the list up to date that queries have for `pg_settings`, which any view may read.
     pub fn publish(&mut self) {
-        if !self.settings.variables.iter().map(|it| (&*it.0, &*it.1)).eq(self.all()) {
+        if !self.settings.variables.iter().map(|it| &it.1).eq(self.all().map(|it| it.1)) {
             self.settings.variables =
                 self.all().map(|(name, value)| (name.into(), value.into())).collect();
         }
