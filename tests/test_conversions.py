@@ -11,7 +11,7 @@ import psycopg
 import pyarrow as pa
 import pytest
 
-from harness import flight, programs
+from harness import flight, programs, releases
 
 NOON = 1767268800 * 10**9
 _names = (f"converted_{n}" for n in itertools.count())
@@ -88,6 +88,8 @@ def test_flight_jdbc_compares_with_what_was_set_or_is_refused(node):
 
 def test_a_prepared_insert_by_flight_ends_at_its_time_out(cluster):
     node, table = cluster.node(1), table_of(cluster.node(1), "int")
+    # A write that needs a new partition would fail at once.
+    node.sql(f"INSERT INTO {table} VALUES (0, 0)")
     options = {"adbc.flight.sql.rpc.call_header.statement_timeout": "2s"}
 
     def rows():
@@ -166,3 +168,15 @@ def test_a_new_field_keeps_both_a_long_integer_and_a_fraction(node):
     assert post(node, f"mixed v=9007199254740993i,w=1i {NOON}\nmixed v=2.5,w=2.5 {NOON + 1000}") == 204
     rows = list(map(tuple, node.sql("SELECT v, w FROM mixed ORDER BY time")))
     assert repr(rows) == repr([(Decimal(9007199254740993), 1.0), (Decimal("2.5"), 2.5)])
+
+
+def test_values_that_the_previous_release_saved_out_of_range_can_be_found_and_mended(up):
+    with releases.previous():
+        node = up(1).node(1)
+    node.sql("CREATE TABLE alarms (id int, codes smallint[], took interval)")
+    node.sql("INSERT INTO alarms VALUES (1, '{1}', '1 hour'), (2, ARRAY[3, 40000], '3000000 hours')")
+    releases.restart(node, releases.current)
+    assert node.sql("SELECT codes::text, took::text FROM alarms WHERE id = 2") == [("{3,40000}", "3000000:00:00")]
+    node.sql("UPDATE alarms SET codes = NULL WHERE 32767 < ANY (codes::text::int[])")
+    node.sql("UPDATE alarms SET took = NULL WHERE took::text ~ '[0-9]{7}:'")
+    assert node.sql("SELECT codes, took IS NULL FROM alarms ORDER BY id") == [([1], False), (None, True)]

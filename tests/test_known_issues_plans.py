@@ -26,12 +26,3 @@ def test_any_earlier_test_protects_a_correlated_subquery(shared_cluster, case):
 @pytest.mark.xfail(strict=True, raises=psycopg.errors.InvalidArgumentForLogarithm, reason="a call with a null is not folded away")
 def test_an_operand_beside_a_constant_null_is_not_computed(shared_cluster):
     assert shared_cluster.sql("SELECT div(log(n::numeric, 2), array_lower(ARRAY[1], 2)) FROM generate_series(0, 1) n")
-
-
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.InternalError_, reason="the scan meets $1")
-@pytest.mark.parametrize("prefix", ["", "EXPLAIN"])
-def test_a_parameter_without_a_value_is_the_clients_mistake(shared_cluster, prefix):
-    table = f"unbound{prefix}"
-    shared_cluster.sql(f"CREATE TABLE {table} (time timestamptz, k text, PRIMARY KEY (k, time))")
-    with pytest.raises((psycopg.errors.UndefinedParameter, psycopg.errors.DataException)):
-        shared_cluster.sql(f"{prefix} SELECT * FROM {table} WHERE k = $1")

@@ -190,10 +190,11 @@ def test_a_sample_has_about_its_share_and_is_the_same_on_every_layout(shared_clu
     def sample(how, **settings):
         return set(shared_cluster.sql(f"SELECT * FROM s TABLESAMPLE {how}", **settings))
 
-    tenth = sample("BERNOULLI (10)")
+    tenth = sample("BERNOULLI (10) REPEATABLE (0)")
     assert 400 < len(tenth) < 600
-    assert all(sample("SYSTEM (10)", layout=name) == tenth for name in ("by_time", "by_a", "by_b"))
+    assert all(sample("SYSTEM (10) REPEATABLE (0)", layout=name) == tenth for name in ("by_time", "by_a", "by_b"))
     assert len(sample("BERNOULLI (10) REPEATABLE (7)") & tenth) < 100
+    assert sample("BERNOULLI (10)") != sample("BERNOULLI (10)")
     assert [len(sample(f"BERNOULLI ({percent})")) for percent in (0, 100)] == [0, 5000]
 
 

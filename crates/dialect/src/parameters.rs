@@ -9,6 +9,8 @@ use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, ScalarValue, plan_err};
 use datafusion::logical_expr::expr::Placeholder;
 use datafusion::logical_expr::{Cast, Expr, LogicalPlan, TryCast};
+use trefoil_model::ErrorKind;
+use trefoil_sql::failure::into_datafusion;
 
 /// The most that the PostgreSQL protocol can bind.
 const MAX_PARAMETERS: usize = u16::MAX as usize;
@@ -66,5 +68,11 @@ pub fn types_of(values: &[ScalarValue]) -> Vec<Option<DataType>> {
 
 /// Replaces each parameter by its value.
 pub fn bind(plan: LogicalPlan, values: &[ScalarValue]) -> Result<LogicalPlan> {
-    if values.is_empty() { Ok(plan) } else { plan.with_param_values(values.to_vec()) }
+    if !values.is_empty() {
+        return plan.with_param_values(values.to_vec());
+    }
+    let Some(name) = plan.get_parameter_names()?.into_iter().min() else { return Ok(plan) };
+    Err(into_datafusion(
+        ErrorKind::UndefinedParameter.error(format!("there is no parameter {name}")),
+    ))
 }

@@ -185,6 +185,8 @@ pub enum ErrorKind {
     NotPopulated,
     /// Another has written the same rows meanwhile, and nothing was changed.
     Conflict,
+    /// A statement has a parameter, and was given none.
+    UndefinedParameter,
 }
 
 impl ErrorKind {
@@ -233,6 +235,7 @@ impl ErrorKind {
             Self::Windowing => "42P20",
             Self::Cardinality => "21000",
             Self::UndefinedTable => "42P01",
+            Self::UndefinedParameter => "42P02",
             Self::UndefinedColumn => "42703",
             Self::UndefinedFunction => "42883",
             Self::UndefinedObject => "42704",

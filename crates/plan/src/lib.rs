@@ -28,6 +28,7 @@ pub mod low_memory;
 mod monotone;
 pub(crate) mod origin;
 pub mod pg_catalog;
+pub mod provenance;
 mod rounds;
 pub mod scope;
 pub mod size;

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
+use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DFSchema, Result, ScalarValue, not_impl_err, plan_err};
 use datafusion::functions::core::expr_fn::coalesce;
 use datafusion::functions_nested::expr_fn::{array_element, array_to_string};
@@ -43,8 +44,11 @@ pub fn rewrite(
             Some(wanted) => when(wanted, position).end()?,
             None => position,
         };
+    let is_unknown = |part: &Expr| Ok(matches!(part, Expr::Placeholder(_)));
     let count = || match args.get(1).map(|n| constant(n)?.cast_to(&DataType::Int64).ok()) {
-        None => Ok(1),
+        // The binder has seen to a null. A plan with a number that is still unknown is only described.
+        None | Some(Some(ScalarValue::Int64(None))) => Ok(1),
+        _ if args[1].exists(is_unknown)? => Ok(1),
         Some(Some(ScalarValue::Int64(Some(n @ 1..)))) => Ok(n),
         _ => plan_err!("the second argument of {name} must be a positive constant here"),
     };

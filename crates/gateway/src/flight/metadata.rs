@@ -157,6 +157,8 @@ fn described(table: &Table) -> Schema {
         let name = stored.map_or(ty.to_string(), |it| it.ty.sql_name().into());
         let field =
             Field::new(column.name, ty.arrow(&zone), !column.not_null && !key.contains(&at));
+        let decimals = super::numerics::decimals(&column.ty.modifiers);
+        let field = decimals.into_iter().fold(field, Field::with_data_type);
         portable_field(&field).with_metadata([("ARROW:FLIGHT:SQL:TYPE_NAME".into(), name)].into())
     });
     Schema::new(Vec::from_iter(fields))

@@ -11,6 +11,7 @@ mod fuzz;
 mod ipc;
 mod metadata;
 mod meter;
+mod numerics;
 mod results;
 mod service;
 mod statement;

@@ -20,7 +20,9 @@ use tonic::Status;
 use trefoil_cluster::Answer;
 use trefoil_dialect::bounded::expanded_bytes;
 use trefoil_kernels::runs;
+use trefoil_sql::failure::from_arrow;
 
+use super::numerics::{Form, holds_numerics};
 use super::{frames, status};
 use crate::scrub::scrubbed;
 use crate::spans::{SLACK, Span};
@@ -31,9 +33,36 @@ const MESSAGE_BYTES: usize = 2 << 20;
 
 /// The schema of a statement's answer. Clients insist that it is the same when the statement is described and when it
 /// is run, and the planner may know only then that a column has no nulls.
-pub(super) fn answer_schema(schema: &Schema) -> SchemaRef {
-    let fields = schema.fields().iter().map(|field| portable_field(field).with_nullable(true));
+pub(super) fn answer_schema(schema: &Schema, numerics: &[Form]) -> SchemaRef {
+    let fields = schema.fields().iter().zip(forms(schema, numerics)).map(|(field, form)| {
+        let decimals = form.and_then(|it| it.decimals());
+        decimals.into_iter().fold(portable_field(field).with_nullable(true), Field::with_data_type)
+    });
     Arc::new(Schema::new(Vec::from_iter(fields)))
+}
+
+/// An answer with that schema, and with its numerics in their forms.
+pub(super) fn as_described(answer: Answer, numerics: &[Form]) -> Answer {
+    let (schema, forms) =
+        (answer_schema(&answer.schema, numerics), forms(&answer.schema, numerics));
+    if forms.iter().all(Option::is_none) {
+        return Answer { schema, ..answer };
+    }
+    let batches = answer.batches.map(move |batch| {
+        let sent = |(array, form): (&ArrayRef, &Option<Form>)| {
+            Ok(("", form.as_ref().map_or(Ok(array.clone()), |it| it.sent(array))?, true))
+        };
+        let columns: trefoil_model::Result<Vec<_>> =
+            batch?.columns().iter().zip(&forms).map(sent).collect();
+        RecordBatch::try_from_iter_with_nullable(columns?).map_err(from_arrow)
+    });
+    Answer { schema, batches: batches.boxed() }
+}
+
+/// One for each column that holds numerics.
+fn forms(schema: &Schema, known: &[Form]) -> Vec<Option<Form>> {
+    let form = |at: u32| known.iter().find(|it| it.column == at).cloned().unwrap_or_default();
+    (0..).zip(schema.fields()).map(|(at, field)| holds_numerics(field).then(|| form(at))).collect()
 }
 
 /// The same column, in a type that every client reads.
@@ -158,9 +187,7 @@ fn portable(
         } else if let Some(texts) = spelled_out(array).filter(|_| is_text) {
             return Ok(Arc::new(texts) as ArrayRef);
         }
-        let array = trefoil_scalar::numerics_as_doubles(array);
-        let array = cast(&array.map_err(|error| ArrowError::ExternalError(error.into()))?, ty)?;
-        let array = scrubbed(&array)?;
+        let array = scrubbed(&cast(array, ty)?)?;
         if is_text { cast(&array, &DataType::Binary) } else { Ok(array) }
     });
     let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
@@ -193,7 +220,7 @@ mod tests {
         ];
         let all = RecordBatch::try_from_iter(columns.map(|column| ("c", column))).unwrap();
         for all in [all.project(&[]).unwrap(), all] {
-            let schema = answer_schema(&all.schema());
+            let schema = answer_schema(&all.schema(), &[]);
             let batches = [all.slice(0, 0), all.slice(7, 60), all.slice(3, 1), all];
             let plain = batches.clone().map(|batch| {
                 let columns = batch.columns().iter().zip(schema.fields());

@@ -93,7 +93,7 @@ impl Door {
                     descriptor.cmd.clone(),
                     metadata::answer(session, *command).await?.schema(),
                 )),
-                Source::Statement(handle) => match handle.describe(session).await?.1 {
+                Source::Statement(mut handle) => match handle.describe(session).await?.1 {
                     Some(schema) => {
                         let command = CommandPreparedStatementQuery {
                             prepared_statement_handle: handle.to_bytes(),
@@ -120,7 +120,7 @@ impl Door {
                 Source::Metadata(command) => {
                     Some(metadata::answer(session, *command).await?.schema())
                 }
-                Source::Statement(handle) => handle.describe(session).await?.1,
+                Source::Statement(mut handle) => handle.describe(session).await?.1,
             };
             Ok(SchemaResult { schema: ipc(schema.as_deref().unwrap_or(&Schema::empty()))? })
         };
@@ -218,7 +218,7 @@ impl Door {
             let ActionCreatePreparedStatementRequest { query, transaction_id } =
                 request.ok_or_else(malformed)?;
             check_no_transaction(&transaction_id)?;
-            let handle = Handle::new(query);
+            let mut handle = Handle::new(query);
             let (parameters, schema) = handle.describe(session).await?;
             Ok(ActionCreatePreparedStatementResult {
                 prepared_statement_handle: handle.to_bytes(),

@@ -25,7 +25,8 @@ use trefoil_sql::statement::{Statement, number_placeholders};
 use super::asked;
 use super::ipc::{Decoded, Decoder};
 use super::meter::Arrival;
-use super::results::answer_schema;
+use super::numerics::Form;
+use super::results::{answer_schema, as_described};
 use crate::standalone::{self, Effect, Repeated};
 use crate::{MAX_MESSAGE_BYTES, message_too_large, supervise, unless_silent};
 
@@ -51,11 +52,14 @@ pub(super) struct Handle {
     /// The Arrow stream of the parameters, as the client sent it.
     #[prost(message, repeated, tag = "2")]
     parameters: Vec<FlightData>,
+    /// The answer's columns of numerics, as it was last described.
+    #[prost(message, repeated, tag = "3")]
+    numerics: Vec<Form>,
 }
 
 impl Handle {
     pub fn new(sql: String) -> Self {
-        Self { sql, parameters: Vec::new() }
+        Self { sql, ..Self::default() }
     }
 
     pub fn from_bytes(bytes: Bytes) -> Result<Self> {
@@ -109,7 +113,7 @@ impl Handle {
     }
 
     /// The schemas of its parameters, and of its answer if it has one.
-    pub async fn describe(&self, session: &Session) -> Result<(Schema, Option<SchemaRef>)> {
+    pub async fn describe(&mut self, session: &Session) -> Result<(Schema, Option<SchemaRef>)> {
         let (statement, (rows, _memory)) = (self.statement()?, self.bound_rows().await?);
         let declared = rows.first().map(|row| standalone::declared(row)).unwrap_or_default();
         let signature =
@@ -119,7 +123,9 @@ impl Handle {
         let fields = signature.parameters.iter().zip(scales).enumerate();
         let fields = fields.map(|(at, (ty, scale))| asked::field(at + 1, ty, scale));
         let parameters = Schema::new(Vec::from_iter(fields));
-        Ok((parameters, signature.schema.map(|schema| answer_schema(&schema))))
+        let columns = signature.schema.iter().flat_map(|it| it.fields()).enumerate();
+        self.numerics = columns.filter_map(|(at, field)| Form::of(at, field)).collect();
+        Ok((parameters, signature.schema.map(|schema| answer_schema(&schema, &self.numerics))))
     }
 
     /// Starts a statement that has an answer.
@@ -134,7 +140,7 @@ impl Handle {
             && let Effect::Rows(answer) =
                 standalone::run(session, &statement, rows.pop().unwrap_or_default()).await?
         {
-            return Ok(Answer { schema: answer_schema(&answer.schema), ..answer });
+            return Ok(as_described(answer, &self.numerics));
         }
         Err(ErrorKind::Protocol.error("the ticket is not that of a query"))
     }

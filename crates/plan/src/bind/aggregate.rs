@@ -102,7 +102,7 @@ impl Binder<'_> {
             syntax.within_group,
             positional(syntax.arguments).as_deref(),
         ) {
-            let mut results = fractions.clone();
+            let (mut results, mut has_values) = (fractions.clone(), lit(true));
             for fraction in &mut results.elem {
                 if matches!(fraction, ast::Expr::Array(_)) {
                     return Err(refusal("fractions in several dimensions", "Give one list."));
@@ -110,9 +110,10 @@ impl Binder<'_> {
                 let arguments = &[ast::FunctionArg::Unnamed(fraction.clone().into())];
                 let result =
                     self.aggregate_call(&Call { name: syntax.name.clone(), arguments, ..*syntax })?;
+                has_values = result.clone().is_not_null();
                 *fraction = self.embed(result);
             }
-            return self.scalar(ast::Expr::Array(results));
+            return self.null_unless(has_values, self.scalar(ast::Expr::Array(results))?);
         }
         let Bound { call, result } = self.bind_aggregate(syntax)?;
         let call = Expr::AggregateFunction(call);
@@ -121,7 +122,16 @@ impl Binder<'_> {
             return Err(refusal(what, "Call it in the outer query, in a subquery in FROM."));
         }
         let column = self.gather(call)?;
-        Ok(result.into_iter().fold(column, cast))
+        self.as_result(column, result)
+    }
+
+    /// An aggregate's column in the type of its [result](Bound::result).
+    pub(super) fn as_result(&self, column: Expr, result: Option<DataType>) -> Result<Expr> {
+        match result {
+            // Arrow's cast would make a sum that is out of range infinite.
+            Some(DataType::Float32) => self.convert(column, &DataType::Float32),
+            other => Ok(other.into_iter().fold(column, cast)),
+        }
     }
 
     /// The column that will hold a call's results.

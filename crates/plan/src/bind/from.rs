@@ -195,6 +195,7 @@ impl Binder<'_> {
         source.scope.tables[0].presence = stored_key.first().cloned();
         source.scope.tables[0].schema = schema.filter(|_| alias.is_none());
         source.scope.tables[0].key = key;
+        source.scope.tables[0].stored_key = stored_key;
         source.scope.tables[0].synonyms = identity;
         Ok(source)
     }
@@ -269,7 +270,11 @@ impl Binder<'_> {
         };
         let seed = match seed {
             Some(ast::TableSampleSeed { modifier: _, value }) => ast::Expr::Value(value.clone()),
-            None => self.embed(lit(0.0)),
+            // Every node, and a query that is run again at its snapshot, must draw the same rows.
+            None => {
+                let epoch = ast::Expr::value(ast::Value::SingleQuotedString("epoch".into()));
+                call("date_part", [epoch, call("now", [])])
+            }
         };
         let mut arguments = Vec::new();
         for syntax in [value, &seed] {

@@ -89,6 +89,7 @@ pub(super) fn bind(
         uses: Default::default(),
         aggregate_part: planner.aggregate_part(),
         raw_time: None,
+        stored_texts: HashMap::new(),
         bound: Vec::new(),
         subquery_name: String::new(),
         size: 0,
@@ -107,7 +108,7 @@ pub(super) fn bind(
     let names = names::marked(relation.columns.iter().map(|it| (it.name.as_str(), oid(it))));
     let columns = relation.columns.iter().zip(names).map(|(it, name)| it.expr.clone().alias(name));
     let columns = columns.collect();
-    project(relation.sorted(), columns)
+    binder.with_stored_texts(project(relation.sorted(), columns)?)
 }
 
 struct Binder<'a> {
@@ -135,6 +136,8 @@ struct Binder<'a> {
     aggregate_part: Option<(trefoil_model::TableId, trefoil_model::AggregatePart)>,
     /// The time to which the next table is narrowed, since it is a continuous aggregate's raw table.
     raw_time: Option<trefoil_model::TimeRange>,
+    /// Casts of columns to text, each with the stored column that holds that text.
+    stored_texts: HashMap<Expr, Column>,
     /// Bound expressions that stand in syntax trees: see [`Binder::embed`].
     bound: Vec<Expr>,
     /// The name of the column of the last subquery that was used as a value.

@@ -27,6 +27,8 @@ pub(super) struct Table {
     pub presence: Option<Column>,
     /// Its primary key, if it has one.
     pub key: Vec<Column>,
+    /// The stored columns that tell all its rows apart, if it is a stored table.
+    pub stored_key: Vec<Column>,
     /// Other names for its columns, which count only where a name would otherwise mean nothing.
     pub synonyms: Vec<Named>,
 }
@@ -48,6 +50,7 @@ impl Scope {
             schema: None,
             presence: None,
             key: Vec::new(),
+            stored_key: Vec::new(),
             synonyms: Vec::new(),
         };
         Self { tables: name.map(table).into_iter().collect(), columns }

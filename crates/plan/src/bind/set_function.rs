@@ -3,6 +3,8 @@
 //! Each is an array that is worked out for every row and then unnested, so its arguments can be columns,
 //! parameters or subqueries. Only a series of constant integers is streamed, and may have any length.
 
+use std::collections::HashSet;
+
 use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
 use datafusion::common::{Column, Result, ScalarValue, UnnestOptions};
 use datafusion::logical_expr::builder::unnest_with_options;
@@ -14,8 +16,8 @@ use trefoil_model::{ColumnType, ErrorKind};
 
 use super::expression::call;
 use super::from::Source;
-use super::scope::Named;
-use super::{Binder, Label, Relation, error, extend, folded, named, one_row, refusal};
+use super::scope::{Level, Named};
+use super::{Binder, Label, Relation, error, extend, folded, has_column, named, one_row, refusal};
 
 pub(super) fn returns_set(name: &str) -> bool {
     ["generate_series", "generate_subscripts", "regexp_split_to_table", "string_to_table", "unnest"]
@@ -111,8 +113,11 @@ impl Binder<'_> {
             return Ok((plan, None));
         }
         let (mut columns, arrays): (Vec<_>, Vec<_>) = self.level().sets.iter().cloned().unzip();
-        let plan = self.provide(plan, &arrays)?;
+        let mut plan = self.provide(plan, &arrays)?;
         self.level().sets.clear();
+        if !is_one_row && self.level().order.is_empty() {
+            plan = self.order_rows(plan, &arrays)?;
+        }
         let plan = extend(
             plan,
             arrays.into_iter().zip(&columns).map(|(array, column)| named(array, column)),
@@ -122,12 +127,43 @@ impl Binder<'_> {
         let plan = extend(plan, [named(positions, &position)])?;
         columns.push(position.clone());
 
-        let order = &mut self.level().order;
-        if is_one_row || !order.is_empty() {
-            order.push(Expr::from(position.clone()).sort(true, false));
-        }
+        self.level().order.push(Expr::from(position.clone()).sort(true, false));
         let options = UnnestOptions::new().with_preserve_nulls(false);
         Ok((unnest_with_options(plan, columns, options)?, Some(position)))
+    }
+
+    /// Gives an order to rows that have none, so that the elements of each one's `arrays` stay together.
+    ///
+    /// That is by their tables' keys, or else by the columns in use. An array stands as its hash, since a key is
+    /// copied for each element.
+    fn order_rows(&mut self, plan: LogicalPlan, arrays: &[Expr]) -> Result<LogicalPlan> {
+        let Level { scope, outputs, .. } = &*self.level();
+        let mut keys = Vec::from_iter(scope.tables.iter().flat_map(|it| it.stored_key.clone()));
+        let are_whole = !keys.is_empty()
+            && scope.tables.iter().all(|it| !it.stored_key.is_empty())
+            && keys.iter().all(|it| has_column(&plan, it));
+        if !are_whole {
+            let exprs = outputs.iter().map(|it| &it.expr).chain(arrays);
+            let used = HashSet::<_>::from_iter(exprs.flat_map(Expr::column_refs));
+            keys = plan
+                .schema()
+                .columns()
+                .into_iter()
+                .filter(|it| used.contains(it) || keys.contains(it))
+                .collect();
+        }
+        let mut hashes = Vec::new();
+        for mut key in keys {
+            if self.type_of(&key.clone().into())?.is_nested() {
+                let array = self.embed(key.into());
+                let hash = self.expression(&call("md5", [call("concat", [array])]))?;
+                let (column, definition) = self.define("key", hash)?;
+                key = column;
+                hashes.push(definition);
+            }
+            self.level().order.push(Expr::from(key).sort(true, false));
+        }
+        extend(plan, hashes)
     }
 
     /// A function in `FROM`.

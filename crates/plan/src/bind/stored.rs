@@ -5,9 +5,10 @@
 
 use std::sync::Arc;
 
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{Column, Result};
 use datafusion::datasource::provider_as_source;
-use datafusion::logical_expr::{Expr, cast};
+use datafusion::logical_expr::{Expr, LogicalPlan, cast};
 use datafusion::sql::sqlparser::ast;
 use trefoil_catalog::TableEntry;
 use trefoil_dialect::typing::Typed;
@@ -17,7 +18,7 @@ use trefoil_sql::failure::into_datafusion;
 use trefoil_sql::statement::{parse_query, with_cut_names};
 
 use super::scope::Named;
-use super::{Binder, Relation, error, extend, foreign};
+use super::{Binder, Relation, error, extend, foreign, has_column, replace};
 use crate::statement;
 
 /// How deeply views may be nested.
@@ -103,6 +104,7 @@ impl Binder<'_> {
             is_renamed |= name != column.name;
             if let Some(value) = self.converted(&table, at, column.clone().into())? {
                 let (new, definition) = self.define(&name, value)?;
+                self.note_stored_text(&new, column)?;
                 column = new;
                 computed.push(definition);
             }
@@ -115,6 +117,40 @@ impl Binder<'_> {
         let named = |&at: &usize| Named { name: stored_name(at), expr: stored[at].clone().into() };
         let identity = [table.time].iter().chain(&table.tags).map(named).collect();
         Ok(Stored { relation: Relation { plan, columns, order: Vec::new() }, key, identity })
+    }
+
+    /// 0.2.0 stored values of these types that are out of range. Only as text can those be read, and so found.
+    fn note_stored_text(&mut self, declared: &Column, stored: Column) -> Result<()> {
+        use Type::{Array, Date, Int2, Int4, Interval, Time, Timestamp};
+        let declared = Expr::from(declared.clone());
+        let value = Typed::of(declared.clone(), self.type_of(&declared)?)?;
+        if let Interval | Array(Int2 | Int4 | Interval | Date | Time | Timestamp) = value.ty {
+            self.stored_texts.insert(self.typer.cast(value, Type::Text)?.expr, stored);
+        }
+        Ok(())
+    }
+
+    /// Has such casts read the stored text, wherever that is at hand.
+    pub(super) fn with_stored_texts(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        if self.stored_texts.is_empty() {
+            return Ok(plan);
+        }
+        let changed = plan.transform_up_with_subqueries(|node| {
+            let input = match &node {
+                LogicalPlan::Filter(it) => it.input.clone(),
+                LogicalPlan::Projection(it) => it.input.clone(),
+                _ => return Ok(Transformed::no(node)),
+            };
+            let stored = |expr: &Expr| {
+                self.stored_texts
+                    .get(expr)
+                    .filter(|it| has_column(&input, it))
+                    .cloned()
+                    .map(Expr::Column)
+            };
+            node.map_expressions(|expr| replace(expr, stored).map(Transformed::yes))
+        });
+        Ok(changed?.data)
     }
 
     /// A stored column in its declared type, unless it has that already.

@@ -112,7 +112,7 @@ impl Binder<'_> {
             (params.args, params.filter, params.distinct) =
                 (call.params.args, call.params.filter, call.params.distinct);
             let column = self.window_column(WindowFunction { fun: call.func.into(), params })?;
-            return Ok(result.into_iter().fold(column, cast));
+            return self.as_result(column, result);
         }
         if syntax.is_distinct || syntax.filter.is_some() {
             return Err(invalid(format!(
@@ -125,6 +125,7 @@ impl Binder<'_> {
 
     /// A call of a function that is only a window function.
     fn window_function(&mut self, name: &str, mut params: WindowFunctionParams) -> Result<Expr> {
+        let mut has_number = lit(true);
         let (number_at, result) = match (name, params.args.len()) {
             ("row_number" | "rank" | "dense_rank", 0) => (None, Some(DataType::Int64)),
             ("percent_rank" | "cume_dist", 0)
@@ -153,6 +154,16 @@ impl Binder<'_> {
                 let label = self.label_of(&params.args[0]);
                 return self.relabelled(lit(ScalarValue::try_new_null(&ty)?), label);
             }
+            if value.is_none() {
+                // Such a call is rewritten by its number.
+                if self.planner.is_generic()
+                    && (name == "nth_value" || params.null_treatment.is_some())
+                {
+                    return Err(refusal("a blank for this number", "Plan the query in full."));
+                }
+                // DataFusion takes a null for 1.
+                has_number = number.clone().is_not_null();
+            }
             params.args[at] = value.map_or(number, lit);
         }
         let function = self.planner.get_window_meta(name);
@@ -180,10 +191,20 @@ impl Binder<'_> {
                 let is_missing = self.window_column(call(params))?.is_null();
                 let either = when(is_missing, default).otherwise(value)?;
                 self.note_type(&either, common);
-                return self.relabelled(either, label);
+                return self.null_unless(has_number, self.relabelled(either, label)?);
             }
         }
-        Ok(result.into_iter().fold(self.window_column(call(params))?, cast))
+        let column = result.into_iter().fold(self.window_column(call(params))?, cast);
+        self.null_unless(has_number, column)
+    }
+
+    pub(super) fn null_unless(&self, condition: Expr, value: Expr) -> Result<Expr> {
+        if condition == lit(true) {
+            return Ok(value);
+        }
+        let either = when(condition, value.clone()).end()?;
+        self.inherit_meaning(&either, &value);
+        Ok(either)
     }
 
     /// The column that will hold a call's results.

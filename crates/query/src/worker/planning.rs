@@ -16,7 +16,7 @@ use trefoil_pgcatalog::Database;
 use trefoil_plan::joins::Rewrites;
 use trefoil_plan::logical::{Named, Needs, Planner};
 use trefoil_plan::statement::{self, Admitted, Wanted};
-use trefoil_plan::{bucketing, deletion, pg_catalog, table};
+use trefoil_plan::{bucketing, deletion, pg_catalog, provenance, table};
 use trefoil_scan::states::ZoneStates;
 use trefoil_sql::failure::from_datafusion;
 use trefoil_sql::statement::{discreet, long_names, parse_query, with_cut_names};
@@ -162,8 +162,12 @@ impl Planning<'_> {
             plan = planner.plan(admitted.query, &types).map_err(from_datafusion)?;
         }
         let bucketing = (!self.settings.plan_cache).then(|| bucketing::of(&plan, &planner));
-        let plan = planner.analyze(plan).map_err(from_datafusion)?;
-        let columns = encode_schema(&admitted.wanted.schema(&plan))?;
+        let (bound, plan) = (plan.clone(), planner.analyze(plan).map_err(from_datafusion)?);
+        let mut columns = admitted.wanted.schema(&plan);
+        if admitted.wanted == Wanted::Rows {
+            columns = provenance::described(&columns, &bound).into();
+        }
+        let columns = encode_schema(&columns)?;
         let (parameters, sources) = (encode_types(&types)?, std::mem::take(&mut named.sources));
         let loose = std::mem::take(&mut named.loose);
         let tables =

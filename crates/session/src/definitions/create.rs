@@ -12,6 +12,7 @@ use trefoil_model::{
     ColumnEdit, Declared, Edit, ErrorKind, Namespace, Result, SqlType, TEMPORARY, Table,
     TableDefinition, TableId, View, ViewSource, cut_name,
 };
+use trefoil_plan::provenance;
 use trefoil_query::PreparedQuery;
 use trefoil_scalar::Type;
 use trefoil_sql::Query;
@@ -149,7 +150,14 @@ impl Session {
         let types = Vec::from_iter(parameters.iter().map(|it| Some(it.data_type())));
         let answer = self.engine.prepare(query, &types, &settings).await?.schema;
         let stored = TableDefinition { name: str::to_owned(&name), ..*options.clone() };
-        let table = Table::new(stored.with_declared(columns_of(&answer, columns)?)?)?;
+        let mut columns = columns_of(&answer, columns)?;
+        for (Declared { ty, .. }, field) in columns.iter_mut().zip(answer.fields()) {
+            ty.modifiers = provenance::modifiers(field);
+            if ty.name == "text" && !ty.modifiers.is_empty() {
+                ty.name = "varchar".into();
+            }
+        }
+        let table = Table::new(stored.with_declared(columns)?)?;
         let created = self.create_unseen(&table.moved(schema_of(&name), &name)).await?;
         if !with_data {
             return self.redefine(created).await.map(|()| done);

@@ -1,0 +1,82 @@
+//! How an answer's numerics are sent. Arrow has no type in which each value has its own scale.
+//!
+//! A column that is declared with more digits than a double has goes as decimals. Any other goes as doubles, and a
+//! value that this would change is refused, unless it is a quotient or the like, and so was rounded already.
+
+use arrow::array::ArrayRef;
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::{DataType, Field};
+use prost::Message;
+use trefoil_model::{DateOrder, Error, ErrorKind, Result};
+use trefoil_plan::provenance;
+use trefoil_scalar::text::excerpt;
+use trefoil_scalar::{Numeric, Type, Value, convert, numerics_as_doubles};
+
+/// What was known of a column when its statement was described.
+#[derive(Clone, Message)]
+pub(super) struct Form {
+    #[prost(uint32, tag = "1")]
+    pub column: u32,
+    #[prost(int32, tag = "2")]
+    precision: i32,
+    #[prost(int32, tag = "3")]
+    scale: i32,
+    #[prost(bool, tag = "4")]
+    is_rounded: bool,
+}
+
+pub(super) fn holds_numerics(field: &Field) -> bool {
+    Type::of(field.data_type()).is_some_and(|it| it.element().unwrap_or(it) == Type::Numeric)
+        && !field.data_type().is_decimal()
+}
+
+/// The decimals for a numeric with these modifiers, if it needs them and Arrow has them.
+pub(super) fn decimals(modifiers: &[i32]) -> Option<DataType> {
+    match *modifiers {
+        [precision, scale] if !(0..=precision).contains(&scale) => None,
+        [precision @ 16..=38, scale] => Some(DataType::Decimal128(precision as u8, scale as i8)),
+        [precision @ 39..=76, scale] => Some(DataType::Decimal256(precision as u8, scale as i8)),
+        _ => None,
+    }
+}
+
+impl Form {
+    pub fn of(column: usize, field: &Field) -> Option<Self> {
+        let [precision, scale] = provenance::modifiers(field).try_into().unwrap_or_default();
+        let (column, is_rounded) = (column as u32, provenance::is_rounded(field));
+        holds_numerics(field).then_some(Self { column, precision, scale, is_rounded })
+    }
+
+    pub fn decimals(&self) -> Option<DataType> {
+        decimals(&[self.precision, self.scale])
+    }
+
+    pub fn sent(&self, numerics: &ArrayRef) -> Result<ArrayRef> {
+        if let Some(ty) = self.decimals() {
+            let texts = convert(numerics, &DataType::Utf8, &"UTC".into(), DateOrder::default())?;
+            let options = CastOptions { safe: false, ..Default::default() };
+            return cast_with_options(&texts, &ty, &options).map_err(|_| unfit("NaN", "decimal"));
+        } else if !self.is_rounded {
+            Value::all_of(numerics)?.iter().try_for_each(check_is_a_double)?;
+        }
+        numerics_as_doubles(numerics)
+    }
+}
+
+fn check_is_a_double(value: &Value) -> Result<()> {
+    match value {
+        Value::Array(items) => items.iter().try_for_each(check_is_a_double),
+        Value::Numeric(it) if Numeric::of_float(it.to_float(), None).compare(it).is_ne() => {
+            Err(unfit(&excerpt(&it.to_string()), "double"))
+        }
+        _ => Ok(()),
+    }
+}
+
+fn unfit(value: &str, ty: &str) -> Error {
+    ErrorKind::NumberOutOfRange
+        .error(format!("Flight SQL sends this numeric as a {ty}, which cannot hold {value}"))
+        .with_hint(
+            "Cast it to text, to a type such as numeric(38, 6), or to float8 to have it rounded.",
+        )
+}

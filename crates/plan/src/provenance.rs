@@ -1,0 +1,179 @@
+//! What an answer's columns are made of, as far as that says more of them than Arrow's types do.
+
+use std::collections::{HashMap, HashSet};
+
+use arrow::datatypes::{Field, Schema};
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, ScalarValue};
+use datafusion::logical_expr::{Expr, LogicalPlan};
+use trefoil_dialect::called;
+use trefoil_model::SqlType;
+use trefoil_scalar::Type;
+
+use crate::table::UserTable;
+
+const MODIFIERS: &str = "trefoil.modifiers";
+const ROUNDED: &str = "trefoil.rounded";
+
+/// The functions whose numerics have only as many digits as they choose.
+const INEXACT: [&str; 16] = [
+    "/",
+    "^",
+    "avg",
+    "exp",
+    "ln",
+    "log",
+    "log10",
+    "pow",
+    "power",
+    "sqrt",
+    "stddev",
+    "stddev_pop",
+    "stddev_samp",
+    "var_pop",
+    "var_samp",
+    "variance",
+];
+
+/// The numbers in the brackets of a [described] column's type, as in `numeric(10, 2)`.
+pub fn modifiers(field: &Field) -> Vec<i32> {
+    let numbers = field.metadata().get(MODIFIERS).into_iter().flat_map(|it| it.split(','));
+    numbers.filter_map(|it| it.parse().ok()).collect()
+}
+
+/// Whether a [described] column of numerics comes of a quotient, a mean or the like.
+pub fn is_rounded(field: &Field) -> bool {
+    field.metadata().contains_key(ROUNDED)
+}
+
+/// The schema of a plan's answer, with both of those. The plan must be as it was bound.
+pub fn described(schema: &Schema, plan: &LogicalPlan) -> Schema {
+    let definitions = Definitions::of(plan);
+    let fields = schema.fields().iter().zip(plan.schema().columns()).map(|(field, column)| {
+        let (mut metadata, column) = (field.metadata().clone(), Expr::Column(column));
+        if let Some(numbers) = definitions.modifiers(&column) {
+            let numbers = Vec::from_iter(numbers.iter().map(i32::to_string));
+            metadata.insert(MODIFIERS.into(), numbers.join(","));
+        }
+        let ty = Type::of(field.data_type()).map(|it| it.element().unwrap_or(it));
+        if ty == Some(Type::Numeric) && definitions.is_rounded(&column) {
+            metadata.insert(ROUNDED.into(), String::new());
+        }
+        Field::clone(field).with_metadata(metadata)
+    });
+    Schema::new(Vec::from_iter(fields))
+}
+
+/// The binder gives each column of a query a name of its own, which only a union shares with its first branch.
+#[derive(Default)]
+struct Definitions {
+    computed: HashMap<Column, Vec<Expr>>,
+    /// The stored columns that have another type in SQL.
+    stored: HashMap<Column, SqlType>,
+}
+
+impl Definitions {
+    fn of(plan: &LogicalPlan) -> Self {
+        let mut all = Self::default();
+        let _ = plan.apply_with_subqueries(|node| {
+            all.note(node);
+            Ok(TreeNodeRecursion::Continue)
+        });
+        all
+    }
+
+    fn note(&mut self, node: &LogicalPlan) {
+        let columns = node.schema().columns();
+        let mut define_last = |exprs: &[Expr]| {
+            for (column, expr) in columns.iter().rev().zip(exprs.iter().rev()) {
+                if expr.try_as_col() != Some(column) {
+                    self.computed.entry(column.clone()).or_default().push(expr.clone());
+                }
+            }
+        };
+        match node {
+            LogicalPlan::Projection(it) => define_last(&it.expr),
+            LogicalPlan::Window(it) => define_last(&it.window_expr),
+            LogicalPlan::Aggregate(it) if matches!(it.group_expr[..], [Expr::GroupingSet(_)]) => {
+                define_last(&it.aggr_expr);
+            }
+            LogicalPlan::Aggregate(_) => define_last(&node.expressions()),
+            LogicalPlan::Values(it) => it.values.iter().for_each(|row| define_last(row)),
+            LogicalPlan::Union(_)
+            | LogicalPlan::SubqueryAlias(_)
+            | LogicalPlan::RecursiveQuery(_) => {
+                for input in node.inputs() {
+                    define_last(&Vec::from_iter(
+                        input.schema().columns().into_iter().map(Expr::Column),
+                    ));
+                }
+            }
+            LogicalPlan::TableScan(scan) if let Some(source) = UserTable::of(scan) => {
+                let declared =
+                    |(at, column)| Some((column, source.entry.table.converted(at)?.clone()));
+                self.stored.extend(columns.into_iter().enumerate().filter_map(declared));
+            }
+            _ => {}
+        }
+    }
+
+    /// The expressions that give an expression its values, if it only names those. Each is given once.
+    fn behind(&self, expr: &Expr, seen: &mut HashSet<Column>) -> Option<&[Expr]> {
+        let column = match expr {
+            Expr::Column(column) | Expr::OuterReferenceColumn(_, column) => column.clone(),
+            Expr::ScalarSubquery(it) => it.subquery.schema().columns().into_iter().next()?,
+            _ => return None,
+        };
+        self.computed.get(&column).map(|exprs| if seen.insert(column) { &exprs[..] } else { &[] })
+    }
+
+    /// As in PostgreSQL, only a column and a cast have any, and a union if its branches agree.
+    fn modifiers(&self, expr: &Expr) -> Option<Vec<i32>> {
+        let (mut left, mut seen, mut found) = (vec![expr], HashSet::new(), None);
+        let stored = |expr: &Expr| self.stored.get(expr.try_as_col()?);
+        // No query can name what is stored for another type than text, so any function of that is its conversion.
+        let converted = |expr| stored(expr).filter(|it| it.name != "varchar");
+        let number = |expr: &Expr| match expr.as_literal()? {
+            ScalarValue::Int32(number) => *number,
+            _ => None,
+        };
+        while let Some(expr) = left.pop() {
+            let own = match (expr, called(expr)) {
+                (Expr::Alias(alias), _) => {
+                    left.push(&alias.expr);
+                    continue;
+                }
+                _ if let Some(exprs) = self.behind(expr, &mut seen) => {
+                    left.extend(exprs);
+                    continue;
+                }
+                (_, Some(("modified", [_, numbers @ ..]))) => {
+                    numbers.iter().map(number).collect::<Option<_>>()?
+                }
+                (_, Some((_, [inner]))) => converted(inner)?.modifiers.clone(),
+                (Expr::Cast(cast), _) => converted(&cast.expr)?.modifiers.clone(),
+                _ => stored(expr)?.modifiers.clone(),
+            };
+            (*found.get_or_insert_with(|| own.clone()) == own).then_some(())?;
+        }
+        found.filter(|it| !it.is_empty())
+    }
+
+    fn is_rounded(&self, expr: &Expr) -> bool {
+        let (mut left, mut seen) = (vec![expr], HashSet::new());
+        while let Some(expr) = left.pop() {
+            let is_inexact = |part: &Expr| {
+                left.extend(self.behind(part, &mut seen).unwrap_or_default());
+                Ok(INEXACT.contains(&match part {
+                    Expr::AggregateFunction(call) => call.func.name(),
+                    Expr::WindowFunction(call) => call.fun.name(),
+                    _ => called(part).map_or("", |it| it.0),
+                }))
+            };
+            if expr.exists(is_inexact).unwrap_or(false) {
+                return true;
+            }
+        }
+        false
+    }
+}

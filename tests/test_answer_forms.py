@@ -1,0 +1,112 @@
+"""Answers keep their types, digits, nulls and order."""
+
+from decimal import Decimal
+
+import adbc_driver_flightsql.dbapi as adbc
+import psycopg
+import pytest
+
+from harness import flight
+
+TABLES = """
+CREATE TEMP TABLE scada (n int PRIMARY KEY, turbine text, kw float8);
+INSERT INTO scada VALUES (1, 'T1', 5), (2, 'T1', 7), (3, 'T2', NULL), (4, 'T3', 1);
+CREATE TEMP TABLE curves (model text PRIMARY KEY, kw float8[]);
+INSERT INTO curves VALUES ('V90', '{0, 500, 2000, 1800, 0}'), ('V91', '{3, 1, 2}'), ('V92', '{3, 1, 2}');
+CREATE TEMP TABLE prices (price numeric(6, 2), code varchar(3), seen timestamptz(0), at time(1));
+"""
+
+
+@pytest.fixture(scope="module")
+def both(shared_cluster, postgres):
+    with shared_cluster.connect() as ours, postgres.connect() as theirs:
+        for connection in ours, theirs:
+            connection.execute(TABLES)
+        yield ours, theirs
+
+
+def outcome(connection, sql, parameters=None):
+    try:
+        return connection.execute(sql, parameters).fetchall()
+    except psycopg.Error as error:
+        return error.sqlstate
+
+
+@pytest.mark.parametrize("call", ["lag(kw, {})", "lead(kw, {}, 0)", "lag(kw, {}, n)", "nth_value(kw, {})"])
+@pytest.mark.parametrize("number", ["%s", "%s::int", "(SELECT n FROM scada WHERE n = %s)"])
+def test_the_number_of_a_window_function_may_be_a_parameter_and_null(both, call, number):
+    sql = f"SELECT {call.format(number)} OVER (ORDER BY n) FROM scada ORDER BY n"
+    for value in 2, 1, None, 2:
+        ours, theirs = (it.execute(sql, [value]).fetchall() for it in both)
+        assert ours == theirs, value
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT percentile_cont(ARRAY[0.5, 0.75]) WITHIN GROUP (ORDER BY kw) FROM scada GROUP BY turbine ORDER BY turbine",
+        "SELECT percentile_disc(ARRAY[0.5]) WITHIN GROUP (ORDER BY turbine) FROM scada WHERE n > 9",
+        "SELECT array_agg(x / 2) FROM (SELECT unnest(kw) AS x FROM curves WHERE model = 'V90') points",
+        "SELECT unnest(kw) FROM curves WHERE model = 'V90' OFFSET 2 LIMIT 1",
+        "SELECT ARRAY(SELECT unnest(kw) FROM curves WHERE model > 'V90')",
+        "SELECT lag(x) OVER () FROM (SELECT unnest(kw) x FROM (SELECT kw FROM curves WHERE model = 'V90') c) points",
+        "SELECT array_agg(x) FROM (SELECT unnest(array_agg(kw ORDER BY n)) x FROM scada) points",
+        "SELECT array_agg(x) FROM (SELECT generate_series(n, 1, -1) x FROM scada JOIN curves ON n = 4 AND model = 'V90') s",
+        "SELECT ARRAY(SELECT unnest(kw) FROM curves WHERE model = 'V9' || n) FROM scada ORDER BY n",
+    ],
+)
+def test_arrays_and_their_elements_are_as_in_postgres(both, sql):
+    ours, theirs = (it.execute(sql).fetchall() for it in both)
+    assert ours == theirs
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT sum(1e308::float8) FROM scada",
+        "SELECT sum(3e38::real) FROM scada",
+        "SELECT sum(1e308::float8) OVER (ORDER BY n ROWS 1 PRECEDING) FROM scada",
+        "SELECT sum(kw * 'infinity'), sum('-infinity'::real) FROM scada",
+        "SELECT * FROM curves WHERE model = $1",
+        "EXPLAIN SELECT * FROM curves WHERE model = $1",
+    ],
+)
+def test_a_query_fails_where_postgres_does(both, sql):
+    ours, theirs = (outcome(it, sql) for it in both)
+    assert ours == theirs
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "TABLE prices",
+        "SELECT -price AS a, price + 1 AS b, upper(code), price::numeric(9, 1) AS c, 'a'::varchar(7), 1::numeric(3) FROM prices",
+        "WITH p AS (SELECT DISTINCT price, code FROM prices) SELECT price, code, max(n) FROM p, scada GROUP BY 1, 2",
+        "SELECT price, price AS other FROM prices UNION ALL SELECT price, 1.234 FROM prices",
+        "SELECT max(price), (SELECT code FROM prices) FROM prices",
+        "SELECT price::numeric, code::text, seen::timestamptz FROM prices",
+    ],
+)
+def test_a_table_that_is_made_from_a_query_keeps_the_scale_of_its_columns(both, query):
+    def types(connection):
+        connection.execute(f"DROP TABLE IF EXISTS more; CREATE TEMP TABLE more AS {query}")
+        shown = "SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 'more'::regclass"
+        return connection.execute(f"{shown} AND attnum > 0 ORDER BY attnum").fetchall()
+
+    ours, theirs = map(types, both)
+    assert ours == theirs
+
+
+def test_flight_changes_no_exact_numeric(shared_cluster):
+    long = Decimal("1234567890123.456789")
+    shared_cluster.sql("CREATE TABLE meters (kwh numeric(20, 6), wide numeric(50, 6), free numeric, price numeric(6, 2))")
+    shared_cluster.sql(f"INSERT INTO meters VALUES ({long}, {long}, {long}, 0.1), (NULL, NULL, NULL, 'NaN')")
+    with flight.connect(shared_cluster.node(1)) as connection, connection.cursor() as cursor:
+        cursor.execute("SELECT kwh, wide, price, price / 3, avg(free) OVER () FROM meters ORDER BY kwh")
+        first, second = cursor.fetchall()
+        assert first == (long, long, 0.1, 1 / 30, float(long))
+        assert repr(second[:3]) == "(None, None, nan)"
+        for inexact in "free", "sum(kwh)", "ARRAY[kwh]", "9007199254740993.0", "1e400":
+            with pytest.raises((adbc.Error, OSError, ValueError), match="22003"):
+                cursor.execute(f"SELECT {inexact} FROM meters")
+                cursor.fetchall()
