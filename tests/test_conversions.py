@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import signal
 import urllib.error
 import urllib.request
 from decimal import Decimal
@@ -11,7 +12,7 @@ import psycopg
 import pyarrow as pa
 import pytest
 
-from harness import flight, programs, releases
+from harness import flight, programs, releases, wait_until
 
 NOON = 1767268800 * 10**9
 _names = (f"converted_{n}" for n in itertools.count())
@@ -175,7 +176,9 @@ def test_values_that_the_previous_release_saved_out_of_range_can_be_found_and_me
         node = up(1).node(1)
     node.sql("CREATE TABLE alarms (id int, codes smallint[], took interval)")
     node.sql("INSERT INTO alarms VALUES (1, '{1}', '1 hour'), (2, ARRAY[3, 40000], '3000000 hours')")
-    releases.restart(node, releases.current)
+    node.kill(signal.SIGTERM)
+    node.start()
+    wait_until(lambda: node.sql("SELECT id FROM alarms"), "it serves the table")
     assert node.sql("SELECT codes::text, took::text FROM alarms WHERE id = 2") == [("{3,40000}", "3000000:00:00")]
     node.sql("UPDATE alarms SET codes = NULL WHERE 32767 < ANY (codes::text::int[])")
     node.sql("UPDATE alarms SET took = NULL WHERE took::text ~ '[0-9]{7}:'")

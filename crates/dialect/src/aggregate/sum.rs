@@ -16,8 +16,6 @@ use datafusion::common::Result;
 use datafusion::logical_expr::function::AccumulatorArgs;
 use serde::{Deserialize, Serialize};
 use trefoil_exact::{Sum, quotient};
-use trefoil_model::ErrorKind;
-use trefoil_sql::failure::into_datafusion;
 
 use super::fold::{Accumulators, Fold};
 use super::function::Definition;
@@ -104,17 +102,12 @@ impl Fold for Doubles {
     }
 
     fn finish(&self, states: &mut [Self::State]) -> Result<ArrayRef> {
-        let overflow =
-            || into_datafusion(ErrorKind::NumberOutOfRange.error("value out of range: overflow"));
         let results = states.iter().map(|(count, sum)| match (count, self.0) {
-            (0, _) => Ok(None),
-            (_, Total::Sum) => match sum.value() {
-                total if total.is_infinite() && sum.mean(*count).is_finite() => Err(overflow()),
-                total => Ok(Some(total)),
-            },
-            (_, Total::Mean) => Ok(Some(sum.mean(*count))),
+            (0, _) => None,
+            (_, Total::Sum) => Some(sum.value()),
+            (_, Total::Mean) => Some(sum.mean(*count)),
         });
-        Ok(Arc::new(results.collect::<Result<Float64Array>>()?))
+        Ok(Arc::new(results.collect::<Float64Array>()))
     }
 
     #[inline]

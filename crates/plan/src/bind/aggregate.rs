@@ -122,16 +122,7 @@ impl Binder<'_> {
             return Err(refusal(what, "Call it in the outer query, in a subquery in FROM."));
         }
         let column = self.gather(call)?;
-        self.as_result(column, result)
-    }
-
-    /// An aggregate's column in the type of its [result](Bound::result).
-    pub(super) fn as_result(&self, column: Expr, result: Option<DataType>) -> Result<Expr> {
-        match result {
-            // Arrow's cast would make a sum that is out of range infinite.
-            Some(DataType::Float32) => self.convert(column, &DataType::Float32),
-            other => Ok(other.into_iter().fold(column, cast)),
-        }
+        Ok(result.into_iter().fold(column, cast))
     }
 
     /// The column that will hold a call's results.
