@@ -44,7 +44,8 @@ pub fn rewrite(
             Some(wanted) => when(wanted, position).end()?,
             None => position,
         };
-    let is_unknown = |part: &Expr| Ok(matches!(part, Expr::Placeholder(_) | Expr::ScalarSubquery(_)));
+    let is_unknown =
+        |part: &Expr| Ok(matches!(part, Expr::Placeholder(_) | Expr::ScalarSubquery(_)));
     let count = || match args.get(1).map(|n| constant(n)?.cast_to(&DataType::Int64).ok()) {
         // The binder has seen to a null. A plan with a number that is still unknown is only described.
         None | Some(Some(ScalarValue::Int64(None))) => Ok(1),

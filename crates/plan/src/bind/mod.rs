@@ -90,6 +90,8 @@ pub(super) fn bind(
         aggregate_part: planner.aggregate_part(),
         raw_time: None,
         stored_texts: HashMap::new(),
+        has_modifiers: false,
+        unmodified: HashSet::new(),
         bound: Vec::new(),
         subquery_name: String::new(),
         size: 0,
@@ -138,6 +140,10 @@ struct Binder<'a> {
     raw_time: Option<trefoil_model::TimeRange>,
     /// Casts of columns to text, each with the stored column that holds that text.
     stored_texts: HashMap<Expr, Column>,
+    /// Whether a column so far has a type such as `numeric(10, 2)`.
+    has_modifiers: bool,
+    /// The outputs whose casts do nothing but take such modifiers off.
+    unmodified: HashSet<Expr>,
     /// Bound expressions that stand in syntax trees: see [`Binder::embed`].
     bound: Vec<Expr>,
     /// The name of the column of the last subquery that was used as a value.

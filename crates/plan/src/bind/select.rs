@@ -152,11 +152,11 @@ impl Binder<'_> {
                     ));
                 }
                 ast::SelectItem::UnnamedExpr(syntax) => {
-                    let expr = self.expression(syntax)?;
+                    let expr = self.select_item(syntax)?;
                     outputs.push(Named { name: names::of(syntax, &self.subquery_name), expr });
                 }
                 ast::SelectItem::ExprWithAlias { expr, alias } => {
-                    outputs.push(Named { name: folded(alias), expr: self.expression(expr)? });
+                    outputs.push(Named { name: folded(alias), expr: self.select_item(expr)? });
                 }
                 ast::SelectItem::Wildcard(options) if is_plain(options) => {
                     outputs.extend(self.level().scope.columns.iter().cloned());
@@ -182,6 +182,20 @@ impl Binder<'_> {
             }
         }
         Ok(outputs)
+    }
+
+    fn select_item(&mut self, syntax: &ast::Expr) -> Result<Expr> {
+        let expr = self.expression(syntax)?;
+        let is_modified = matches!(trefoil_dialect::called(&expr), Some(("modified", _)));
+        self.has_modifiers |= is_modified;
+        if let ast::Expr::Cast { data_type, .. } = without_brackets(syntax)
+            && self.has_modifiers
+            && (is_modified || matches!(expr, Expr::Column(_) | Expr::ScalarSubquery(_)))
+            && !data_type.to_string().contains('(')
+        {
+            self.unmodified.insert(expr.clone());
+        }
+        Ok(expr)
     }
 
     /// The output column that an expression means, if it is a number.
@@ -238,6 +252,12 @@ impl Binder<'_> {
         let (mut exprs, mut made) = (Vec::new(), Vec::<(Expr, Expr)>::new());
         let mut add = |this: &mut Self, made: &mut Vec<(Expr, Expr)>, hint: &str, expr: Expr| {
             let (column, named) = match &expr {
+                // The cast is for `provenance` to see.
+                _ if this.unmodified.contains(&expr) => {
+                    let (column, _) = this.define(hint, expr.clone())?;
+                    let same = datafusion::logical_expr::cast(expr.clone(), this.type_of(&expr)?);
+                    (column.clone(), super::named(same, &column))
+                }
                 Expr::Column(column) if !exprs.contains(&expr) => (column.clone(), expr.clone()),
                 _ => this.define(hint, expr.clone())?,
             };

@@ -101,6 +101,7 @@ impl Binder<'_> {
         let (in_key, mut is_renamed) = (table.key(), false);
         for (at, name) in shown {
             let mut column = stored[at].clone();
+            self.has_modifiers |= table.converted(at).is_some_and(|it| !it.modifiers.is_empty());
             is_renamed |= name != column.name;
             if let Some(value) = self.converted(&table, at, column.clone().into())? {
                 let (new, definition) = self.define(&name, value)?;
