@@ -13,6 +13,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 
 use foldhash::HashSet;
 use parking_lot::{Mutex, RwLock};
@@ -22,6 +23,7 @@ use trefoil_model::{
 };
 
 use crate::audit::{check_all_bytes, check_rows};
+use crate::compaction::forget;
 use crate::compaction::policy::{self, Candidate, Situation};
 use crate::compaction::rewrite::Rewriter;
 use crate::compaction::roll::roll_up;
@@ -41,6 +43,8 @@ use crate::{Options, View, Write};
 
 /// The folder in which a replica is put together without an unfinished write.
 const TAKING_BACK: &str = "taking-back";
+/// How long a merge waits for applying to pause. It must give up, since an entry may be waiting for the merge.
+const PAUSE_PATIENCE: Duration = Duration::from_secs(1);
 
 /// How a replica writes its new files.
 #[derive(Clone, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
@@ -55,6 +59,8 @@ pub struct Arrangement {
 pub struct Replica {
     directory: Directory,
     options: Options,
+    /// Held while an entry is applied, and by whoever needs that none is.
+    applying: Mutex<()>,
     /// Shared only by those who sort a segment each.
     merging: RwLock<()>,
     /// The numbers of those segments.
@@ -235,6 +241,7 @@ impl Replica {
             arrangement: RwLock::new(arrangement.into()),
             defers_sorting: AtomicBool::default(),
             options,
+            applying: Mutex::default(),
             merging: RwLock::default(),
             sorting: Mutex::default(),
             flushing: Mutex::default(),
@@ -341,7 +348,7 @@ impl Replica {
         parts: &[EncodedRows],
     ) -> Result<bool> {
         self.directory.check_healthy()?;
-        let mut applier = self.applier.lock();
+        let (_applying, mut applier) = (self.applying.lock(), self.applier.lock());
         let mut version = self.version();
         let table = Arc::clone(&version.table);
         let is_text = |value: &usize| table.columns[table.values[*value]].ty == ColumnType::Text;
@@ -410,7 +417,7 @@ impl Replica {
         ends_at: Option<Stamp>,
     ) -> Result<()> {
         self.directory.check_healthy()?;
-        let mut applier = self.applier.lock();
+        let (_applying, mut applier) = (self.applying.lock(), self.applier.lock());
         let mut version = self.version();
         if position.index <= version.applied.position.index {
             return Ok(());
@@ -514,7 +521,7 @@ impl Replica {
     /// Applies an entry that deletes rows, at `stamp`.
     pub fn apply_delete(&self, position: LogPosition, stamp: Stamp, delete: &Delete) -> Result<()> {
         self.directory.check_healthy()?;
-        let mut applier = self.applier.lock();
+        let (_applying, mut applier) = (self.applying.lock(), self.applier.lock());
         let mut version = self.version();
         if position.index <= version.applied.position.index {
             return Ok(());
@@ -727,18 +734,44 @@ impl Replica {
     }
 
     /// Does one bounded piece of merging, re-sorting or rolling up, and says whether there was any to do.
-    /// Applying, flushing and scanning go on meanwhile.
+    /// Scanning goes on meanwhile, and so do applying and flushing unless series are forgotten.
     pub fn merge(&self) -> Result<bool> {
         self.directory.check_healthy()?;
         let _merging = self.merging.write();
+        if forget::is_due(&self.version(), &self.options)
+            && let Some(_no_entry) = self.applying.try_lock_for(PAUSE_PATIENCE)
+        {
+            return self.forget_unused_series().map(|()| true);
+        }
         // The memtable is not needed, and should not outlive its flush.
         let before = Version { memtable: Vec::new(), ..Version::clone(&*self.version().awake()?) };
         let situation = self.situation(&before);
         let Some(chosen) = situation.next_merge() else {
             let plan = self.next_rollup(&before, &situation);
+            if plan.is_none() && self.wants_merge() {
+                // New rows may have taken up the series that were to be forgotten.
+                let _no_commit = self.saved.lock();
+                self.reconsider_merging();
+            }
             return plan.map_or(Ok(false), |plan| self.roll_up(&before, &plan).map(|()| true));
         };
         self.rewrite(&before, &chosen).map(|()| true)
+    }
+
+    /// For whoever holds `applying` and `merging`.
+    fn forget_unused_series(&self) -> Result<()> {
+        let _flushing = self.flushing.lock();
+        self.flush_alone()?;
+        let before = self.version().awake()?;
+        let after = self.rewriter(&before, before.flushed.stamp).without_unused_series()?;
+        // It is left dormant, and the next write wakes it.
+        let mut dictionary = after.dictionary.clone();
+        after.series_file.iter().for_each(|file| dictionary.put_away(file));
+        self.commit(None, |version, applier| {
+            let (table, order) = (Arc::clone(&version.table), Arc::clone(&version.order));
+            *version = Version { table, order, dictionary: dictionary.clone(), ..after.clone() };
+            applier.into_iter().for_each(Applier::doze);
+        })
     }
 
     /// Sorts the most wanted of the segments that are in another order and that no other call has taken, and says
@@ -1003,14 +1036,16 @@ impl Replica {
         !segment.index.layout.sorts_like(&self.arrangement.read().layout)
     }
 
-    /// The answer does not depend on the memtable, so applying never changes it.
+    /// Applying never gives a reason to merge.
     fn reconsider_merging(&self) {
         let version = self.version();
         let situation = self.situation(&version);
         let next = situation.next_merge();
         let pays = next.as_ref().is_some_and(|inputs| situation.pays_for_itself(inputs));
         self.merge_pays.store(pays, Ordering::Relaxed);
-        let wants_merge = next.is_some() || self.next_rollup(&version, &situation).is_some();
+        let wants_merge = next.is_some()
+            || self.next_rollup(&version, &situation).is_some()
+            || forget::is_due(&version, &self.options);
         self.wants_merge.store(wants_merge, Ordering::Relaxed);
         self.wants_cheap_merge.store(situation.cheap_merge().is_some(), Ordering::Relaxed);
         self.merge_backlog.store(situation.backlog(), Ordering::Relaxed);

@@ -40,7 +40,7 @@ const IN_DEMAND: u64 = 2;
 const RECENT: Range<i64> = SPELL / 10..2 * SPELL;
 const MAX_INPUTS: usize = 128;
 /// A merge of up to this share of the largest segment is cheap enough to need no other reason.
-const CHEAP_SHARE: u64 = 64;
+pub const CHEAP_SHARE: u64 = 64;
 /// A segment below this share of the largest costs next to nothing to rewrite, and counts as that
 /// large.
 const TINY_SHARE: u64 = 4096;

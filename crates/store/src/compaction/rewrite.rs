@@ -242,10 +242,15 @@ impl<'a> Inputs<'a> {
     fn ranks(&self, ranking: &Ranking, time: TimeRange) -> Result<Ranks> {
         let mut present = vec![false; ranking.len()];
         memtable::for_each_series(&self.chunks, time, |some| present[some].fill(true));
+        let mut note = |id: u32| {
+            if let Some(id) = self.salvage.map_or(Some(id), |sources| sources.id_of_own(id)) {
+                present[id as usize] = true;
+            }
+        };
         for segment in self.segments {
-            match segment.data.for_each_series(|id| present[id as usize] = true) {
+            match segment.data.for_each_series(&mut note) {
                 Err(_) if self.salvage.is_some() => {
-                    present[..segment.data.index.series_bound as usize].fill(true)
+                    (0..segment.data.index.series_bound).for_each(&mut note)
                 }
                 outcome => outcome?,
             }

@@ -6,7 +6,7 @@
 //! here is read from a peer's files, the *donor*. A piece that nobody can read whole is halved, by
 //! time and by series in turn, until each part has a source or a single row is found to have none.
 //!
-//! All replicas apply the same log, so they give a series the same id. A donor that is further along
+//! A donor may number its series otherwise, so they are matched by their tags. One that is further along
 //! the log is read as it was at this replica's stamp. None of that is taken on trust: the result
 //! counts only if the whole replica then adds up to the digest that it kept while applying.
 
@@ -22,7 +22,7 @@ use crate::predicate::Predicate;
 use crate::replacements::WithReplacements;
 use crate::rowset::{RowSet, Visibility};
 use crate::segment::{Runs, Segment};
-use crate::series::Selection;
+use crate::series::{Dictionary, Renumbering, Selection};
 use crate::version::Version;
 
 /// What is wrong with a replica's segments and rollups.
@@ -75,7 +75,7 @@ fn is_corrupt(outcome: Result<()>) -> Result<bool> {
 
 /// Joins the ranges that overlap, and keeps those that include a damaged one. A donor cannot tell
 /// which of two overlapping segments a row was in, so they are written again together.
-fn damaged_times(mut segments: Vec<(TimeRange, bool)>) -> Vec<TimeRange> {
+pub fn damaged_times(mut segments: Vec<(TimeRange, bool)>) -> Vec<TimeRange> {
     segments.sort_by_key(|(time, _)| time.first);
     let mut joined: Vec<(TimeRange, bool)> = Vec::new();
     for (time, is_damaged) in segments {
@@ -98,7 +98,8 @@ fn load(staging: &Path) -> Result<Version> {
 
 /// A replica's own segments and its donors', in the order in which they are tried.
 pub struct Sources {
-    versions: Vec<Arc<Version>>,
+    /// Each with its ids for the series of the segments that are to be written.
+    versions: Vec<(Arc<Version>, Renumbering)>,
     /// The replica's own last flushed write. Every source is read as of this.
     stamp: Stamp,
 }
@@ -111,12 +112,28 @@ impl Sources {
         let donors = donors.iter().filter_map(|staging| open(staging.as_ref()).ok());
         let donors =
             donors.filter(|donor| donor.owner == own.owner && donor.flushed.stamp >= stamp);
-        Self { versions: [Arc::clone(own)].into_iter().chain(donors).collect(), stamp }
+        Self::of(&own.dictionary, stamp, [Arc::clone(own)].into_iter().chain(donors))
+    }
+
+    /// Versions that are awake, whose rows are wanted with the ids of a dictionary.
+    pub fn of(
+        dictionary: &Dictionary,
+        stamp: Stamp,
+        all: impl Iterator<Item = Arc<Version>>,
+    ) -> Self {
+        let with_ids =
+            |it: Arc<Version>| (Arc::clone(&it), Renumbering::between(dictionary, &it.dictionary));
+        Self { versions: all.map(with_ids).collect(), stamp }
+    }
+
+    /// The id that a series of the replica's own segments is given.
+    pub fn id_of_own(&self, id: u32) -> Option<u32> {
+        self.versions[0].1.ours(id)
     }
 
     /// The oldest snapshot that every source could still answer.
     pub fn horizon(&self) -> Stamp {
-        self.versions.iter().map(|version| version.horizon()).max().unwrap_or(Visibility::ALWAYS)
+        self.versions.iter().map(|it| it.0.horizon()).max().unwrap_or(Visibility::ALWAYS)
     }
 
     /// Adds the stored rows of some series in some time, with their visibilities. It keeps within so many bytes as
@@ -131,12 +148,14 @@ impl Sources {
     ) -> Result<bool> {
         let (mut rows, mut pieces) = (out.rows.emptied(), vec![(series, time, true)]);
         while let Some((series, time, by_time)) = pieces.pop() {
-            let selection = Selection::of(self.versions[0].series(), series.to_vec());
-            let predicate =
-                Predicate { stamp: self.stamp, time, series: Some(selection), ..Predicate::ALL };
-            if let Some(version) = self.first_sound(&predicate, &mut rows)? {
+            if let Some((at, predicate)) = self.first_sound(series, time, &mut rows)? {
+                let (version, ids) = &self.versions[at];
                 let take = |rows: &RowSet| {
+                    let start = out.rows.len();
                     append_as_of(self.stamp, rows, &mut out.rows);
+                    for id in &mut out.rows.series[start..] {
+                        *id = ids.ours(*id).expect("only such series are read");
+                    }
                     Ok(out.bytes() <= most_bytes || drain(out)?)
                 };
                 if !read_stored(version, &predicate, &mut rows, take)? {
@@ -159,11 +178,19 @@ impl Sources {
         Ok(true)
     }
 
-    /// The first source that can read all of some rows. It keeps none, since they may be too many.
-    fn first_sound(&self, predicate: &Predicate, rows: &mut RowSet) -> Result<Option<&Version>> {
-        for version in &self.versions {
-            if !is_corrupt(read_stored(version, predicate, rows, |_| Ok(true)).map(drop))? {
-                return Ok(Some(version));
+    /// The first source that can read all of some rows, and how it finds them. It keeps none, since they may be too many.
+    fn first_sound(
+        &self,
+        series: &[u32],
+        time: TimeRange,
+        rows: &mut RowSet,
+    ) -> Result<Option<(usize, Predicate)>> {
+        for (at, (version, ids)) in self.versions.iter().enumerate() {
+            let theirs = series.iter().filter_map(|&id| ids.theirs(id)).collect();
+            let series = Some(Selection::of(version.series(), theirs));
+            let predicate = Predicate { stamp: self.stamp, time, series, ..Predicate::ALL };
+            if !is_corrupt(read_stored(version, &predicate, rows, |_| Ok(true)).map(drop))? {
+                return Ok(Some((at, predicate)));
             }
         }
         Ok(None)

@@ -25,7 +25,7 @@ const STEP: usize = 1024;
 
 impl TagValues {
     /// One that is not listed never is again, since a dictionary only grows.
-    fn is_listed(&self) -> bool {
+    pub(super) fn is_listed(&self) -> bool {
         are_few(self.values.len(), self.text_bytes)
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! Each distinct value of a tag has a *code*, and a series is one code for each tag. Both are
 //! numbered as they first appear and never change, so the dictionary only grows and every view can
-//! share it: a series that is newer than a view simply has no rows there.
+//! share it: a series that is newer than a view simply has no rows there. To [forget](crate::compaction::forget) series,
+//! a replica makes a new dictionary.
 //!
 //! A query over many days reads a dictionary for each, and needs little of it. So one that is read from its [file](stored) has
 //! only the codes. Each of its indexes is made when it is first used, and is kept up from then on.
@@ -15,6 +16,7 @@ mod listing;
 mod outline;
 mod posting;
 mod ranking;
+mod renumbering;
 mod selection;
 mod stems;
 mod stored;
@@ -37,6 +39,7 @@ use outline::{Outline, Run};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use posting::Posting;
 pub use ranking::Ranking;
+pub use renumbering::Renumbering;
 pub use selection::{ListedSelection, SelectedRanks, Selection};
 use stems::{Stems, UNKNOWN};
 use trefoil_exact::Digest;

@@ -6,6 +6,7 @@ mod concurrency;
 mod corrections;
 mod damage;
 mod exports;
+mod forgetting;
 mod fuzz;
 mod groupings;
 mod histories;

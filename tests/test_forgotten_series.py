@@ -1,0 +1,35 @@
+"""The keys of deleted rows give their room back."""
+
+import psycopg
+import pytest
+
+from harness import eventually, wait_until
+
+
+def test_a_table_that_was_emptied_takes_new_keys_again(small):
+    small.sql("CREATE TABLE jobs (id text PRIMARY KEY, v int)")
+    small.sql("INSERT INTO jobs VALUES ('stays', 0)")
+
+    def load(number):
+        small.sql(f"INSERT INTO jobs SELECT repeat(md5('{number} ' || n), 8), 1 FROM generate_series(1, 50000) n")
+
+    with pytest.raises(psycopg.errors.OutOfMemory, match="no room for more series"):
+        for number in range(10):
+            load(number)
+            small.sql("DELETE FROM jobs WHERE id < 'g'")
+
+    # Snapshots see the deleted rows for ten minutes, or until a reboot.
+    small.sql("CHECKPOINT")
+    small.node(1).kill()
+    small.node(1).forget_mark()
+    small.node(1).start()
+
+    def has_forgotten():
+        small.sql("UPDATE jobs SET v = v + 1")
+        small.sql("CHECKPOINT")
+        return [replica.series for replica in small.replicas("jobs")] == [1]
+
+    wait_until(has_forgotten, "only one series is left")
+    load(number)
+    assert eventually(lambda: small.sql("SELECT count(*), max(id) FROM jobs")) == [(50_001, "stays")]
+    small.verify()
