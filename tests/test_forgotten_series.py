@@ -1,9 +1,11 @@
 """The keys of deleted rows give their room back."""
 
+import time
+
 import psycopg
 import pytest
 
-from harness import eventually, wait_until
+from harness import eventually, faketime, wait_until
 
 
 def test_a_table_that_was_emptied_takes_new_keys_again(small):
@@ -18,11 +20,13 @@ def test_a_table_that_was_emptied_takes_new_keys_again(small):
             load(number)
             small.sql("DELETE FROM jobs WHERE id < 'g'")
 
-    # Snapshots see the deleted rows for ten minutes, or until a reboot.
+    # Snapshots see the deleted rows for a quarter of an hour. Stamps count an outage only if it is short.
     small.sql("CHECKPOINT")
-    small.node(1).kill()
-    small.node(1).forget_mark()
-    small.node(1).start()
+    for minutes in range(4, 24, 4):
+        small.node(1).kill()
+        small.node(1).start(env=faketime.env(f"+{minutes}m"))
+        wait_until(lambda: small.value("SELECT extract(epoch FROM now())") > time.time() + 60 * minutes - 30, "the time has moved")
+        eventually(lambda: small.sql(f"COMMENT ON TABLE jobs IS 'after {minutes} minutes'"))
 
     def has_forgotten():
         small.sql("UPDATE jobs SET v = v + 1")

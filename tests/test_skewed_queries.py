@@ -1,9 +1,12 @@
 """A query over few bytes takes a node's memory and threads only within limits, however uneven its rows are."""
 
+import contextlib
+
 import psycopg
 import pytest
 
 from harness import container
+from harness.cluster import stats_in
 
 
 def load_notes(cluster, rows, longest):
@@ -52,3 +55,23 @@ def test_a_cached_plan_leaves_slow_statistics_to_a_worker(up):
     before = seconds_of_the_node()
     assert len(cluster.sql(query)) == 9001
     assert seconds_of_the_node() - before < 2
+
+
+def test_a_chart_with_many_statistics_leaves_the_threads_of_clients_free(up):
+    cluster = up(1, threads=2, memory="1GiB", query_memory="153MiB")
+    cluster.sql("CREATE TABLE r (time timestamptz, turbine int, sensor int, v float8, PRIMARY KEY (time, turbine, sensor))")
+    cluster.sql("""
+        INSERT INTO r SELECT timestamptz '2026-01-01' + i / 100 * interval '1 second', i % 100 / 2, i % 2, sqrt(i + 0.1::float8)
+        FROM generate_series(0, 179999) i""")
+    calls = ", ".join(f"corr(v, v * 1.{i}1)" for i in range(130))
+
+    def seconds_of_the_threads_that_serve_clients():
+        stats = [stat for stat in stats_in(f"/proc/{cluster.node(1).pid}/task") if "(query)" in stat]
+        return sum(int(ticks) for stat in stats for ticks in stat.split()[13:15]) / 100
+
+    # Those threads notice the time-out, so they must be free for it.
+    before = seconds_of_the_threads_that_serve_clients()
+    with cluster.connect(options="-c statement_timeout=8s") as connection:
+        with contextlib.suppress(psycopg.errors.QueryCanceled, psycopg.errors.OutOfMemory):
+            connection.execute(f"SELECT time_bucket('1 second', time), turbine, {calls} FROM r GROUP BY 1, 2 ORDER BY 3 LIMIT 1")
+    assert seconds_of_the_threads_that_serve_clients() - before < 3

@@ -11,12 +11,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
-use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{DataFusionError, ScalarValue};
 use datafusion::execution::TaskContext;
 use datafusion::logical_expr::expr_rewriter::unnormalize_cols;
 use datafusion::logical_expr::{Expr, LogicalPlan, Projection, lit};
 use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::aggregates::AggregateExec;
 use futures::future::{OptionFuture, try_join_all};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
@@ -602,11 +603,25 @@ fn with_key_to_draws(plan: &LogicalPlan) -> Option<(LogicalPlan, Vec<usize>)> {
     Some((LogicalPlan::Projection(Projection::try_new(outputs, input.clone()).ok()?), key))
 }
 
+/// Whether operators may keep many states of the rows that are scanned. They finish those without a pause, in which
+/// their thread notices no time-out.
+fn groups_many_rows(attempt: &Attempt) -> bool {
+    let rows = attempt.routes.iter().map(|route| route.rows).fold(0, u64::saturating_add);
+    let has_many = |it: &AggregateExec| {
+        !it.group_expr().is_empty()
+            && rows.saturating_mul(it.aggr_expr().len() as u64) > FEW_GROUPS as u64
+    };
+    attempt.plan.exists(|node| Ok(node.downcast_ref().is_some_and(has_many))).unwrap_or(true)
+}
+
 fn start(attempt: &Attempt, execution: &Execution, groups: usize) -> Batches {
     let (plan, task) = (attempt.plan.clone(), attempt.task.clone());
     let batches = stream::once(async move { coded::execute_all(&plan, task) }).try_flatten();
     let mut batches = batches.map_err(from_datafusion).boxed();
-    if attempt.class == Class::Panel && groups <= FEW_GROUPS {
+    if attempt.class == Class::Panel
+        && groups <= FEW_GROUPS
+        && (groups > 0 || !groups_many_rows(attempt))
+    {
         return batches;
     }
     pools::produce_whole(execution.pools.handle(attempt.class), |output| async move {
