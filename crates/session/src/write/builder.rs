@@ -262,6 +262,7 @@ pub(super) struct RowsBuilder {
     width: usize,
     rules: Option<Arc<Rules>>,
     row_bytes: usize,
+    made_bytes: usize,
     times: Vec<i64>,
     pub rounded_off: RoundedOff,
     /// The text of the last of `times`.
@@ -280,10 +281,7 @@ impl RowsBuilder {
         style: TimeStyle,
     ) -> Self {
         let implied = rules.as_ref().map_or(Vec::new(), |it| it.implied(given));
-        let implied_bytes =
-            rules.iter().flat_map(|it| implied.iter().map(|&at| it.default_bytes(at)));
-        let (row_bytes, columns) =
-            (table.row_bytes() + implied_bytes.sum::<usize>(), [given, &implied].concat());
+        let (row_bytes, columns) = (table.row_bytes(), [given, &implied].concat());
         let tag = |&column: &usize| TagBuilder {
             ty: table.columns[column].ty,
             column: TagColumn::default(),
@@ -299,6 +297,7 @@ impl RowsBuilder {
             width: given.len(),
             rules,
             row_bytes,
+            made_bytes: 0,
             times: Vec::new(),
             rounded_off: RoundedOff::default(),
             time_above: Vec::new(),
@@ -356,10 +355,15 @@ impl RowsBuilder {
         }
     }
 
-    /// About the memory that the rows take, apart from the bytes of their text.
-    pub fn fixed_bytes(&self) -> usize {
+    /// About the memory that the rows take in a replica.
+    pub fn bytes(&self) -> usize {
         let distinct: usize = self.tags.iter().map(|tag| tag.column.dictionary.len()).sum();
-        self.times.len() * self.row_bytes + distinct * DISTINCT_TAG_BYTES
+        self.times.len() * self.row_bytes + distinct * DISTINCT_TAG_BYTES + self.made_bytes
+    }
+
+    /// The memory of the rows' texts and defaults, which may be any number of times what was sent.
+    pub fn made_bytes(&self) -> usize {
+        self.made_bytes
     }
 
     /// One for the same columns, with no rows.
@@ -434,8 +438,22 @@ impl RowsBuilder {
     fn store(&mut self, position: usize, field: Field) -> Result<()> {
         match self.targets[position].1 {
             ColumnRole::Time => self.push_time(field),
-            ColumnRole::Tag(tag) => self.tags[tag].push(field),
+            ColumnRole::Tag(tag) => {
+                let tag = &mut self.tags[tag];
+                let distinct = tag.column.dictionary.len();
+                tag.push(field)?;
+                self.made_bytes += tag.column.dictionary.get(distinct).map_or(0, Tag::text_bytes);
+                Ok(())
+            }
             ColumnRole::Value(value) => {
+                if let Field::Text(text) | Field::Binary(text) = field
+                    && matches!(self.values[value], Some(ArrayBuilder::Text(_)))
+                {
+                    self.made_bytes += text.len();
+                }
+                if position >= self.width {
+                    self.made_bytes += size_of::<u64>();
+                }
                 self.values[value].as_mut().expect("every target has a builder").push(field)
             }
         }

@@ -16,8 +16,8 @@ use super::{BATCH_BYTES, Load, Numbering, copied_columns};
 /// Bytes are gathered until there are this many, so that clients may send a line at a time.
 const CHUNK_BYTES: usize = 256 << 10;
 const MAX_ROW_BYTES: usize = 16 << 20;
-/// The builder's size is looked at after so many rows.
-const ROWS_AT_ONCE: usize = 64;
+/// The most rows that are made before their memory is reserved.
+const UNRESERVED_BYTES: usize = 4 * CHUNK_BYTES;
 
 /// What a reader found at the start of its input.
 #[derive(Debug, PartialEq, Eq)]
@@ -71,7 +71,7 @@ impl Decoder {
     fn read_rows(&mut self, ended: bool, limit: usize) -> Result<bool> {
         let mut rest = self.pending.as_slice();
         while !rest.is_empty() {
-            if self.rows.is_multiple_of(ROWS_AT_ONCE) && self.builder.fixed_bytes() > limit {
+            if self.builder.bytes() > limit {
                 self.pending.drain(..self.pending.len() - rest.len());
                 return Ok(false);
             }
@@ -158,7 +158,7 @@ impl CopyIn {
             self.batch_bytes += piece.len();
             self.part_bytes += piece.len();
             self.chunk_bytes += piece.len();
-            let rows = self.decoder.builder.fixed_bytes().min(PART_BYTES);
+            let rows = self.decoder.builder.bytes().min(PART_BYTES);
             let is_first = self.part_bytes == self.batch_bytes;
             let held = if is_first { rows + self.decoder.pending.len() } else { 0 };
             self.load.reserve(held.max(self.batch_bytes)).await?;
@@ -205,11 +205,17 @@ impl CopyIn {
     /// Reads the rows that have come, and leaves the last of them in the builder.
     async fn read(&mut self, ended: bool) -> Result<()> {
         self.chunk_bytes = 0;
-        while !off_the_reactor(self.decoder.pending.len(), || self.decoder.read(ended, PART_BYTES))?
-        {
-            self.hand_on().await?;
+        loop {
+            let limit = PART_BYTES.min(self.decoder.builder.bytes() + UNRESERVED_BYTES);
+            if off_the_reactor(self.decoder.pending.len(), || self.decoder.read(ended, limit))? {
+                return Ok(());
+            }
+            let bytes = self.decoder.builder.bytes();
+            self.load.reserve(bytes.min(PART_BYTES)).await?;
+            if bytes > PART_BYTES {
+                self.hand_on().await?;
+            }
         }
-        Ok(())
     }
 
     async fn hand_on(&mut self) -> Result<()> {

@@ -149,9 +149,18 @@ impl Rules {
             .map_err(|error| ErrorKind::Internal.error(error.to_string()))
     }
 
-    /// The memory that a column's default takes in each row.
-    pub fn default_bytes(&self, column: usize) -> usize {
-        self.columns[column].default.heap_bytes()
+    /// Adds to the bytes of each row of an array how much longer its value is once it is stored.
+    pub fn add_growth(&self, column: usize, array: &ArrayRef, bytes: &mut Vec<usize>) {
+        if !self.converts(column) || self.table.columns[column].ty != ColumnType::Text {
+            return;
+        }
+        bytes.resize(array.len(), 0);
+        let from = Type::of(array.data_type()).unwrap_or_default();
+        // Errors are left for the conversion itself to report.
+        for (value, bytes) in Value::all_of(array).unwrap_or_default().iter().zip(bytes) {
+            let stored = self.stored(column, value, from).map_or(0, |it| it.heap_bytes());
+            *bytes += stored.saturating_sub(value.heap_bytes());
+        }
     }
 
     /// Passes what is stored for a field to `then`.

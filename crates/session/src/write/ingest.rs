@@ -184,12 +184,14 @@ impl Ingest {
     /// The next batch in slices, each with what it will take.
     fn slices(&self, batch: &RecordBatch) -> Result<Vec<(RecordBatch, usize)>> {
         assert_eq!(batch.num_columns(), self.columns.len(), "a batch has its stream's schema");
-        let Load { table, numbering, .. } = &self.load;
-        let slices = off_the_reactor(batch.num_rows(), || slices(batch, table, &self.columns))
-            .map_err(|(row, error)| {
-                let waiting: usize = self.waiting.iter().map(|it| it.0.num_rows()).sum();
-                numbering.locate(error, self.rows + waiting + row)
-            })?;
+        let Load { table, numbering, rules, .. } = &self.load;
+        let slices = off_the_reactor(batch.num_rows(), || {
+            slices(batch, table, &self.columns, rules.as_deref())
+        })
+        .map_err(|(row, error)| {
+            let waiting: usize = self.waiting.iter().map(|it| it.0.num_rows()).sum();
+            numbering.locate(error, self.rows + waiting + row)
+        })?;
         let overhead = table.columns.len() * ARRAY_BYTES;
         Ok(slices
             .into_iter()

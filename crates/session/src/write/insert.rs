@@ -32,6 +32,8 @@ const MAX_EXPRESSIONS: usize = 100_000;
 const MAX_EXPANSION: usize = 2 * BATCH_BYTES;
 /// Parameters that are no larger than this make rows that are not much larger than their text.
 const SHORT_BYTES: usize = 128;
+/// The most that is made before its memory is reserved.
+const UNRESERVED_BYTES: usize = 256 << 10;
 
 /// A short `INSERT` can make a long value, and put it in any number of rows.
 struct Expansion<'a> {
@@ -204,15 +206,39 @@ pub(super) async fn build(
     }
     expansion.add(load, copied).await?;
 
-    let mut uses = expressions.uses.iter();
-    let mut push = |cell: &Cell| match cell.plain_in(table, columns[cell.position]) {
-        Some(plain) => push_plain(builder, cell.position, plain, parameters),
-        None => builder
-            .push_array(cell.position, &results[*uses.next().expect("each expression was found")]),
-    };
-    off_the_reactor(values.bytes() + copied, || {
-        values.for_each(|cell| push(&cell).map_err(|error| load.numbering.locate(error, cell.row)))
-    })
+    // Defaults and conversions may make more still. The pass then stops to reserve, and the next skips what is done.
+    let (mut uses, mut done) = (expressions.uses.iter(), 0);
+    let (before, mut covered) = (builder.made_bytes(), values.bytes() + copied);
+    loop {
+        let (mut to_skip, mut has_stopped) = (done, false);
+        let push = |cell: Cell| {
+            if to_skip > 0 {
+                to_skip -= 1;
+                return Ok(());
+            } else if builder.made_bytes() - before > covered + UNRESERVED_BYTES {
+                has_stopped = true;
+                return Err(ErrorKind::Internal.error("the rows have outgrown their reservation"));
+            }
+            done += 1usize;
+            let pushed = match cell.plain_in(table, columns[cell.position]) {
+                Some(plain) => push_plain(builder, cell.position, plain, parameters),
+                None => {
+                    let place = *uses.next().expect("each expression was found");
+                    builder.push_array(cell.position, &results[place])
+                }
+            };
+            pushed.map_err(|error| load.numbering.locate(error, cell.row))
+        };
+        let outcome = off_the_reactor(covered, || values.for_each(push));
+        let lacking = (builder.made_bytes() - before).saturating_sub(covered);
+        if !has_stopped {
+            outcome?;
+            return expansion.add(load, lacking).await;
+        }
+        let more = covered.min(MAX_EXPANSION - expansion.bytes).max(lacking);
+        expansion.add(load, more).await?;
+        covered += more;
+    }
 }
 
 /// Whether every cell is a literal or a parameter, so that none depends on a snapshot.

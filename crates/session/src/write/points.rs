@@ -26,8 +26,9 @@ use super::{
 };
 use crate::Session;
 
-/// Memory is reserved for this many lines at a time.
+/// Memory is reserved for this many lines at a time, or for fewer that make this much text.
 const LINES_AT_ONCE: usize = 2048;
+const TEXT_AT_ONCE: usize = 1 << 20;
 /// A request is read again once its tables have grown. Another may have made one of them first, with other columns.
 const MOST_READINGS: usize = 3;
 
@@ -129,8 +130,10 @@ impl Session {
         let (mut memory, mut has_more) = (self.loads.reservation(), true);
         while has_more {
             has_more = off_the_reactor(text.len() / 8, || request.read_some())?;
-            let bytes: usize = request.targets.iter().map(|target| target.rows.fixed_bytes()).sum();
-            if bytes > max_row_bytes() {
+            let bytes: usize = request.targets.iter().map(|target| target.rows.bytes()).sum();
+            // Text that was sent as it is stored has the limit of the request.
+            let made: usize = request.targets.iter().map(|target| target.rows.made_bytes()).sum();
+            if bytes - made.min(text.len()) > max_row_bytes() {
                 let most = max_row_bytes() >> 20;
                 let message = format!("the request's rows take over {most} MiB in memory");
                 let error = ErrorKind::TooLarge.error(message);
@@ -159,13 +162,22 @@ fn worth_resending(error: Error) -> Error {
 impl Request<'_> {
     /// Says whether there may be more.
     fn read_some(&mut self) -> Result<bool> {
-        let mut point = Point::default();
+        let (mut point, mut made) = (Point::default(), 0);
         for _ in 0..LINES_AT_ONCE {
+            if made > TEXT_AT_ONCE {
+                break;
+            }
             let is_table = |name: &str| find_table(&self.snapshot, name).is_ok();
             let outcome = match self.parser.next(&mut point, &is_table) {
                 Ok(false) => return Ok(false),
                 Ok(true) => match self.target_of(&point) {
-                    Ok(at) => self.targets[at].push(&point, self.precision, self.parser.line),
+                    Ok(at) => {
+                        let target = &mut self.targets[at];
+                        let before = target.rows.made_bytes();
+                        let outcome = target.push(&point, self.precision, self.parser.line);
+                        made += target.rows.made_bytes() - before;
+                        outcome
+                    }
                     Err(error)
                         if matches!(
                             error.kind,

@@ -79,7 +79,7 @@ impl Repeat<'_> {
         if *bytes + more > self.limit {
             return Ok(None);
         }
-        *bytes += more;
+        let before = builder.made_bytes();
         let push = |cell: &Cell| {
             let pushed = match cell.literal().expect("a batch takes no expression") {
                 &Plain::Parameter(index) => match &arguments[index] {
@@ -91,6 +91,7 @@ impl Repeat<'_> {
             pushed.map_err(|error| load.numbering.locate(error, cell.row))
         };
         let pushed = self.cells.iter().try_for_each(push);
+        *bytes += more.max(builder.made_bytes() - before);
         if let Err(error) = pushed.and_then(|()| load.check_times(&builder.times()[*rows..], 0)) {
             (*is_whole, load.progress.lock().unfinished) = (false, Some(Tally::default()));
             return Err(error);

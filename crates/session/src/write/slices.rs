@@ -9,6 +9,7 @@ use arrow::datatypes::{ArrowNativeType, DataType};
 use trefoil_model::{Error, MAX_PART_BYTES, PART_BYTES, Table, Tag, row_too_large};
 
 use super::builder::in_column;
+use super::declared::Rules;
 
 /// Some consecutive rows, and about the memory that they will take.
 pub(super) type Slice = (Range<usize>, usize);
@@ -22,6 +23,29 @@ pub(super) fn slices(
     batch: &RecordBatch,
     table: &Table,
     columns: &[usize],
+    rules: Option<&Rules>,
+) -> Result<Vec<Slice>, (usize, Error)> {
+    let as_sent = cut(batch, table, columns, &[])?;
+    let Some(rules) = rules else { return Ok(as_sent) };
+    let mut slices = Vec::new();
+    for (Range { start, end }, _) in as_sent {
+        let (slice, mut growth) = (batch.slice(start, end - start), Vec::new());
+        for (array, &column) in slice.columns().iter().zip(columns) {
+            rules.add_growth(column, array, &mut growth);
+        }
+        let finer = cut(&slice, table, columns, &growth).map_err(|it| (start + it.0, it.1))?;
+        slices
+            .extend(finer.into_iter().map(|(at, bytes)| (start + at.start..start + at.end, bytes)));
+    }
+    Ok(slices)
+}
+
+/// The same, given how much each row grows as its values are converted, if any does.
+fn cut(
+    batch: &RecordBatch,
+    table: &Table,
+    columns: &[usize],
+    growth: &[usize],
 ) -> Result<Vec<Slice>, (usize, Error)> {
     let mut texts = Vec::new();
     for (array, column) in batch.columns().iter().zip(columns) {
@@ -31,13 +55,13 @@ pub(super) fn slices(
         }
     }
     let (rows, fixed) = (batch.num_rows(), table.row_bytes());
-    if texts.is_empty() && rows * fixed <= PART_BYTES {
+    if texts.is_empty() && growth.is_empty() && rows * fixed <= PART_BYTES {
         return Ok(vec![(0..rows, rows * fixed)]);
     }
 
     let (mut slices, mut start, mut bytes) = (Vec::new(), 0, 0);
     for row in 0..rows {
-        let mut own = fixed;
+        let mut own = fixed + growth.get(row).unwrap_or(&0);
         for (lengths, tag) in &texts {
             let length = lengths(row);
             if let Some(name) = tag {
