@@ -152,6 +152,7 @@ impl Catalog {
             self.trace_origins(stamp);
         }
         self.reconcile_aggregates(stamp);
+        self.condense_declarations(stamp);
         self.begin_version(stamp);
         Ok(())
     }

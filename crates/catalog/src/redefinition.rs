@@ -307,6 +307,8 @@ impl Catalog {
             }
         }
         Arc::make_mut(self.table_mut(id)?).redefine(stamp, after);
+        // One transaction may have thousands of edits.
+        self.condense_declarations(stamp);
         self.restore_unexpired(stamp);
         Ok(())
     }
@@ -330,7 +332,8 @@ impl TableEntry {
         }
         self.former_declarations.retain(|(until, _)| stamp.horizon() < *until);
         if before.declaration != self.table.declaration {
-            self.former_declarations.push((stamp, before.declaration.clone()));
+            self.former_declarations
+                .push((stamp, crate::FormerDeclaration::whole(&before.declaration).into()));
         }
     }
 }

@@ -124,7 +124,7 @@ pub struct TableEntry {
     pub columns_added: Vec<Stamp>,
     /// The declarations that it has lately had, oldest first, each with the stamp at which it was replaced.
     #[serde(default, deserialize_with = "since_15")]
-    pub former_declarations: Vec<(Stamp, Arc<trefoil_model::Declaration>)>,
+    pub former_declarations: Vec<(Stamp, Arc<crate::FormerDeclaration>)>,
     /// Where it has come from, if it is a materialized view.
     #[serde(default, deserialize_with = "since_15")]
     pub lineage: crate::Lineage,

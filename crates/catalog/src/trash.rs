@@ -239,8 +239,8 @@ impl TableEntry {
             0 => self.table.clone(),
             later => self.table.without_last_columns(later).into(),
         };
-        if let Some((_, former)) = self.former_declarations.iter().find(|it| stamp < it.0) {
-            Arc::make_mut(&mut table).declaration = former.clone();
+        if let Some(former) = self.former_declaration(stamp) {
+            Arc::make_mut(&mut table).declaration = former.into();
         }
         self.date_holdings(&mut table, stamp);
         match self.name_at(stamp).filter(|name| *name != table.name) {
@@ -278,7 +278,7 @@ impl TableEntry {
     }
 
     /// Whether it was dropped, and is only remembered so that older snapshots can be refused.
-    pub(crate) fn is_purged(&self) -> bool {
+    pub fn is_purged(&self) -> bool {
         self.dropped.is_some() && self.dropped <= self.trash.readable_from
     }
 

@@ -126,11 +126,14 @@ fn tables_behind(view: &Arc<Table>, catalog: &Catalog, stamp: Stamp) -> BTreeSet
 
 /// The recent snapshots at which a table's rights were `too_few`. It may have had rows and columns then that were removed before they grew.
 fn times_with(entry: &TableEntry, too_few: impl Fn(&Rights) -> bool) -> Vec<Range<Stamp>> {
-    let former = entry.former_declarations.iter().map(|(until, it)| (*until, it));
+    let mut all = vec![(Stamp(i64::MAX), &*entry.table.declaration.rights)];
+    for (until, former) in entry.former_declarations.iter().rev() {
+        all.push((*until, former.rights().unwrap_or(all[all.len() - 1].1)));
+    }
     let (mut times, mut from) = (Vec::<Range<Stamp>>::new(), Stamp(i64::MIN));
-    for (until, declaration) in former.chain([(Stamp(i64::MAX), &entry.table.declaration)]) {
+    for (until, rights) in all.into_iter().rev() {
         match times.last_mut() {
-            _ if from == until || !too_few(&declaration.rights) => {}
+            _ if from == until || !too_few(rights) => {}
             Some(last) if last.end == from => last.end = until,
             _ => times.push(from..until),
         }
@@ -144,7 +147,10 @@ fn last_replacements(catalog: &Catalog) -> BTreeMap<TableId, Stamp> {
     let mut next = Vec::from_iter(catalog.tables.values().filter_map(|entry| {
         let text = &entry.table.view()?.text;
         let differs = |kind: &TableKind| matches!(kind, TableKind::View(it) if it.text != *text);
-        Some((entry, entry.former_declarations.iter().rfind(|it| differs(&it.1.kind))?.0))
+        Some((
+            entry,
+            entry.former_declarations.iter().rfind(|it| it.1.kind().is_some_and(differs))?.0,
+        ))
     }));
     let mut replaced = BTreeMap::new();
     while let Some((entry, stamp)) = next.pop() {

@@ -10,6 +10,7 @@ pub(crate) mod copy;
 pub(crate) mod inventories;
 pub(crate) mod lapses;
 pub(crate) mod oracle;
+mod size;
 mod successors;
 pub(crate) mod term_check;
 mod timekeeper;

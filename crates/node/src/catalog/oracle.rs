@@ -484,6 +484,7 @@ impl LeaderTerm {
         let mut trial = Catalog::clone(&before);
         trial.apply(stamp, &change).map_err(LeaderError::Refused)?;
         trial.check_reunions(&before, stamp, &change).map_err(LeaderError::Refused)?;
+        super::size::check(&change, &before, &trial, stamp).map_err(LeaderError::Refused)?;
         self.commit(Command::Change(stamp, change)).await
     }
 

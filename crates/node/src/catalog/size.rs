@@ -1,0 +1,77 @@
+//! Refusing definitions that the nodes have no room for.
+//!
+//! Every node and worker holds all comments, defaults, policies and views' texts, and several copies at times.
+
+use postcard::experimental::serialized_size;
+use trefoil_catalog::{Catalog, Change, Redefinition, RestoreStep};
+use trefoil_model::{ErrorKind, Result, Stamp};
+use trefoil_resources::Budget;
+
+/// Declarations may take this share of the leader's budget, as they are encoded. With those that only earlier
+/// snapshots need, they may take twice that.
+const BUDGET_SHARE: u64 = 64;
+
+/// Fails if a change to definitions makes them larger than they may be. Whatever shortens one passes.
+pub(super) fn check(
+    change: &Change,
+    before: &Catalog,
+    after: &Catalog,
+    stamp: Stamp,
+) -> Result<()> {
+    if !defines(change) {
+        return Ok(());
+    }
+    let (most, new) = ((Budget::current().total() / BUDGET_SHARE) as usize, Size::of(after, stamp));
+    if new.all <= most {
+        return Ok(());
+    }
+    let old = Size::of(before, stamp);
+    if new.current < old.current
+        || new.current <= old.current.max(most) && new.all <= old.all.max(2 * most)
+    {
+        return Ok(());
+    }
+    Err(ErrorKind::TooLarge
+        .error(format!(
+            "the definitions of all tables and views would take over {} MiB, which is 1/{BUDGET_SHARE} of --memory",
+            most >> 20
+        ))
+        .with_hint(
+            "Shorten comments, drop views and purge the trash, or give the nodes more memory. What has \
+             been replaced counts for a quarter of an hour more.",
+        ))
+}
+
+fn defines(change: &Change) -> bool {
+    match change {
+        Change::Once(_, change) => defines(change),
+        Change::Together(changes) => changes.iter().any(defines),
+        Change::Redefine(changes) => changes.iter().any(|it| matches!(it, Redefinition::Edit(..))),
+        Change::CreateTable { .. }
+        | Change::AlterTable(..)
+        | Change::Restore(_, RestoreStep::Begin(_)) => true,
+        _ => false,
+    }
+}
+
+/// The bytes of a catalog's declarations, without and with those that only earlier snapshots need.
+struct Size {
+    current: usize,
+    all: usize,
+}
+
+impl Size {
+    fn of(catalog: &Catalog, stamp: Stamp) -> Self {
+        fn bytes(value: &impl serde::Serialize) -> usize {
+            serialized_size(value).expect("a catalog can be encoded")
+        }
+        let of_tables = |are_purged: bool| -> usize {
+            let those = catalog.tables.values().filter(|it| it.is_purged() == are_purged);
+            those.map(|it| bytes(&it.table.declaration)).sum()
+        };
+        let current = of_tables(false);
+        let former = catalog.tables.values().flat_map(|it| &it.former_declarations);
+        let former: usize = former.filter(|it| stamp.horizon() < it.0).map(bytes).sum();
+        Self { current, all: current + of_tables(true) + former }
+    }
+}

@@ -1,0 +1,31 @@
+"""Definitions take the catalog about the room of their text, and their sum has a limit."""
+
+import psycopg
+import pytest
+
+from harness import container
+
+
+def test_comments_on_a_wide_table_take_the_room_of_their_text(small):
+    small.sql(f"CREATE TABLE wide (time timestamptz PRIMARY KEY, {', '.join(f'c{i} float8' for i in range(250))})")
+    with small.connect() as connection:
+        for i in range(250):
+            connection.execute(f"COMMENT ON COLUMN wide.c{i} IS '{f'{i:4}' * 2000}'")
+    assert small.value("SELECT col_description('wide'::regclass, 251)") == " 249" * 2000
+    assert small.value("SELECT count(*) FROM wide") == 0
+    container.check_peaks(small)
+
+
+def test_definitions_beyond_the_nodes_room_are_refused_and_can_be_taken_back(small):
+    def create(number):
+        small.sql(f"CREATE OR REPLACE VIEW v{number} AS SELECT '{'x' * 200_000}' AS text")
+
+    small.sql("CREATE TABLE t (k int); CREATE USER ann; GRANT SELECT ON t TO ann")
+    with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="definitions of all tables and views"):
+        for number in range(50):
+            create(number)
+    assert small.value("SELECT length(text) FROM v0") == 200_000
+    small.sql("REVOKE SELECT ON t FROM ann")
+    small.sql("DROP VIEW v0, v1")
+    small.sql("PURGE TRASH")
+    create(number)
