@@ -11,7 +11,7 @@ from harness import container, eventually
 ROWS = 80_000
 #: It is stored with all its zeros.
 TINY = "1e-16383"
-DEFAULTS = "k int, " + ", ".join(f"c{at} text DEFAULT repeat('x', 1000)" for at in range(16))
+DEFAULTS = "k int, " + ", ".join(f"c{at} text DEFAULT '{'x' * 1000}'" for at in range(16))
 
 
 def copy(line):

@@ -297,7 +297,12 @@ impl Numeric {
     }
 
     pub(crate) fn heap_bytes(&self) -> usize {
-        if let Self::Finite(digits, _) = self { digits.bits() as usize / 3 } else { 0 }
+        // The zeros after the point count too, since they take room once it is written out.
+        if let Self::Finite(digits, scale) = self {
+            (digits.bits() as usize / 3).max(*scale as usize)
+        } else {
+            0
+        }
     }
 
     /// Bytes that sort as numbers do, and equal numbers by their scale.

@@ -9,11 +9,12 @@ use crate::function::check_size;
 use crate::{TimeStyle, Type, Value, Zone};
 
 pub(super) fn parse(text: &str, element: Type, style: TimeStyle) -> Result<Vec<Value<'static>>> {
-    let mut values = Vec::new();
+    let (mut values, mut bytes) = (Vec::new(), 0);
     for_each_element(text, |item| {
-        check_size(values.len() * size_of::<Value>())?;
-        values.push(item.map_or(Ok(Value::Null), |item| super::parse(item, element, style))?);
-        Ok(())
+        let value = item.map_or(Ok(Value::Null), |item| super::parse(item, element, style))?;
+        bytes += size_of::<Value>() + value.heap_bytes();
+        values.push(value);
+        check_size(bytes)
     })?;
     Ok(values)
 }

@@ -159,7 +159,8 @@ impl Rules {
         // Errors are left for the conversion itself to report.
         for (value, bytes) in Value::all_of(array).unwrap_or_default().iter().zip(bytes) {
             let stored = self.stored(column, value, from).map_or(0, |it| it.heap_bytes());
-            *bytes += stored.saturating_sub(value.heap_bytes());
+            let counted = if from.element().is_some() { 0 } else { value.heap_bytes() };
+            *bytes += stored.saturating_sub(counted);
         }
     }
 
@@ -269,14 +270,19 @@ fn array_from_binary(bytes: &[u8], element: Type) -> Result<Value<'static>> {
         _ => Err(ErrorKind::DatatypeMismatch
             .error(format!("a binary array's elements are not of type {element}"))),
     };
-    let mut values = Vec::new();
+    let (mut values, mut made) = (Vec::new(), 0);
     literal::elements(bytes, check, |item| {
-        values.push(match item.map(|it| from_binary(it, element)).transpose()? {
+        let value = values.push_mut(match item.map(|it| from_binary(it, element)).transpose()? {
             None => Value::Null,
             Some((value, read_as)) if read_as == element => value.owned(),
             Some((written, _)) => text::parse(written.text(), element, TimeStyle::UTC)?.owned(),
         });
-        Ok(())
+        made += value.heap_bytes();
+        if made > trefoil_model::MAX_PART_BYTES {
+            Err(trefoil_model::row_too_large())
+        } else {
+            Ok(())
+        }
     })?;
     Ok(Value::Array(values.into()))
 }
