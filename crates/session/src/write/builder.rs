@@ -446,10 +446,12 @@ impl RowsBuilder {
                 Ok(())
             }
             ColumnRole::Value(value) => {
-                if let Field::Text(text) | Field::Binary(text) = field
-                    && matches!(self.values[value], Some(ArrayBuilder::Text(_)))
-                {
-                    self.made_bytes += text.len();
+                if matches!(self.values[value], Some(ArrayBuilder::Text(_))) {
+                    self.made_bytes += match field {
+                        Field::Text(text) | Field::Binary(text) => text.len(),
+                        Field::Number(digits) => digits.len(),
+                        _ => 0,
+                    };
                 }
                 if position >= self.width {
                     self.made_bytes += size_of::<u64>();

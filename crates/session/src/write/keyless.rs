@@ -17,14 +17,18 @@ use super::Load;
 /// The time from one row to the next. Replicas cut their segments by time, and one window has room for 3e11 rows.
 const STEP_MICROS: i64 = 1000;
 const MOST_ROWS: u64 = 300_000_000_000;
-/// A name is not used for longer, so that a machine which is resumed from an old image repeats no key.
-const NAME_LIFE: Duration = Duration::from_secs(10);
+/// A name is not used after such a pause, so that a machine which is resumed from an old image repeats no key.
+const LONGEST_PAUSE: Duration = Duration::from_secs(10);
+/// Nor for more rows, so that they spread over the shards, and no name sees its numbers start over. Each name is a series.
+const NAME_ROWS: u64 = 1_000_000;
 const MAX_TABLES: usize = 10_000;
 
 /// This process, as the writer of one table.
 struct Writer {
     name: u64,
-    named: Stamp,
+    last_write: Stamp,
+    /// The number of the first row under that name.
+    first: u64,
     rows: u64,
 }
 
@@ -36,11 +40,17 @@ pub(super) fn reserve(table: TableId, rows: usize, now: Stamp) -> (u64, u64) {
     if writers.len() > MAX_TABLES {
         writers.clear();
     }
-    let fresh = |rows| Writer { name: rand::random::<u64>() ^ now.0 as u64, named: now, rows };
+    let fresh = |rows| Writer {
+        name: rand::random::<u64>() ^ now.0 as u64,
+        last_write: now,
+        first: rows,
+        rows,
+    };
     let writer = writers.entry(table).or_insert_with(|| fresh(0));
-    if writer.named.plus(NAME_LIFE) < now {
+    if writer.last_write.plus(LONGEST_PAUSE) < now || writer.rows - writer.first >= NAME_ROWS {
         *writer = fresh(writer.rows);
     }
+    writer.last_write = writer.last_write.max(now);
     writer.rows += rows as u64;
     (writer.name, writer.rows - rows as u64)
 }
@@ -77,5 +87,29 @@ impl Load {
         let update =
             || require_on(&self.snapshot.catalog, &self.client, &self.table, Privilege::Update);
         self.has_clients_keys() && !matches!(update(), Ok(None))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    /// How many names a thousand writes take.
+    fn names(table: u64, rows: usize, seconds_apart: i64) -> usize {
+        let write = |nth| reserve(TableId(table), rows, Stamp(nth * seconds_apart * 1_000_000)).0;
+        BTreeSet::from_iter((0..1000).map(write)).len()
+    }
+
+    #[test]
+    fn a_steady_writer_takes_one_series_for_a_million_rows() {
+        assert_eq!([names(u64::MAX, 1, 5), names(u64::MAX - 1, 5000, 5)], [1, 5]);
+    }
+
+    #[test]
+    #[should_panic(expected = "a series for each write")]
+    fn so_does_one_that_writes_once_a_minute() {
+        assert!(names(u64::MAX - 2, 1, 60) < 1000, "a series for each write");
     }
 }
