@@ -102,7 +102,7 @@ impl Binder<'_> {
             syntax.within_group,
             positional(syntax.arguments).as_deref(),
         ) {
-            let mut results = fractions.clone();
+            let (mut results, mut has_values) = (fractions.clone(), lit(true));
             for fraction in &mut results.elem {
                 if matches!(fraction, ast::Expr::Array(_)) {
                     return Err(refusal("fractions in several dimensions", "Give one list."));
@@ -110,9 +110,10 @@ impl Binder<'_> {
                 let arguments = &[ast::FunctionArg::Unnamed(fraction.clone().into())];
                 let result =
                     self.aggregate_call(&Call { name: syntax.name.clone(), arguments, ..*syntax })?;
+                has_values = result.clone().is_not_null();
                 *fraction = self.embed(result);
             }
-            return self.scalar(ast::Expr::Array(results));
+            return self.null_unless(has_values, self.scalar(ast::Expr::Array(results))?);
         }
         let Bound { call, result } = self.bind_aggregate(syntax)?;
         let call = Expr::AggregateFunction(call);
