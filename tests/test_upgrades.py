@@ -95,15 +95,20 @@ def test_both_releases_make_the_same_of_every_kind_of_change(cluster, leading):
     new = [third] if leading is previous else [second, third]
     for node in new:
         restart(node, current)
-    other = third if leading is previous else first
-    if cluster.catalog_leader() is other:
-        with other.paused():
-            asked = "SELECT 1 FROM system.nodes WHERE catalog_leader AND node <> %s"
-            wait_until(lambda: second.sql(asked, [other.number]), "the other release leads")
-        trefoil("status", "--wait", "--url", other.url)
+
+    def lead():
+        """A paused leader is replaced by either of the others."""
+        leader = cluster.catalog_leader()
+        if (leader in new) == (leading is current):
+            return True
+        asked = "SELECT 1 FROM system.nodes WHERE catalog_leader AND node <> %s"
+        with leader.paused():
+            wait_until(lambda: second.sql(asked, [leader.number]), "another leads")
+        trefoil("status", "--wait", "--url", leader.url)
 
     # Each statement goes once through either release.
     for schema, nodes in {"odd": [first, third], "even": [third, first]}.items():
+        wait_until(lead, "the wanted release leads")
         objects.create(nodes, schema)
         assert_catalogs_agree(cluster)
         for node in nodes:

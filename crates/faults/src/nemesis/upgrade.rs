@@ -28,8 +28,12 @@ impl Nemesis<'_> {
                 return Ok(());
             }
         }
+        let sql = "SELECT node FROM system.nodes WHERE format < newest_format";
+        let is_unfinished = async || Ok(self.ask(1, sql).await.is_some_and(|it| it.len() == last));
+        if !persist(self.patience, is_unfinished).await? {
+            return self.stuck("the cluster did not begin in an earlier format".into());
+        }
         let is_finished = async || {
-            let sql = "SELECT node FROM system.nodes WHERE format < newest_format";
             let is_accepted = self.ask(1, "FINISH UPGRADE").await.is_some();
             Ok(is_accepted && self.ask(1, sql).await.is_some_and(|behind| behind.is_empty()))
         };
