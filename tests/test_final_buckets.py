@@ -5,7 +5,7 @@ import time
 import psycopg
 import pytest
 
-from harness import trefoil, wait_until
+from harness import releases, trefoil, wait_until
 from test_http import post
 
 READINGS = "CREATE TABLE r (time timestamptz, turbine text, kw float8, PRIMARY KEY (time, turbine))"
@@ -183,3 +183,35 @@ def test_a_bucket_of_the_year_one_outlasts_a_refresh(db):
     run(db, READINGS, "INSERT INTO r VALUES ('0001-01-01 00:00Z', 'T1', 1), ('1960-01-01', 'T1', 2)")
     run(db, f"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS {query}", "REFRESH MATERIALIZED VIEW daily")
     assert rows(db, "SELECT total FROM daily") == [(1,), (2,)]
+
+
+def test_a_late_row_is_stored_in_a_window_that_outlasts_the_aggregates_retention(db):
+    create(db, options=", time_window = '3650 days'")
+    run(db, "SELECT add_retention_policy('daily', INTERVAL '3 days')", LATE)
+    before = rows(db)
+    expire(db)
+    run(db, "PURGE TRASH", "SELECT remove_retention_policy('daily')")
+    assert refreshed(db) == before
+
+
+def test_a_bucket_of_which_nothing_is_left_takes_rows_again(db):
+    run(db, f"{READINGS} WITH (time_window = '1 day')", LATE)
+    query = QUERY.format("'1 day', time")
+    db.execute(f"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous, retention = '3 days') AS {query}")
+    expire(db)
+    run(db, "PURGE TRASH", "ALTER TABLE r RESET (retention)", "SELECT remove_retention_policy('daily')")
+    assert_live(db)
+
+
+def test_an_aggregates_windows_that_expired_before_the_upgrade_come_back_with_their_buckets(up):
+    with releases.previous():
+        cluster = up(1, keep_free="0")
+    with cluster.connect() as db:
+        before = create(db, options=", time_window = '1 day'")
+        expire(db, "daily")
+        expire(db)
+    releases.restart(cluster.node(1), releases.current)
+    releases.finish_upgrade(cluster)
+    with cluster.connect() as db:
+        run(db, "PURGE TRASH OF r", "SELECT remove_retention_policy('daily')")
+        assert rows(db) == refreshed(db) == before

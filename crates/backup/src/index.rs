@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trefoil_catalog::User;
+use trefoil_catalog::{Original, User};
 use trefoil_model::{
     Content, ErrorKind, NodeId, Result, ShardMap, SnapshotId, Table, TimeRange, format,
 };
@@ -44,6 +44,9 @@ pub struct TableBackup {
     pub table: Arc<Table>,
     /// Its windows, oldest first.
     pub windows: Vec<WindowBackup>,
+    /// Lets a continuous aggregate and its table know each other, if they are restored apart.
+    #[serde(default)]
+    pub original: Option<Original>,
 }
 
 /// One window of a table.

@@ -39,7 +39,7 @@ mod users;
 mod watermarks;
 mod windows;
 
-pub use aggregates::{Footprint, Upkeep, bucket_is_final};
+pub use aggregates::{Footprint, Original, Upkeep, bucket_is_final};
 pub use assignment::{WEIGHED_KEYS, Weight, assign_keys};
 pub use audit::{AuditLog, Event, EventKind};
 pub use balance::balance;

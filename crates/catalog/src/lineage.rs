@@ -10,6 +10,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trefoil_model::{Stamp, TableId};
 
+use crate::aggregates::Restored;
 use crate::reunion::by_name;
 use crate::{Catalog, TableEntry};
 
@@ -23,6 +24,8 @@ pub struct Lineage {
     origins: BTreeSet<TableId>,
     /// The first id of the table that each of its sources last led to, by their positions. Since format 17.
     pub(crate) ties: BTreeMap<usize, TableId>,
+    /// If it has come from a backup, which any table may. Since format 17.
+    pub(crate) restored: Option<Restored>,
 }
 
 /// The first two are an `Option`, as format 15 has it.
@@ -30,7 +33,7 @@ pub struct Lineage {
 enum Stored {
     First,
     CopyOf(TableId),
-    Traced(Option<TableId>, BTreeSet<TableId>, BTreeMap<usize, TableId>),
+    Traced(Option<TableId>, BTreeSet<TableId>, BTreeMap<usize, TableId>, Option<Restored>),
 }
 
 impl From<Stored> for Lineage {
@@ -38,16 +41,18 @@ impl From<Stored> for Lineage {
         match stored {
             Stored::First => Self::default(),
             Stored::CopyOf(first) => Self { copy_of: Some(first), ..Self::default() },
-            Stored::Traced(copy_of, origins, ties) => Self { copy_of, origins, ties },
+            Stored::Traced(copy_of, origins, ties, restored) => {
+                Self { copy_of, origins, ties, restored }
+            }
         }
     }
 }
 
 impl From<Lineage> for Stored {
-    fn from(Lineage { copy_of, origins, ties }: Lineage) -> Self {
-        match origins.is_empty() && ties.is_empty() {
+    fn from(Lineage { copy_of, origins, ties, restored }: Lineage) -> Self {
+        match origins.is_empty() && ties.is_empty() && restored.is_none() {
             true => copy_of.map_or(Self::First, Self::CopyOf),
-            false => Self::Traced(copy_of, origins, ties),
+            false => Self::Traced(copy_of, origins, ties, restored),
         }
     }
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use trefoil_model::{Client, ErrorKind, Result, Secret, Stamp, Table};
 
-use crate::{Catalog, TableEntry, User};
+use crate::{Catalog, Original, TableEntry, User};
 
 /// How long unseen tables are kept after their restore, or their connection, was last heard from.
 pub const RESTORE_LEASE: Duration = Duration::from_secs(600);
@@ -36,6 +36,8 @@ pub enum RestoreStep {
     },
     /// Removes the tables, unless they are visible.
     Abandon,
+    /// Says when the backup was taken, and of which tables, once all their windows are open. Since format 17.
+    Trace(i64, Vec<Option<Original>>),
 }
 
 impl Catalog {
@@ -86,6 +88,7 @@ impl Catalog {
                 }
                 self.users = self.users.with_missing(users)?.into();
             }
+            RestoreStep::Trace(time, originals) => self.note_originals(request, *time, originals),
             RestoreStep::Abandon => self.tables.retain(|_, entry| !is_unfinished(entry)),
         }
         Ok(())

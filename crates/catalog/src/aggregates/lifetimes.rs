@@ -71,7 +71,7 @@ impl Life {
 
     fn fill(&mut self, bucket: i64) -> Option<()> {
         let (time, World { catalog, now, .. }) = (time_of(bucket), &self.world);
-        let (job, view) = (now.0 as u64, &catalog.tables[&VIEW].table);
+        let (job, view) = (now.0 as u64, &catalog.tables[&VIEW]);
         (self.aggregate().is_following && has(&catalog.retained_buckets(view, *now), bucket))
             .then_some(())?;
         if self.stored(bucket) == self.computed(bucket) || self.stored(bucket).is_empty() {

@@ -2,6 +2,7 @@
 //!
 //! The holdings are part of the aggregate's definition. So a backup has them, and a cached plan ends when they change.
 
+mod copies;
 #[cfg(test)]
 mod lifetimes;
 #[cfg(test)]
@@ -16,6 +17,8 @@ use trefoil_model::{
     TableKind, TimeRange, TimeSet,
 };
 
+pub use self::copies::Original;
+pub(crate) use self::copies::Restored;
 use crate::{Catalog, TableEntry};
 
 /// An hour, in microseconds.
@@ -109,21 +112,26 @@ impl Catalog {
     }
 
     /// An aggregate's final buckets that may be [revived](Upkeep::Revive), since its table has other windows for them.
-    pub fn replaced_buckets(&self, id: TableId, stamp: Stamp) -> TimeSet {
+    pub fn replaced_buckets(&self, id: TableId) -> TimeSet {
         let found = || {
-            let table = &self.tables.get(&id)?.table;
-            let aggregate = table.continuous().filter(|it| it.is_following)?;
-            let windows = self.tables.get(&aggregate.source?)?.live_times();
-            let replaced = aggregate.holdings.replaced_by(&windows);
-            Some(replaced.intersect(&self.retained_buckets(table, stamp)))
+            let entry = self.tables.get(&id)?;
+            let Continuous { holdings, source, .. } =
+                entry.table.continuous().filter(|it| it.is_following)?;
+            let raw = self.tables.get(&(*source)?)?;
+            let replaced = holdings.replaced_by(raw.id, &raw.live_times());
+            Some(replaced.without(&holdings.stored_in(&entry.trashed_times())))
         };
         self.has_format_17().then(found).flatten().unwrap_or_default()
     }
 
-    /// The buckets of an aggregate that are within its own retention.
-    pub fn retained_buckets(&self, aggregate: &Table, stamp: Stamp) -> TimeSet {
-        let time = TimeRange { last: i64::MAX, ..self.accepted_times(aggregate, stamp) };
-        aggregate.continuous().map(|it| it.holdings.buckets_within(time)).unwrap_or_default()
+    /// The buckets of an aggregate that are within its own retention, or were stored in a window that still is.
+    pub fn retained_buckets(&self, aggregate: &TableEntry, stamp: Stamp) -> TimeSet {
+        let Some(Continuous { holdings, .. }) = aggregate.table.continuous() else {
+            return TimeSet::default();
+        };
+        let time = TimeRange { last: i64::MAX, ..self.accepted_times(&aggregate.table, stamp) };
+        let oldest = TimeSet::from_iter(aggregate.window_at(time.first).map(|it| it.time));
+        holdings.buckets_within(time).iter().chain(holdings.to_renew_in(&oldest).iter()).collect()
     }
 
     /// Whether an aggregate keeps a window of its raw table from expiring.
@@ -152,7 +160,7 @@ impl Catalog {
     ) -> Option<&Table> {
         let needs = |&(view, holdings): &(&TableEntry, &Holdings)| {
             let buckets = holdings.buckets_of(&window.into());
-            let wanted = buckets.intersect(&self.retained_buckets(&view.table, stamp));
+            let wanted = buckets.intersect(&self.retained_buckets(view, stamp));
             let writable = self.accepted_times(&raw.table, stamp).into();
             !wanted.without(&holdings.settled().without(&writable)).is_empty()
         };
@@ -180,7 +188,10 @@ impl Catalog {
         match *step {
             Upkeep::Reopen(raw, ref times) => {
                 for id in Vec::from_iter(self.aggregates_of(raw).map(|it| it.0.id)) {
-                    self.change_aggregate(id, |_, it| it.holdings.reopen(stamp, times));
+                    self.change_aggregate(id, |this, it| match this.has_format_17() {
+                        true => it.holdings.reopen(stamp, times),
+                        false => it.holdings.reopen_until_17(stamp, times),
+                    });
                 }
             }
             Upkeep::Begin(id, job, time) => {
@@ -194,10 +205,12 @@ impl Catalog {
             Upkeep::Revive(id, read, ref buckets) => self.change_aggregate(id, |this, it| {
                 if let Some(raw) = it.source.and_then(|id| this.tables.get(&id))
                     && it.switched <= read
+                    && raw.check_readable(read).is_ok()
                 {
-                    let buckets = buckets.intersect(&this.replaced_buckets(id, stamp));
-                    it.holdings.thaw(stamp, &buckets.intersect(&raw.live_times()));
-                    it.holdings.reopen(stamp, &buckets);
+                    let buckets = buckets.intersect(&this.replaced_buckets(id));
+                    let expired = raw.as_of(read).live_times().without(&raw.live_times());
+                    let buckets = buckets.without(&it.holdings.buckets_of(&expired));
+                    it.holdings.revive(stamp, &buckets, &raw.live_times());
                 }
             }),
         }

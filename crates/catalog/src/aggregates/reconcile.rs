@@ -1,6 +1,6 @@
 //! Tells each aggregate's holdings, after every change, what has become of its windows and of its raw table's.
 
-use trefoil_model::{Continuous, Stamp, TimeRange, TimeSet};
+use trefoil_model::{Continuous, Holdings, Stamp, TimeRange, TimeSet};
 
 use crate::{Catalog, TableEntry};
 
@@ -9,7 +9,11 @@ impl TableEntry {
         self.windows.values().map(|it| it.time).collect()
     }
 
-    fn trashed_times(&self) -> TimeSet {
+    fn all_times(&self) -> TimeSet {
+        self.all_windows().map(|it| it.time).collect()
+    }
+
+    pub(super) fn trashed_times(&self) -> TimeSet {
         self.trash.expiries().map(|it| it.0).collect()
     }
 }
@@ -22,12 +26,20 @@ impl Catalog {
     }
 
     /// Runs once, as format 17 begins.
-    pub(crate) fn upgrade_aggregates(&mut self) {
-        self.change_aggregates(|this, _, aggregate| {
+    pub(crate) fn upgrade_aggregates(&mut self, stamp: Stamp) {
+        self.change_aggregates(|this, entry, aggregate| {
             let Some(raw) = aggregate.source.and_then(|id| this.tables.get(&id)) else { return };
             for (window, expired) in raw.trash.expiries() {
                 aggregate.holdings.upgrade(raw.id, window, expired);
             }
+            let (aside, purged) =
+                (raw.trashed_times(), this.expired_buckets(raw, &aggregate.holdings, stamp));
+            aggregate.holdings.upgrade_trashed(
+                stamp,
+                &entry.trashed_times(),
+                (raw.id, &aside),
+                &purged,
+            );
         });
     }
 
@@ -38,10 +50,15 @@ impl Catalog {
         }
     }
 
+    fn expired_buckets(&self, raw: &TableEntry, holdings: &Holdings, stamp: Stamp) -> TimeSet {
+        let last = self.accepted_times(&raw.table, stamp).first - 1;
+        holdings.buckets_within(TimeRange { last, ..TimeRange::default() })
+    }
+
     fn reconcile(&self, entry: &TableEntry, aggregate: &mut Continuous, stamp: Stamp) {
         if entry.restoring.is_some() {
             if entry.created == stamp {
-                self.take_in(entry, aggregate, stamp);
+                self.take_in(entry, aggregate);
             }
             return;
         }
@@ -58,23 +75,33 @@ impl Catalog {
         let trashed = entry.trashed_times();
         holdings.unshelve(stamp, &entry.live_times(), &trashed);
         let last = source.and_then(|id| self.tables.get(&id)).filter(|_| !is_another);
-        let expired = raw.filter(|_| !starts_over).map(|raw| {
-            let last = self.accepted_times(&raw.table, stamp).first - 1;
-            holdings.buckets_within(TimeRange { last, ..TimeRange::default() })
-        });
+        let expired =
+            raw.filter(|_| !starts_over).map(|raw| self.expired_buckets(raw, holdings, stamp));
         let left = last.map(|it| it.live_times()).unwrap_or_default();
-        holdings.lose_windows(stamp, *source, &left, &expired.unwrap_or_default());
+        let windows = raw.map(|it| it.live_times()).unwrap_or_default();
+        let former = source.unwrap_or(entry.id);
+        holdings.lose_windows(stamp, former, &left, &expired.unwrap_or_default(), &windows);
+        // A table that has been purged whole opens no other windows, and a backup may have its own.
         holdings.forget_purged(stamp, |id| {
-            let windows = self.tables.get(&id).into_iter().flat_map(|it| it.all_windows());
-            windows.map(|it| it.time).collect()
+            let table = self.tables.get(&id).filter(|it| !it.is_purged() && id != entry.id);
+            table.map_or_else(TimeSet::all, |it| it.all_times())
         });
+        let retained = TimeRange { last: i64::MAX, ..self.accepted_times(&entry.table, stamp) };
+        let kept = entry.all_times().iter().chain([retained]).collect();
+        holdings.forget_unstored(&holdings.buckets_of(&kept));
 
         if starts_over || *is_following != raw.is_some() {
             (*switched, *is_following) = (stamp, raw.is_some());
         }
         let Some(raw) = raw else { return };
-        *source = Some(raw.id);
-        let windows = raw.live_times();
+        if is_another {
+            for former in holdings.former_tables() {
+                let times = self.copied_times(aggregate, raw, former);
+                aggregate.holdings.hand_over(former, raw.id, &times);
+            }
+        }
+        aggregate.source = Some(raw.id);
+        let holdings = &mut aggregate.holdings;
         let returned = holdings.returned(raw.id, &windows);
         holdings.thaw(stamp, &returned);
         holdings.shelve(stamp, &trashed);
@@ -83,16 +110,13 @@ impl Catalog {
     }
 
     /// An aggregate from a backup may have another cluster's ids and stamps. Its buckets are known to come from
-    /// the table that is restored with it, or else from the one that it followed, if that is in this cluster.
-    fn take_in(&self, entry: &TableEntry, aggregate: &mut Continuous, stamp: Stamp) {
+    /// the table that is restored with it, and from [its copies](super::copies).
+    fn take_in(&self, entry: &TableEntry, aggregate: &mut Continuous) {
         let Continuous { holdings, source, switched, is_following, .. } = aggregate;
         let mut together = self.tables_of_restore(entry.request);
-        let followed = source.and_then(|id| self.tables.get(&id));
-        let followed = followed.filter(|it| (it.created..stamp).contains(switched));
-        *source =
-            together.find(|it| entry.table.reads(&it.table.name)).or(followed).map(|it| it.id);
+        *source = together.find(|it| entry.table.reads(&it.table.name)).map(|it| it.id);
         (*switched, *is_following) = Default::default();
-        holdings.forget_purged(stamp, |_| TimeSet::default());
+        holdings.forget_purged(entry.created, |_| TimeSet::default());
         holdings.forget_stamps_below(Stamp(i64::MAX));
     }
 
@@ -107,7 +131,7 @@ impl Catalog {
             let restored = raw.trash.restored_at(stamp).filter_map(|first| raw.windows.get(&first));
             let restored = restored.map(|it| it.time).collect();
             holdings.thaw(stamp, &restored);
-            holdings.reopen(stamp, &restored);
+            holdings.reopen_until_17(stamp, &restored);
         }
         let raw = self.raw_table_of(&entry.table, stamp).filter(|_| entry.dropped.is_none());
         let Some(raw) = raw else {
@@ -121,10 +145,10 @@ impl Catalog {
             (*source, *switched, *is_following) = (Some(raw.id), stamp, true);
             holdings.keep_former(stamp);
             holdings.follow_times(stamp, &windows);
-            holdings.reopen(stamp, &TimeSet::all());
+            holdings.reopen_until_17(stamp, &TimeSet::all());
         }
         let expired = entry.trash.expiries().filter(|it| it.1 == stamp);
-        holdings.reopen(stamp, &expired.map(|it| it.0).collect());
+        holdings.reopen_until_17(stamp, &expired.map(|it| it.0).collect());
         holdings.follow_times(stamp, &windows);
     }
 }

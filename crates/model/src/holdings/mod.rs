@@ -11,7 +11,7 @@
 //! A query reads the held buckets from the aggregate's partitions, and computes the others from the raw rows.
 //! Each step is a change of the catalog, and so has a stamp. A write to the raw table is logged only if its buckets
 //! were open at its own stamp. So the raw rows of a bucket that is held have not changed since its filling began.
-//! Whatever is stored for an open bucket means nothing, and the next filling deletes it.
+//! Whatever is stored for an open bucket is read only if it has no raw table, and the next filling deletes it.
 //!
 //! A final bucket is never filled. It is opened only when the very windows that it was computed from are back, or
 //! when others have been shown to give all its rows.
@@ -38,6 +38,14 @@ enum Bucket {
     Held,
     /// Stored and right, but in a window that is in the aggregate's trash. Since format 17.
     Shelved,
+    /// Open, but with the rows that were last stored, which count if its raw rows go. Since format 17.
+    Outdated,
+}
+
+impl Bucket {
+    fn is_open(self) -> bool {
+        matches!(self, Self::Open | Self::Outdated)
+    }
 }
 
 /// What has become of the raw table's windows.
@@ -47,7 +55,7 @@ enum Raw {
     Absent,
     /// They are lost for good, which makes their buckets final. Before format 17, they may be in the trash.
     Gone,
-    /// Their buckets are final, but this table still has them: in its trash, or it is not followed. Since format 17.
+    /// Their buckets are final, but they are this table's: in its trash, or it is not followed. Since format 17.
     Aside(TableId),
 }
 
@@ -96,6 +104,11 @@ impl Holdings {
     /// The buckets that are stored, and right.
     pub fn held(&self) -> TimeSet {
         self.buckets.times_where(|it| it.0 == Bucket::Held)
+    }
+
+    /// The buckets that are stored, though a write may have come since.
+    pub fn last_stored(&self) -> TimeSet {
+        self.buckets.times_where(|it| matches!(it.0, Bucket::Held | Bucket::Outdated))
     }
 
     /// The buckets that can no longer be computed, since some of their raw rows have expired.
@@ -160,7 +173,7 @@ impl Holdings {
     /// Whether a write to the raw rows of these times may have this stamp, by holdings that have every change below it.
     /// Being open now is not enough, since a query in between may have read a bucket as held.
     pub fn was_open_at(&self, times: &TimeSet, stamp: Stamp) -> bool {
-        let is_open = |(_, (state, since))| state == Bucket::Open && since < stamp;
+        let is_open = |(_, (state, since))| Bucket::is_open(state) && since < stamp;
         let are_open = |it: &TimeSet| it.iter().flat_map(|it| self.buckets.within(it)).all(is_open);
         let gone = || self.raw.times_where(|(raw, since)| raw.is_final() && since < stamp);
         self.remembers(stamp)
@@ -169,14 +182,14 @@ impl Holdings {
 
     /// Those of some times that must be [reopened](Self::reopen) before they are written.
     pub fn closed_among(&self, times: &TimeSet) -> TimeSet {
-        times.without(&self.buckets.times_where(|it| it.0 == Bucket::Open)).without(&self.finals())
+        times.without(&self.buckets.times_where(|it| it.0.is_open())).without(&self.finals())
     }
 
     /// Whether a write to its own partitions may have this stamp, given the one at which it was worked out. That
     /// keeps out the late writes of a job whose buckets another has taken over.
     pub fn may_store(&self, times: &TimeSet, read: Stamp, stamp: Stamp) -> bool {
         let is_free = |(state, since)| match state {
-            Bucket::Open => since < stamp,
+            Bucket::Open | Bucket::Outdated => since < stamp,
             Bucket::Filling(_) => since < read,
             Bucket::Held | Bucket::Shelved => false,
         };
@@ -187,14 +200,14 @@ impl Holdings {
 
     /// Whether a job still has some of its buckets, and no other job has had any of them.
     pub fn is_filled_by(&self, job: u64, time: TimeRange) -> bool {
-        let mut closed = self.buckets.within(time).filter(|it| it.1.0 != Bucket::Open).peekable();
+        let mut closed = self.buckets.within(time).filter(|it| !it.1.0.is_open()).peekable();
         closed.peek().is_some() && closed.all(|it| it.1.0 == Bucket::Filling(job))
     }
 
     /// Gives a job those buckets of some time that can be stored, and are not yet.
     pub fn begin(&mut self, stamp: Stamp, job: u64, time: TimeRange) {
         let buckets = self.buckets_within(time).without(&self.finals());
-        let is_wanted = |it| matches!(it, Bucket::Open | Bucket::Filling(_));
+        let is_wanted = |it| matches!(it, Bucket::Open | Bucket::Outdated | Bucket::Filling(_));
         self.step(stamp, &buckets, is_wanted, Bucket::Filling(job));
     }
 
@@ -205,12 +218,16 @@ impl Holdings {
 
     /// Opens the buckets of some times, but for final ones.
     pub fn reopen(&mut self, stamp: Stamp, times: &TimeSet) {
+        self.reopen_as(stamp, times, Bucket::Outdated);
+    }
+
+    fn reopen_as(&mut self, stamp: Stamp, times: &TimeSet, state: Bucket) {
         let mut buckets = self.buckets_of(times);
         if self.buckets.pieces() > MANY_PIECES {
             let pieces = self.buckets.within(TimeRange::default()).map(|it| it.0);
             buckets = pieces.filter(|&piece| times.iter().any(|it| it.overlaps(piece))).collect();
         }
-        self.step(stamp, &buckets.without(&self.finals()), |it| it != Bucket::Open, Bucket::Open);
+        self.step(stamp, &buckets.without(&self.finals()), |it| !it.is_open(), state);
     }
 
     fn step(&mut self, stamp: Stamp, buckets: &TimeSet, from: impl Fn(Bucket) -> bool, to: Bucket) {

@@ -42,7 +42,7 @@ impl Binder<'_> {
                 (part, Some(holdings)) => {
                     let (stored, computed) = match has_raw_table {
                         true => holdings.stored_and_computed(),
-                        false => (holdings.held(), none),
+                        false => (holdings.last_stored(), none),
                     };
                     (
                         stored.without(&part.map(|_| holdings.deletable()).unwrap_or_default()),

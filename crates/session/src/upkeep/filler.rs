@@ -85,6 +85,9 @@ impl Filler {
         while turn_began.elapsed() < turn
             && let Some(look) = self.look().await?
             && let Some(wanted) = wanted(&look.aggregate, &look.snapshot)
+            && let Snapshot { stamp, catalog } = &look.snapshot
+            && let wanted =
+                wanted.intersect(&catalog.retained_buckets(&catalog.tables[&self.id], *stamp))
             && let Some(time) = look.first_job(&wanted.intersect(&left.into()), windows)
         {
             let (job, began) = (Job { number: rand::random(), time }, Instant::now());
@@ -206,10 +209,9 @@ impl Look {
         &self.aggregate.continuous().expect("only aggregates are looked at").holdings.grid
     }
 
-    /// The first range of some buckets that the aggregate retains, as far as so many windows of the raw table reach.
+    /// The first range of some buckets, as far as so many windows of the raw table reach.
     pub fn first_job(&self, buckets: &TimeSet, windows: usize) -> Option<TimeRange> {
-        let retained = self.snapshot.catalog.retained_buckets(&self.aggregate, self.snapshot.stamp);
-        let time = buckets.intersect(&retained).iter().next()?;
+        let time = buckets.iter().next()?;
         let ends = self.raw.windows.values().map(|it| self.grid().bucket(it.time.last).last);
         let end = ends.filter(|&end| end >= time.first).take(windows).last()?;
         Some(TimeRange { last: end.min(time.last), ..time })

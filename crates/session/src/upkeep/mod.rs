@@ -12,13 +12,14 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use trefoil_catalog::Change;
+use trefoil_catalog::Catalog;
 use trefoil_cluster::{Cluster, Snapshot};
 use trefoil_model::{Table, TimeRange, TimeSet};
 use trefoil_query::Engine;
 use trefoil_sql::failure::contain;
 
 pub(crate) use self::filler::{Filler, rows_of, sql_name};
+use self::revival::Candidates;
 use crate::{Budget, Session};
 
 const ROUND: Duration = Duration::from_secs(2);
@@ -46,7 +47,7 @@ pub async fn keep_aggregates(engine: Arc<Engine>, loads: Budget) -> Infallible {
                 continue;
             }
             let (filler, name) = (Filler::new(&engine, &loads, id), &entry.table.name);
-            let replaced = (aggregate.switched, catalog.replaced_buckets(id, catalog.changed));
+            let replaced = Candidates::of(&catalog, id);
             if tried.get(&id) != Some(&replaced) {
                 match contain(filler.revive()).await {
                     Ok(()) => _ = tried.insert(id, replaced),
@@ -63,20 +64,13 @@ pub async fn keep_aggregates(engine: Arc<Engine>, loads: Budget) -> Infallible {
 }
 
 impl Session {
-    /// Has a table or an aggregate that has just come back from the trash answer rightly from the next statement on.
-    pub(crate) async fn revive_buckets(&self, change: &Change) {
-        let (Change::RestoreTable { table: restored, .. } | Change::RestoreWindows(restored)) =
-            *change
-        else {
-            return;
-        };
-        for (&id, entry) in &self.engine.cluster().catalog().tables {
-            if entry
-                .table
-                .continuous()
-                .is_some_and(|it| id == restored || it.source == Some(restored))
+    /// Has an aggregate that has met other windows since an earlier catalog answer rightly from the next statement on.
+    pub(crate) async fn revive_buckets(&self, before: &Catalog) {
+        let catalog = self.engine.cluster().catalog();
+        for &id in catalog.tables.keys() {
+            if Candidates::of(&catalog, id).is_some_and(|it| Some(it) != Candidates::of(before, id))
             {
-                // It has been restored all the same, and the background tries again and reports.
+                // The change has been made all the same, and the background tries again and reports.
                 let _ = Box::pin(Filler::new(&self.engine, &self.loads, id).revive()).await;
             }
         }

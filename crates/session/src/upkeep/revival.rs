@@ -4,9 +4,9 @@
 //! table that has one stray row there. So the buckets are computed, and must give every row that is stored for them.
 
 use datafusion::common::ScalarValue;
-use trefoil_catalog::{Change, Upkeep};
+use trefoil_catalog::{Catalog, Change, Upkeep};
 use trefoil_cluster::Settings;
-use trefoil_model::{AggregatePart, Result, TimeRange, TimeSet};
+use trefoil_model::{AggregatePart, Result, Stamp, TableId, TimeRange, TimeSet};
 use trefoil_sql::Query;
 
 use super::filler::{Filler, Look, column_name, ends_of, rows_of, sql_name};
@@ -14,13 +14,33 @@ use super::filler::{Filler, Look, column_name, ends_of, rows_of, sql_name};
 /// The buckets that stay final among those of one window form at most so many ranges, since a query pays for each.
 const MAX_RANGES: usize = 8;
 
+/// All that a comparison rests on. Final buckets take no rows, so one that has failed needs no second try until this changes.
+#[derive(PartialEq)]
+pub(super) struct Candidates {
+    switched: Stamp,
+    buckets: TimeSet,
+    windows: TimeSet,
+}
+
+impl Candidates {
+    /// Those of a table, if it is an aggregate and has any.
+    pub fn of(catalog: &Catalog, id: TableId) -> Option<Self> {
+        let aggregate = catalog.tables.get(&id)?.table.continuous()?;
+        let buckets = Some(catalog.replaced_buckets(id)).filter(|it| !it.is_empty())?;
+        let windows = catalog.tables.get(&aggregate.source?)?.windows.values().map(|it| it.time);
+        let windows = buckets.intersect(&windows.collect());
+        Some(Self { switched: aggregate.switched, buckets, windows })
+    }
+}
+
 impl Filler {
     /// Tries all the buckets that [may be revived](trefoil_catalog::Catalog::replaced_buckets), a window at a time.
     pub async fn revive(&self) -> Result<()> {
         let mut left = TimeRange::default();
         while let Some(look) = self.look().await?
-            && let replaced = look.snapshot.catalog.replaced_buckets(self.id, look.snapshot.stamp)
-            && let Some(time) = look.first_job(&replaced.intersect(&left.into()), 1)
+            && let replaced =
+                look.snapshot.catalog.replaced_buckets(self.id).intersect(&left.into())
+            && let Some(time) = look.first_job(&replaced, 1).or(replaced.iter().next())
         {
             let kept = self.irreplaceable(&look, time).await?.coarsened(MAX_RANGES, |_| true);
             let buckets = TimeSet::from(time).without(&kept);

@@ -1,0 +1,89 @@
+//! Which windows of a table are copies, by way of a backup, of those that an aggregate's buckets came from.
+//!
+//! A restored table has a new id, and may be in another cluster. Its aggregate must follow it all the same, though
+//! its rows differ, or the restore would undo a mistake in the table alone. Any other table must give the stored rows.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use trefoil_model::{Continuous, TableId, TimeRange, TimeSet};
+
+use crate::{Catalog, TableEntry};
+
+/// Tells a table from those of any cluster, by the random number of the request that made it.
+type Identity = (u64, TableId);
+
+/// The table that a backup's rows came from. For a continuous aggregate, that is its raw table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Original {
+    table: Identity,
+    /// Windows that were opened after the backup have higher ids.
+    last_id: u64,
+}
+
+/// What a table knows of the backup that it was restored from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Restored {
+    /// The backups of 0.2.0 do not say.
+    original: Option<Original>,
+    /// When that was taken.
+    time: i64,
+    /// Windows that were opened after the restore have higher ids.
+    last_id: u64,
+}
+
+impl TableEntry {
+    fn identity(&self) -> Identity {
+        (self.request, self.id)
+    }
+
+    /// The times before `end` of the windows that it has had since `last_id` was the latest.
+    fn windows_until(&self, last_id: u64, end: i64) -> TimeSet {
+        let old = self.all_windows().filter(|it| it.partitions[0].id.0 <= last_id);
+        old.map(|it| TimeRange { last: it.time.last.min(end), ..it.time }).collect()
+    }
+}
+
+impl Catalog {
+    /// What a backup records of a table.
+    pub fn original_of(&self, entry: &TableEntry) -> Option<Original> {
+        let id = entry.table.continuous().map_or(Some(entry.id), |it| it.source)?;
+        Some(Original { table: self.tables.get(&id)?.identity(), last_id: self.last_id })
+    }
+
+    pub(crate) fn note_originals(&mut self, request: u64, time: i64, all: &[Option<Original>]) {
+        let own = self.tables.values_mut().filter(|it| it.request == request);
+        for (entry, &original) in own.zip(all).filter(|it| it.0.restoring.is_some()) {
+            Arc::make_mut(entry).lineage.restored =
+                Some(Restored { original, time, last_id: self.last_id });
+        }
+    }
+
+    /// The times at which an aggregate's raw table has the windows of a `former` one, or the same of a third. An
+    /// aggregate that was restored alone is its own former table. Buckets that began after the backup are left out.
+    pub(super) fn copied_times(
+        &self,
+        aggregate: &Continuous,
+        raw: &TableEntry,
+        former: TableId,
+    ) -> TimeSet {
+        let is_last = aggregate.source.is_none_or(|it| it == former);
+        let former = self.tables.get(&former);
+        let theirs = former.and_then(|it| it.lineage.restored);
+        let their_original = theirs.and_then(|it| it.original);
+        let is_copy = |own: &Restored| match own.original.zip(former) {
+            Some((Original { table, .. }, former)) => {
+                table == former.identity() || their_original.is_some_and(|it| it.table == table)
+            }
+            None => is_last,
+        };
+        let end = |it: Restored| aggregate.holdings.grid.bucket(it.time).last;
+        match (theirs.zip(their_original), raw.lineage.restored.filter(is_copy)) {
+            (Some((theirs, original)), _) if original.table == raw.identity() => {
+                raw.windows_until(original.last_id, end(theirs))
+            }
+            (_, Some(own)) => raw.windows_until(own.last_id, end(own)),
+            _ => TimeSet::default(),
+        }
+    }
+}

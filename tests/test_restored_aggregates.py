@@ -1,0 +1,120 @@
+"""An aggregate follows a table that is restored or made anew at once, and loses no bucket to one that lacks its rows."""
+
+import pytest
+
+from harness import trefoil
+from test_final_buckets import LATE, QUERY, READINGS, assert_live, create, expire, refreshed, rows, run
+
+DAYS = QUERY.format("'1 day', time")
+
+
+@pytest.fixture
+def node(up):
+    return up(1, keep_free="0")
+
+
+@pytest.fixture
+def db(node):
+    with node.connect() as connection:
+        yield connection
+
+
+@pytest.fixture
+def tool(node, tmp_path):
+    return lambda command, *more: trefoil(command, tmp_path / "backups", "--url", node.url, *more)
+
+
+@pytest.mark.parametrize("early", [[], ["RESTORE TABLE daily", "PURGE TRASH"]], ids=["table", "aggregate"])
+def test_restoring_a_table_undoes_a_mistake_in_its_aggregate_whichever_is_back_first(db, tool, early):
+    before = create(db)
+    tool("backup")
+    for _ in range(2):
+        db.execute("UPDATE r SET kw = 0")
+        assert refreshed(db) != before
+        run(db, "DROP TABLE r CASCADE", *early)
+        tool("restore", "--table", "r")
+        if not early:
+            db.execute("RESTORE TABLE daily")
+        assert rows(db) == before
+        assert_live(db)
+
+
+def test_a_restored_table_leaves_the_buckets_that_its_original_did_not_give(db, tool):
+    before = create(db, window="3650 days")
+    run(db, "DROP TABLE r CASCADE", f"{READINGS} WITH (time_window = '3650 days')", LATE)
+    tool("backup")
+    db.execute("DROP TABLE r")
+    tool("restore", "--table", "r")
+    db.execute("RESTORE TABLE daily")
+    assert refreshed(db) == before
+
+
+def test_an_aggregate_from_a_backup_follows_the_windows_of_then_and_no_later_one(db, tool):
+    create(db)
+    tool("backup")
+    db.execute("UPDATE r SET kw = 0 WHERE kw = 25")
+    wanted = rows(db)
+    expire(db)
+    run(db, "DROP MATERIALIZED VIEW daily", "PURGE TRASH", "ALTER TABLE r RESET (retention)", LATE)
+    tool("restore", "--table", "daily")
+    assert rows(db) == refreshed(db) == wanted
+
+
+def test_an_aggregate_from_a_backup_does_not_take_another_clusters_table_for_its_own(db, up, tool, tmp_path):
+    run(db, f"{READINGS} WITH (time_window = '3650 days')", LATE)
+    other = up(1, keep_free="0")
+    with other.connect() as connection:
+        before = create(connection)
+    trefoil("backup", tmp_path / "backups", "--url", other.url)
+    tool("restore", "--table", "daily")
+    assert refreshed(db) == before
+
+
+def test_windows_that_the_aggregate_cannot_name_open_their_buckets_as_the_retention_is_raised(db, tool):
+    create(db)
+    expire(db)
+    tool("backup")
+    db.execute("DROP MATERIALIZED VIEW daily")
+    tool("restore", "--table", "daily")
+    db.execute("ALTER TABLE r RESET (retention)")
+    assert_live(db)
+
+
+def test_a_table_that_is_made_anew_with_shorter_windows_is_followed_as_it_takes_the_name(db):
+    create(db)
+    db.execute("DELETE FROM r WHERE extract(hour FROM time AT TIME ZONE 'UTC') < 12")
+    refreshed(db)
+    run(db, READINGS.replace(" r ", " new ") + " WITH (time_window = '12 hours')", "INSERT INTO new TABLE r")
+    run(db, "DROP TABLE r CASCADE", "RESTORE TABLE daily", "PURGE TRASH", "ALTER TABLE new RENAME TO r")
+    assert not rows(db, "SELECT 1 FROM system.continuous_aggregates WHERE state = 'final'")
+    assert_live(db)
+
+
+def test_a_deleted_bucket_takes_rows_though_the_new_table_has_no_window_for_it(db):
+    create(db)
+    run(db, "DROP TABLE r CASCADE", READINGS, "RESTORE TABLE daily", "DELETE FROM daily")
+    assert refreshed(db) == []
+    assert_live(db)
+
+
+@pytest.mark.parametrize("way", ["trash", "backup"])
+def test_an_aggregate_without_its_table_has_the_buckets_that_were_about_to_be_stored_again(db, tool, way):
+    before = create(db)
+    db.execute(LATE)
+    tool("backup")
+    db.execute("DROP TABLE r CASCADE")
+    if way == "trash":
+        db.execute("RESTORE TABLE daily")
+    else:
+        tool("restore", "--table", "daily")
+    assert rows(db) == before
+    db.execute(READINGS)
+    assert refreshed(db) == before
+
+
+def test_a_new_table_that_has_a_late_row_gives_its_bucket(db):
+    create(db)
+    run(db, LATE, "DROP TABLE r CASCADE", "RESTORE TABLE r AS old", READINGS)
+    run(db, "INSERT INTO r TABLE old", "RESTORE TABLE daily")
+    assert rows(db) == rows(db, DAYS)
+    assert_live(db)
