@@ -68,7 +68,7 @@ use crate::membership::identity::{self, Identity};
 pub use crate::membership::rejoin::{finish_retiring, trust_disk};
 use crate::membership::sole_voter::Inquiry;
 use crate::membership::suspension::Suspension;
-use crate::membership::{admit, former, found, join, reinstate, rejoin, suspension};
+use crate::membership::{admit, copied, former, found, join, reinstate, rejoin, suspension};
 use crate::net::call::Handlers;
 use crate::net::leaders::Leaders;
 use crate::net::listener::PeerListener;
@@ -218,6 +218,7 @@ async fn assemble(
     let mut log_options = trefoil_log::Options {
         mark,
         new_disk,
+        may_be_a_copy: copied::may_be_a_copy(&disk),
         holds_sole_voters: true,
         lapses: Some(Default::default()),
         ..Default::default()
@@ -249,6 +250,8 @@ async fn assemble(
         bad_sector::keep_watching(config.clone(), disk.clone(), name, log.clone(), notices);
     supervisor.spawn("the disk", watching);
     let (catalog, late_engine) = (cluster.catalog.clone(), cluster.engine.clone());
+    let (voter, local) = (cluster.reporter.voter.clone(), cluster.local.clone());
+    supervisor.spawn("the disk", copied::accept(disk.clone(), catalog.clone(), voter, local));
     let options = EngineOptions {
         memory_bytes: config.query_memory_bytes.unwrap_or(Share::Queries.bytes() as usize),
         threads: cores,
@@ -323,7 +326,8 @@ async fn start_services(
     admit::serve(catalog.clone(), inquiry.clone(), is_cloning, &mut handlers);
     let copy_rate = config.copy_rate.unwrap_or(DEFAULT_COPY_RATE);
     let context =
-        ReplicaContext::new(peers.clone(), disk.clone(), threads, cores, copy_rate).sized(config);
+        ReplicaContext::new(peers.clone(), disk.clone(), log.clone(), threads, cores, copy_rate)
+            .sized(config);
     let local = LocalReplicas::start(
         saved,
         context,
@@ -380,7 +384,8 @@ async fn start_services(
         findings: reporter.findings.clone(),
     };
     supervisor.spawn("the steward", rebalancer.run());
-    supervisor.spawn("overdue voters", keep_demoting_and_promoting(local.clone(), grace));
+    supervisor
+        .spawn("overdue voters", keep_demoting_and_promoting(local.clone(), voter.clone(), grace));
     let scrub_interval = config.scrub_interval.unwrap_or(DEFAULT_SCRUB_INTERVAL);
     supervisor.spawn("the scrub", keep_scrubbing(local.clone(), leaders.clone(), scrub_interval));
     let seal_after = config.seal_after.unwrap_or(DEFAULT_SEAL_AFTER);
