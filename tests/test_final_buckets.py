@@ -203,15 +203,36 @@ def test_a_bucket_of_which_nothing_is_left_takes_rows_again(db):
     assert_live(db)
 
 
-def test_an_aggregates_windows_that_expired_before_the_upgrade_come_back_with_their_buckets(up):
+@pytest.fixture
+def old(up):
     with releases.previous():
-        cluster = up(1, keep_free="0")
-    with cluster.connect() as db:
+        return up(keep_free="0")
+
+
+def upgrade(cluster):
+    for node in cluster.nodes:
+        releases.restart(node, releases.current)
+    releases.finish_upgrade(cluster)
+
+
+def test_an_hourly_aggregate_keeps_its_days_through_the_upgrade(old):
+    with old.connect() as db:
+        run(db, READINGS, LATE)
+        db.execute("""CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS
+            SELECT time_bucket('1 hour', time) AS hour, time_bucket('1 day', time, '+02:00') FROM r GROUP BY 1, 2""")
+        before = refreshed(db)
+    upgrade(old)
+    with old.connect() as db:
+        db.execute("UPDATE r SET kw = 2")
+        assert rows(db) == refreshed(db) == before
+
+
+def test_an_aggregates_windows_that_expired_before_the_upgrade_come_back_with_their_buckets(old):
+    with old.connect() as db:
         before = create(db, options=", time_window = '1 day'")
         expire(db, "daily")
         expire(db)
-    releases.restart(cluster.node(1), releases.current)
-    releases.finish_upgrade(cluster)
-    with cluster.connect() as db:
+    upgrade(old)
+    with old.connect() as db:
         run(db, "PURGE TRASH OF r", "SELECT remove_retention_policy('daily')")
         assert rows(db) == refreshed(db) == before

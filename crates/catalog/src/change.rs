@@ -225,7 +225,7 @@ impl Catalog {
                     return Err(ErrorKind::InvalidParameter.error(changed).with_hint("Try again."));
                 }
                 if *format >= 17 && !self.has_format_17() {
-                    self.upgrade_aggregates();
+                    self.upgrade_aggregates(stamp);
                 }
                 self.format = *format;
             }

@@ -101,6 +101,10 @@ impl Job<'_> {
                 let schemas = backup.schemas.iter().cloned().map(Redefinition::CreateSchema);
                 self.change(Change::Redefine(schemas.collect())).await?;
             }
+            if snapshot.catalog.has_format_17() {
+                let originals = backup.tables.iter().map(|it| it.original).collect();
+                step(RestoreStep::Trace(backup.time, originals)).await?;
+            }
             let (users, decoys) = (backup.users.clone(), backup.decoys);
             let by = (!users.is_empty()).then_some(by);
             step(RestoreStep::Finish { tables: backup.tables.len(), users, decoys, by }).await
@@ -327,7 +331,7 @@ fn notes(snapshot: &Snapshot, backup: &Backup) -> Vec<String> {
             notes.push(format!("user \"{name}\" exists in this cluster, and keeps {what} here"));
         }
     }
-    for TableBackup { table, windows } in &backup.tables {
+    for TableBackup { table, windows, .. } in &backup.tables {
         let oldest = table.accepted_times(snapshot.now()).first;
         if windows.iter().any(|window| window.time(table).last < oldest) {
             notes.push(format!(

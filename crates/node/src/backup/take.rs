@@ -185,7 +185,11 @@ impl Job<'_> {
                     map: window.map.clone(),
                 }
             });
-            TableBackup { table: entry.table.clone(), windows: windows.collect() }
+            TableBackup {
+                table: entry.table.clone(),
+                windows: windows.collect(),
+                original: catalog.original_of(entry),
+            }
         };
         let backup = Backup {
             format: taking.format.load(Relaxed),
