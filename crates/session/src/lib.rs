@@ -622,8 +622,7 @@ impl Session {
             Command::Trash(command) => {
                 let path = self.variables.settings.conventions.search_path;
                 let change = command.change(&self.fresh_snapshot().await?, path)?;
-                self.define(engine.cluster().change(change.clone())).await?;
-                self.revive_buckets(&change).await;
+                self.define(engine.cluster().change(change)).await?;
                 Outcome::Done(command.tag())
             }
             Command::Checkpoint => {
@@ -786,10 +785,17 @@ impl Session {
     }
 
     async fn change_catalog(&self, change: impl Future<Output = Result<()>>) -> Result<()> {
+        let before = self.engine.cluster().catalog();
         self.progress.lock().defining = true;
         let outcome = change.await;
         self.variables.settings.recency.note_write();
-        let kind = outcome.as_ref().err().map(|error| error.kind);
+        self.note_defined(outcome.as_ref().err().map(|error| error.kind));
+        outcome?;
+        self.revive_buckets(&before).await;
+        Ok(())
+    }
+
+    fn note_defined(&self, kind: Option<ErrorKind>) {
         let mut progress = self.progress.lock();
         progress.defining = false;
         if matches!(kind, None | Some(ErrorKind::OutcomeUnknown)) {
@@ -798,7 +804,6 @@ impl Session {
         if kind.is_none() {
             progress.effects.advance();
         }
-        outcome
     }
 
     async fn remove_node(&self, node: NodeId) -> Result<()> {

@@ -30,7 +30,7 @@ impl Holdings {
 
     /// Takes note that only these windows of a table are `left` to compute from. The others' buckets become final
     /// if they are stored. So do those that have `expired`, or they would be computed from a part of their rows.
-    /// An outdated one keeps what it has, unless the `next` table has a window to compute it from.
+    /// An outdated one keeps what it has, unless this table or the `next` has a window to compute it from.
     pub fn lose_windows(
         &mut self,
         stamp: Stamp,
@@ -45,8 +45,8 @@ impl Holdings {
         }
         let buckets = self.buckets_of(&lost);
         let outdated = self.buckets.times_where(|it| it.0 == Bucket::Outdated);
-        let outdated = outdated
-            .intersect(&self.buckets_of(&lost.without(&self.buckets_of(&next.without(left)))));
+        let computable = self.buckets_of(&left.iter().chain(next.iter()).collect());
+        let outdated = outdated.intersect(&buckets).without(&computable);
         if !outdated.is_empty() {
             self.keep_former(stamp);
             self.step(stamp, &outdated, |_| true, Bucket::Held);
