@@ -52,8 +52,8 @@ use trefoil_sql::statement::{
 use trefoil_sql::variables::{self, Variables};
 pub use upkeep::keep_aggregates;
 pub use write::{
-    Argument, BATCH_BYTES, Budget, CopyIn, Ingest, Precision, Refusals, Repeat, Reservation,
-    RoundedOff, convert, nanoseconds_in,
+    Argument, BATCH_BYTES, BatchOutcome, Budget, CopyIn, Ingest, Precision, Refusals, Repeat,
+    Reservation, RoundedOff, convert, nanoseconds_in,
 };
 use write::{Batch, Deferred, Load, Progress, insert};
 
@@ -207,6 +207,20 @@ impl Session {
             match batch {
                 Some(batch) => batch.save().await,
                 None => Ok(0),
+            }
+        }
+    }
+
+    /// The same, given the number of rows of each statement, so that those before a duplicate key can be saved.
+    pub fn save_statements(
+        &mut self,
+        rows: Vec<usize>,
+    ) -> impl Future<Output = Result<BatchOutcome>> + use<> {
+        let batch = self.batch.take();
+        async move {
+            match batch {
+                Some(batch) => batch.save_statements(&rows).await,
+                None => Ok(BatchOutcome::Saved(0)),
             }
         }
     }
@@ -400,6 +414,7 @@ impl Session {
         self.check_transaction(statement)?;
         let access = self.authorize(statement)?;
         self.set_busy(true);
+        self.keep_time();
         self.variables.settings.clear_by(&self.engine.cluster().catalog());
         self.check_temporary(access)?;
         self.variables.settings.recency.note_arrival(arrived);
@@ -410,9 +425,7 @@ impl Session {
         if self.is_isolated() {
             Box::pin(self.isolate(statement)).await?;
         }
-        if self.defers() && Replacements::may_copy(&statement.0) {
-            self.current().replacements.note_copy();
-        }
+        self.note_copy(&statement.0);
         let outcome = match &*statement.0 {
             Command::Query(query) => Outcome::Rows(
                 self.query(query, coerce(parameters, types, &self.variables.settings)?).await?,
@@ -758,6 +771,8 @@ impl Session {
     fn load_at(&self, snapshot: Snapshot, table: &TableName, privilege: Privilege) -> Result<Load> {
         // Every write begins here, with or without a statement, and the catalog is now up to date.
         self.require(Access::Write, || trefoil_sql::statement::writing_to(&table.to_string()))?;
+        // Or it could be saved at once, in a table that has replaced one for which writes wait.
+        self.deferred.check_at(&snapshot, None)?;
         let load = Load::begin(self, snapshot, table, self.variables.settings.uncommitted.clone())?;
         let deletes = matches!(privilege, Privilege::Delete | Privilege::Truncate);
         if !deletes || load.table().continuous().is_none() {
