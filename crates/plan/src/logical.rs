@@ -417,7 +417,11 @@ impl ContextProvider for Planner<'_> {
         if function.signature().volatility == Volatility::Stable {
             self.need(Needs::Snapshot);
         }
-        Some(clock::at_snapshot(function, self.snapshot))
+        Some(clock::at_snapshot(
+            function,
+            self.snapshot,
+            self.settings.and_then(|it| it.transaction_time),
+        ))
     }
 
     fn get_higher_order_meta(&self, name: &str) -> Option<Arc<HigherOrderUDF>> {
