@@ -271,3 +271,29 @@ def test_new_windows_go_to_a_full_node_only_to_make_up_three_replicas(up, with_r
     # Nor is it given any to even things out, which would begin at once.
     time.sleep(1)
     assert holders()[full.number] == (0 if with_room == 4 else 8)
+
+
+def test_status_names_a_cut_between_two_followers(unstarted):
+    cluster = unstarted()
+    with Relays(cluster) as relays:
+        leader = cluster.catalog_leader()
+        one, other = (node.number for node in cluster.nodes if node is not leader)
+        relays.severed |= {(one, other), (other, one)}
+        cuts = "SELECT 1 FROM system.problems WHERE severity = 'at_risk' AND message LIKE '%cannot reach node%'"
+        wait_until(lambda: leader.sql(cuts), "it names the link")
+        relays.severed.clear()
+        wait_until(lambda: not leader.sql(cuts), "the link is back")
+
+
+def test_a_leader_that_gets_no_large_message_is_replaced_although_the_catalog_has_changed(unstarted):
+    cluster = unstarted()
+    with Relays(cluster) as relays:
+        fill(cluster, shards=12, rows=3000)
+        asked = cluster.catalog_leader()
+        choked = another_leader(cluster, asked).number
+        relays.choked_links |= {link for it in cluster.nodes for link in [(it.number, choked), (choked, it.number)]}
+        columns = ", ".join(f"sensor_number_{number} float8" for number in range(120))
+        eventually(lambda: asked.sql(f"CREATE TABLE IF NOT EXISTS wide ({columns})"))
+        small = "INSERT INTO t SELECT '2026-01-01', n::text, n FROM generate_series(1, 30) AS g(n)"
+        for _ in range(3):
+            wait_until(lambda: [asked.sql(small)], "a write is saved", timeout=40)

@@ -9,6 +9,7 @@ import psycopg
 import pytest
 
 from harness import eventually, readings, trefoil, wait_until
+from harness.command import BINARY, environment
 from harness.readings import LAYOUTS, grid
 
 DAY = 86_400
@@ -294,15 +295,29 @@ def test_one_restored_node_catches_up_and_disturbs_no_other(cluster):
     assert readings.read(last, snapshot=pin) == sorted(pinned)
 
 
-@pytest.mark.parametrize("late, status", [(signal.SIGPIPE, None), (signal.SIGTERM, -signal.SIGTERM)])
-def test_a_node_that_starts_over_survives_a_broken_connection_and_misses_no_request_to_stop(up, tmp_path, late, status):
+def with_late_signal(tmp_path, late):
     library, source = tmp_path / "late_signal.so", Path(__file__).parent / "harness/late_signal.c"
     subprocess.run(["cc", "-w", "-shared", "-fPIC", "-o", library, source, "-ldl"], check=True)
+    return {"LD_PRELOAD": library, "LATE_SIGNAL": str(int(late))}
+
+
+def test_process_1_misses_no_request_to_stop_as_it_starts_over(up, tmp_path):
+    [node] = up(nodes=1).nodes
+    node.kill()
+    trust(node)
+    namespace = ["unshare", "--map-root-user", "--pid", "--fork", "--kill-child"]
+    env = environment(with_late_signal(tmp_path, signal.SIGTERM))
+    subprocess.run([*namespace, BINARY, "node", "--config", node.dir / "config.toml"], env=env, check=True, timeout=90)
+    assert "starting over" in node.log()
+
+
+@pytest.mark.parametrize("late, status", [(signal.SIGPIPE, None), (signal.SIGTERM, -signal.SIGTERM)])
+def test_a_node_that_starts_over_survives_a_broken_connection_and_misses_no_request_to_stop(up, tmp_path, late, status):
     cluster, rows = start_with_rows(up, 1)
     [node] = cluster.nodes
     node.kill()
     trust(node)
-    process = node.start(env={"LD_PRELOAD": library, "LATE_SIGNAL": str(int(late))})
+    process = node.start(env=with_late_signal(tmp_path, late))
     wait_until(lambda: process.poll() is not None or "has entered epoch 1" in node.log(), "it has started over")
     assert process.poll() == status and "a late signal comes" in node.log()
     if status:

@@ -208,7 +208,7 @@ def test_a_disk_that_is_only_unmounted_is_not_given_up_unless_it_is_named(up, no
 
 
 @pytest.mark.parametrize("also_lost", ["nothing", "the catalog's majority", "the last replica"])
-def test_the_trash_does_not_keep_a_recovery_waiting_for_a_disk_that_was_replaced(up, also_lost):
+def test_a_replaced_disk_that_only_the_trash_needs_is_given_up_only_by_name(up, also_lost):
     cluster, rows, holders = start_with_one_partition(up, 5, keep_free="0")
     survivor, lost, emptied = holders
     others = [node for node in cluster.nodes if node not in holders]
@@ -223,7 +223,17 @@ def test_the_trash_does_not_keep_a_recovery_waiting_for_a_disk_that_was_replaced
 
     more = {"nothing": [], "the catalog's majority": others, "the last replica": [survivor]}
     cluster.kill(more[also_lost])
-    recover(emptied, lost, *more[also_lost])
+    named = [lost, *more[also_lost]]
+    command = ("recover", "--lost", ",".join(str(it.number) for it in named), "--url", emptied.url)
+    advice = "--lost " + ",".join(sorted(str(it.number) for it in [emptied, *named]))
+
+    def refusal():
+        done = trefoil(*command, check=False)
+        assert done.returncode != 0
+        return done.stderr
+
+    wait_until(lambda: advice in refusal(), "it asks for the emptied node's name")
+    recover(emptied, emptied, *named)
     eventually(lambda: emptied.sql("RESTORE TABLE readings"))
     kept = [] if also_lost == "the last replica" else sorted(rows)
     assert eventually(lambda: readings.read(emptied)) == kept
@@ -782,3 +792,35 @@ def test_a_recovery_keeps_a_replaced_replica_that_is_the_only_holder_of_lost_wri
     recover(ignorant, forgetful, added)
     eventually(lambda: holder.value("SELECT trefoil_snapshot()"))
     assert listing(holder.data, f"former-*/replicas/{folder.name}")
+
+
+def test_every_node_has_saved_a_new_column_before_rows_can_have_it(up):
+    cluster = up(nodes=6)
+    cluster.sql("CREATE TABLE t (k int PRIMARY KEY) WITH (shards = 12)")
+    cluster.sql("INSERT INTO t SELECT generate_series(1, 100)")
+    until_whole(cluster)
+    *lost, survivor = voters_first(cluster)
+    with lost[0].connect() as connection:
+        connection.execute("COMMENT ON TABLE t IS 'just saved'")
+        wait_until(lambda: b"just saved" in (survivor.data / "catalog").read_bytes(), "it pauses before the next save")
+        connection.execute("ALTER TABLE t ADD COLUMN serviced date")
+        connection.execute("INSERT INTO t VALUES " + ", ".join(f"({-k}, '2026-03-04')" for k in range(100)))
+        cluster.kill([survivor, *lost])
+    survivor.start()
+    until_listening(survivor)
+    recover(survivor, *lost)
+    assert eventually(lambda: survivor.value("SELECT count(*) FROM t WHERE serviced <> date '2026-03-04'")) == 0
+
+
+@pytest.mark.parametrize("name", ["disk", "catalog"])
+def test_a_disk_with_a_damaged_small_file_can_be_read_as_a_clone(up, unstarted, name):
+    cluster, rows, (kept, *others) = start_with_one_partition(up, 3)
+    cluster.settle()
+    cluster.kill(cluster.nodes)
+    with (kept.data / name).open("r+b") as file:
+        file.write(b"oops")
+    [rescue] = unstarted(1).nodes
+    start_copy(rescue, kept.data, [])
+    until_listening(rescue)
+    recover(rescue, *others)
+    assert eventually(lambda: readings.read(rescue)) == sorted(rows)

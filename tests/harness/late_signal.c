@@ -13,5 +13,7 @@ int execvp(const char *program, char *const arguments[]) {
     for (struct dirent *thread; (thread = readdir(threads));)
         if (atoi(thread->d_name)) syscall(SYS_tgkill, getpid(), atoi(thread->d_name), atoi(getenv("LATE_SIGNAL")));
     closedir(threads);
+    /* In a namespace of its own, it has another id than /proc shows. */
+    raise(atoi(getenv("LATE_SIGNAL")));
     return ((__typeof__(execvp) *)dlsym(RTLD_NEXT, "execvp"))(program, arguments);
 }

@@ -43,6 +43,8 @@ class Relays:
         self.choked_links = set()
         #: Nodes whose own calls are lost, while they can still be called.
         self.muzzled = set()
+        #: The same for pairs of a caller and a callee.
+        self.severed = set()
         #: Nodes whose connections stall for good at their first request for stamps, and those to which that has happened.
         self.starved, self.has_starved = set(), set()
         #: Nodes whose connections are closed at their next message, which is lost.
@@ -119,7 +121,7 @@ class Relays:
                     break
                 link = tuple(ends if to else reversed(ends))
                 is_stalled |= len(data) > LARGE and bool(self.choked & {sender, to} or link in self.choked_links)
-                is_stalled |= ends[0] in self.muzzled
+                is_stalled |= ends[0] in self.muzzled or tuple(ends) in self.severed
                 if to and sender in self.starved and STAMPS_CALL.search(data):
                     is_stalled = True
                     self.has_starved.add(sender)

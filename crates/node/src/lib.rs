@@ -41,7 +41,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use tokio::runtime::Handle;
 pub use trefoil_catalog::Addresses;
-use trefoil_catalog::Applicant;
+use trefoil_catalog::{Applicant, Change};
 use trefoil_cluster::{Cluster, EngineOptions, QueryService};
 use trefoil_log::Log;
 pub use trefoil_log::is_panic_foreseen;
@@ -182,6 +182,7 @@ async fn assemble(
 ) -> Result<(Arc<dyn Cluster>, Arc<Log>, Arc<PeerListener>)> {
     let recalled = upgrade::recall(&disk);
     identity::check_is_named(&config, &disk)?;
+    let was_drained = rejoin::is_retired_while_drained(&disk);
     let is_renewed = rejoin::rejoin_if_retired(&config, &disk).await?;
     // That file may be why the disk was retired, and a new member has prepared for nothing.
     if !is_renewed {
@@ -274,6 +275,10 @@ async fn assemble(
         if is_founding && let Err(error) = upgrade::finish_as_founder(&catalog, &leaders).await {
             tracing::warn!("the new cluster has the previous release's format: {error}");
         }
+    }
+    let drain = Change::Drain { node: me.node, draining: true };
+    if was_drained && let Err(error) = catalog.change(drain).await {
+        tracing::warn!("this node was drained, and no longer is: {error}");
     }
     tokio::spawn(async move { catalog.keep_announcing(&applicant).await });
     Ok((cluster, log, peer_listener))
@@ -373,6 +378,10 @@ async fn start_services(
     reinstate::serve(copy.clone(), log.clone(), &peers, &mut handlers);
     supervisor.spawn("measuring the disk", inventory::serve(local.clone(), config, &mut handlers));
     supervisor.spawn("checking links", net::echo::serve(peers.clone(), log.clone(), &mut handlers));
+    supervisor.spawn(
+        "checking links",
+        net::cuts::keep_reporting(peers.clone(), copy.watch(), reporter.notices.clone()),
+    );
     let handlers = peers.serve(handlers);
 
     let grace = config.grace.unwrap_or(DEFAULT_GRACE);
@@ -403,7 +412,8 @@ async fn start_services(
     supervisor.spawn("recovery", recovery.clone().run());
     // An operator may restore a disk that the catalog on it has written off.
     if suspension.is_none() {
-        supervisor.spawn("the disk", rejoin::watch_successions(copy.clone(), log.clone()));
+        supervisor
+            .spawn("the disk", rejoin::watch_successions(copy.clone(), peers.clone(), log.clone()));
         supervisor.spawn(
             "the disk",
             reinstate::keep_place(catalog.clone(), peers.clone(), applicant.clone()),

@@ -237,9 +237,12 @@ impl CatalogCopy {
                 Ok(saved) => {
                     self.settled.send_replace(Some(saved.clone()));
                     let mut news = self.watch();
-                    let new_voters = news.wait_for(|now| now.voters != saved.voters).map(drop);
+                    let is_urgent = |now: &Arc<Catalog>| {
+                        now.voters != saved.voters || has_new_columns(now, &saved)
+                    };
+                    let urgent = news.wait_for(is_urgent).map(drop);
                     let pause = SAVING_PAUSE * saved.nodes.len() as u32;
-                    let _ = tokio::time::timeout(pause, new_voters).await;
+                    let _ = tokio::time::timeout(pause, urgent).await;
                 }
                 Err(error) => {
                     tracing::warn!("cannot save the catalog: {error}");
@@ -250,6 +253,13 @@ impl CatalogCopy {
         }
         Ok(())
     }
+}
+
+/// Replicas know only how a column is stored. So its name and type must be on disk before its values are.
+pub(super) fn has_new_columns(now: &Catalog, before: &Catalog) -> bool {
+    before.tables.iter().any(|(id, old)| {
+        now.tables.get(id).is_some_and(|new| new.table.columns.len() > old.table.columns.len())
+    })
 }
 
 #[cfg(test)]

@@ -30,7 +30,7 @@ use super::discovery::{Introduce, superseded_by};
 use super::identity::{self, Identity};
 use super::{copied, former, join, suspension};
 use crate::catalog::client::{Emptied, Past};
-use crate::catalog::copy::{CatalogCopy, HOSTED};
+use crate::catalog::copy::{self, CatalogCopy, HOSTED};
 use crate::disk::{Disk, entries_named, exists};
 use crate::net::call::{Call, Handlers};
 use crate::net::peers::Peers;
@@ -39,6 +39,8 @@ use crate::{Config, admitted, public_folder};
 const FILE: &str = "retired";
 const TELL_EVERY: Duration = Duration::from_millis(500);
 const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(500);
+/// A drained node that has been silent for this long has been stopped, and has forgotten the receipts that it held.
+const STOPPED_AFTER: Duration = Duration::from_secs(5);
 const MOST_PEERS: usize = 16;
 const STATE: [&str; 8] =
     ["identity", "disk", copied::FILE, "catalog", HOSTED, "voter", "log", "replicas"];
@@ -191,6 +193,16 @@ pub(crate) async fn rejoin_if_retired(config: &Config, disk: &Disk) -> Result<bo
     disk.forget(FILE).map(|()| true)
 }
 
+/// Whether the disk was retired while its node was drained. The catalog takes the next for a new one, to be filled.
+pub(crate) fn is_retired_while_drained(disk: &Disk) -> bool {
+    let look = || {
+        disk.load::<Retirement>(FILE).ok()?.filter(|it| it.successor.is_none())?;
+        let identity = disk.load::<Identity>("identity").ok()??;
+        Some(CatalogCopy::load(disk).ok()?.get().nodes.get(&identity.member.node)?.draining)
+    };
+    look().unwrap_or(false)
+}
+
 pub(crate) fn serve(log: &Arc<Log>, handlers: &mut Handlers) {
     handlers.serve(log, |log, Emptied(member)| async move { log.note_emptied(member) });
 }
@@ -218,8 +230,12 @@ pub(crate) async fn keep_disowning(copy: Arc<CatalogCopy>, peers: Arc<Peers>) ->
 }
 
 /// Tells the log of each member whose node the catalog has given to another disk, or given back,
-/// and of each node that has been removed.
-pub(crate) async fn watch_successions(copy: Arc<CatalogCopy>, log: Arc<Log>) -> Result<()> {
+/// and of each node that has been removed, or drained and stopped.
+pub(crate) async fn watch_successions(
+    copy: Arc<CatalogCopy>,
+    peers: Arc<Peers>,
+    log: Arc<Log>,
+) -> Result<()> {
     let (mut changes, mut told, mut removed) = (copy.watch(), BTreeSet::new(), BTreeSet::new());
     loop {
         let catalog = changes.borrow_and_update().clone();
@@ -227,13 +243,17 @@ pub(crate) async fn watch_successions(copy: Arc<CatalogCopy>, log: Arc<Log>) -> 
         gone.difference(&told).for_each(|&member| log.note_emptied(member));
         told.difference(&gone).for_each(|&member| log.note_returned(member));
         told = gone;
-        for member in catalog.nodes.values().map(|entry| entry.member) {
-            if !removed.contains(&member) && catalog.is_removed(member.node) {
+        let silent = peers.silent_for(STOPPED_AFTER);
+        let is_stopped = |node| silent.contains(&node) && catalog.is_empty_handed(node);
+        for member in catalog.nodes.values().filter(|it| it.draining).map(|it| it.member) {
+            if !removed.contains(&member)
+                && (catalog.is_removed(member.node) || is_stopped(member.node))
+            {
                 removed.insert(member);
                 log.note_removed(member);
             }
         }
-        changes.changed().await.expect("the copy is held here");
+        let _ = tokio::time::timeout(STOPPED_AFTER, changes.changed()).await;
     }
 }
 
@@ -292,9 +312,28 @@ pub fn trust_disk(config: &Config, is_clone: bool) -> Result<()> {
         let empty = format!("{} holds no node's data", config.data_dir.display());
         return Err(ErrorKind::InvalidParameter.error(empty));
     };
+    if is_clone {
+        mend(&disk, identity.member)?;
+    }
     suspension::suspend(&disk, if is_clone { Basis::Clone } else { Basis::Copies })?;
     disk.save("identity", &Identity { named: config.cluster, ..identity })?;
     disk.forget(FILE)
+}
+
+/// Replaces a damaged id or catalog, so that a disk which was kept for that damage can be read.
+fn mend(disk: &Disk, member: MemberId) -> Result<()> {
+    let is_damaged = |name| disk.version_of(name).is_err_and(|it| it.kind == ErrorKind::Corrupt);
+    if is_damaged("catalog") {
+        let lost =
+            || ErrorKind::Corrupt.error("its `catalog` is damaged, and it has no other copy");
+        copy::save(disk, &disk.load(HOSTED)?.ok_or_else(lost)?)?;
+        tracing::warn!("its `catalog` is damaged, so an earlier copy is used");
+    }
+    if is_damaged("disk") {
+        let listed = CatalogCopy::load(disk)?.get().nodes.get(&member.node).map(|it| it.disk);
+        identity::set_disk_id(disk, listed.filter(|&id| id != 0).unwrap_or_else(rand::random))?;
+    }
+    Ok(())
 }
 
 /// The directory of marks, and how the names of this data directory's marks begin.

@@ -19,8 +19,9 @@ use tokio::time::{Instant, sleep, timeout};
 use trefoil_log::Log;
 use trefoil_model::{NodeId, Result};
 
-use super::call::{Call, Handlers};
+use super::call::{self, Call, Handlers};
 use super::connection::TrafficClass;
+use super::peer::Peer;
 use super::peers::{Peers, Ping};
 
 /// More than a jumbo frame.
@@ -69,15 +70,15 @@ impl Peers {
         }
         let found = async {
             let began = Instant::now();
-            self.call(node, &Ping).await.ok()?;
+            self.probe(&peer, &Ping).await?;
             let patience = PATIENCE.0 + PATIENCE.1 * began.elapsed();
             let (mut has_failed, began) = (false, Instant::now());
             for _ in (0..ECHOES).take_while(|_| began.elapsed() < ECHOES_WITHIN) {
-                match timeout(patience, self.call(node, &Echo(Bytes::from_static(ECHO)))).await {
-                    Ok(Ok(_)) => {}
-                    Ok(Err(_)) if !std::mem::replace(&mut has_failed, true) => {}
+                match timeout(patience, self.probe(&peer, &Echo(Bytes::from_static(ECHO)))).await {
+                    Ok(Some(_)) => {}
+                    Ok(None) if !std::mem::replace(&mut has_failed, true) => {}
                     // The node may have gone since its ping.
-                    Ok(Err(_)) => return self.call(node, &Ping).await.ok().map(|_| false),
+                    Ok(None) => return self.probe(&peer, &Ping).await.map(|_| false),
                     Err(_) => return Some(false),
                 }
             }
@@ -93,8 +94,19 @@ impl Peers {
 
     /// Tells a `leader` if large messages do not reach it, so that it tries the `others` of its group. Says whether it did.
     pub(super) async fn complain_to(self: &Arc<Self>, leader: NodeId, others: Vec<NodeId>) -> bool {
-        self.carries_large(leader).await == Some(false)
-            && self.call(leader, &CheckLinks(others)).await.is_ok()
+        if self.carries_large(leader).await != Some(false) {
+            return false;
+        }
+        let Ok(peer) = self.peer(leader) else { return false };
+        self.probe(&peer, &CheckLinks(others)).await.is_some()
+    }
+
+    /// Calls even a suspect, on the echoes' connection. A large reply that is lost holds up the pings on the usual one.
+    async fn probe<C: Call>(&self, peer: &Peer, call: &C) -> Option<C::Reply> {
+        let sent = self.carry(peer, TrafficClass::Echoes, C::NAME, call.encoded());
+        let reply = timeout(C::TIMEOUT, sent).await;
+        let reply = reply.inspect_err(|_| peer.hang_up(|it| it == TrafficClass::Echoes));
+        call::decode::<C>(&reply.ok()?.ok()?).ok()
     }
 
     /// One bad link does not show which end is at fault.

@@ -7,6 +7,7 @@
 
 pub(crate) mod call;
 pub(crate) mod connection;
+pub(crate) mod cuts;
 pub(crate) mod echo;
 pub(crate) mod hedge;
 pub(crate) mod leaders;

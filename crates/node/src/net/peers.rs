@@ -225,7 +225,7 @@ impl Peers {
     }
 
     /// The one way by which calls to a peer leave the node, so that the simulation can carry them instead.
-    async fn carry(
+    pub(super) async fn carry(
         &self,
         peer: &Peer,
         traffic_class: TrafficClass,

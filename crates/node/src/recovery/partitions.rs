@@ -275,8 +275,7 @@ impl Survivors<'_> {
             return Ok(Verdict::NeedsEpoch);
         };
         // The real disk of a node that is back with an empty one may only be unmounted.
-        let unnamed =
-            gone.iter().find(|&&it| !self.losses.has_replica(it, partition, self.catalog));
+        let unnamed = gone.iter().find(|it| !self.losses.has_disk_of(it.node, self.catalog));
         if let Some(&MemberId { node: emptied, .. }) = unnamed {
             let name = partition.id.describe();
             return Err(ErrorKind::Unavailable

@@ -31,17 +31,6 @@ impl Losses {
         self.nodes.contains(&node) || catalog.nodes.get(&node).is_none_or(|entry| entry.disk == 0)
     }
 
-    /// Whether the disk that held a member of a partition has been given up.
-    ///
-    /// The trash is rebuilt last. Once an operator gives up on nodes, it does not keep the cluster waiting for
-    /// a disk that has been replaced.
-    pub fn has_replica(&self, member: MemberId, partition: &Partition, catalog: &Catalog) -> bool {
-        self.has_disk_of(member.node, catalog)
-            || !self.nodes.is_empty()
-                && !catalog.is_current(member)
-                && catalog.is_in_trash(partition)
-    }
-
     /// Fails unless all these partitions have been given up. `details` follow their list.
     pub fn check_has<'a>(
         &self,
@@ -226,12 +215,8 @@ impl Party {
             Some(present) => present.member != **member && !catalog.is_current(**member),
             None => true,
         };
-        let partitions = BTreeMap::from_iter(catalog.partitions().map(|it| (it.id, it)));
         let mut short = groups(catalog).filter_map(|(group, members)| {
-            let unnamed = members.iter().filter(|&&member| match partitions.get(&group) {
-                Some(partition) => !self.losses.has_replica(member, partition, catalog),
-                None => !is_named(member.node),
-            });
+            let unnamed = members.iter().filter(|member| !is_named(member.node));
             let named = members.len() - unnamed.clone().count();
             let empty = Vec::from_iter(unnamed.filter(is_empty).map(|it| it.node));
             // A new disk that was admitted may be all that is left, and the plan judges what it has.

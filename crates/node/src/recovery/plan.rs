@@ -306,7 +306,7 @@ fn is_lacking(
 
     let has_entries =
         |disk: &Holdings| disk.replicas.get(&partition.id).is_some_and(Holding::has_entries);
-    let is_named = |member: &MemberId| losses.has_replica(*member, partition, catalog);
+    let is_named = |member: &MemberId| losses.has_disk_of(member.node, catalog);
     let is_from_before = |founder: &MemberId| {
         let disk = disk_of(founder.node).filter(|disk| disk.member == *founder);
         disk.is_some_and(|disk| match as_known_to(disk) {

@@ -1,0 +1,40 @@
+"""A drained node stays so, and nothing waits for it once it is stopped."""
+
+import signal
+import time
+
+from harness import eventually, trefoil, wait_until
+from test_last_copies import until_catalog_is_saved
+from test_recovery import until_whole, voters_first
+
+
+def test_a_drained_node_whose_disk_fails_stays_drained(up):
+    cluster = up(nodes=4)
+    drained = cluster.node(4)
+    trefoil("drain", 4, "--url", cluster.url)
+    until_catalog_is_saved(drained, "a_sign")
+    drained.kill()
+    with (drained.data / "disk").open("r+b") as file:
+        file.write(b"oops")
+    drained.start()
+    query = "SELECT state, incarnation FROM system.nodes WHERE node = 4"
+    wait_until(lambda: cluster.sql(query) == [("drained", 1)], "its next disk is drained too")
+
+
+def test_a_receipt_does_not_wait_for_holders_that_were_drained_and_stopped(up):
+    cluster = up(nodes=7)
+    wait_until(lambda: cluster.value("SELECT count(*) FROM system.nodes WHERE catalog_voter") == 5, "five vote")
+    cluster.sql("CREATE TABLE t (k int PRIMARY KEY) WITH (shards = 7)")
+    eventually(lambda: cluster.sql("INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING"))
+    until_whole(cluster)
+    *drained, other, stopped = voters_first(cluster)[:5]
+    stopped.kill(signal.SIGTERM)
+    state = "SELECT state FROM system.nodes WHERE node = {}".format
+    # A move to it would wait for `grace`, and nothing shows when the catalog's leader has found it silent.
+    time.sleep(4)
+    for node in drained:
+        eventually(lambda node=node: other.sql(f"DRAIN NODE {node.number}"))
+        wait_until(lambda node=node: other.value(state(node.number)) == "drained", f"{node} is drained")
+    cluster.kill(drained, signal.SIGTERM)
+    stopped.start()
+    wait_until(lambda: not other.sql("SELECT 1 FROM system.problems WHERE severity <> 'warning'"), "it votes again")
