@@ -42,7 +42,6 @@ def restore(cluster, place):
         pytest.fail(done.stdout + done.stderr)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="their removal is not synced, and no start repeats it")
 def test_a_power_cut_just_after_a_restore_leaves_no_fetched_files_behind(unstarted, fsyncs, tmp_path):
     cluster = unstarted(nodes=1)
     node, power = cluster.node(1), Power(cluster.node(1))

@@ -2,11 +2,14 @@
 
 import errno
 import signal
+import subprocess
 import time
+from pathlib import Path
 
 import pytest
 
 from harness import eventually, readings, trefoil, wait_until
+from harness.command import BINARY, environment
 from harness.readings import grid
 from test_old_disks import assert_all_there, assert_refuses, back_up, problems, reboot
 from test_recovery import day, write
@@ -112,3 +115,29 @@ def test_a_node_keeps_its_votes_while_another_cannot_save(unstarted, fsyncs, tro
         away.start()
         write(sound, grid(range(10, 15)))
         assert eventually(lambda: readings.read(sound)) == sorted(grid(15))
+
+
+def test_a_sleeping_replica_notices_that_its_disk_has_room_again(up):
+    cluster = up(seal_after="1s")
+    small = cluster.node(3)
+    small.kill()
+    mount = 'mount -t tmpfs -o size=200m,mode=700 tmpfs "$0" && exec "$@"'
+    command = ["unshare", "--map-root-user", "--mount", "sh", "-c", mount, small.data, BINARY, "node"]
+    cluster.processes.append(subprocess.Popen([*command, "--config", small.dir / "config.toml"], env=environment(None)))
+    wait_until(lambda: cluster.value("SELECT max(incarnation) FROM system.nodes"), "it has joined on a small disk")
+    trefoil("status", "--wait", "--url", cluster.url)
+    cluster.sql(readings.create(shards=SHARDS))
+    readings.copy(cluster, grid(5))
+    wait_until(lambda: all(it.sealed for it in cluster.replicas()), "all are sealed")
+    # Nothing shows that a group has fallen asleep, which takes it a few seconds.
+    time.sleep(4)
+
+    def is_full():
+        return any("node 3 has no room" in problem.message for problem in problems(cluster))
+
+    filler = Path(f"/proc/{small.pid}/root{small.data}/filler")
+    with pytest.raises(OSError, match="No space"):
+        filler.write_bytes(bytes(200 << 20))
+    wait_until(is_full, "it has no room")
+    filler.unlink()
+    wait_until(lambda: not is_full(), "it has room again")

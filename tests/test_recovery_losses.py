@@ -226,6 +226,8 @@ def test_a_replaced_disk_that_only_the_trash_needs_is_given_up_only_by_name(up, 
     named = [lost, *more[also_lost]]
     command = ("recover", "--lost", ",".join(str(it.number) for it in named), "--url", emptied.url)
     advice = "--lost " + ",".join(sorted(str(it.number) for it in [emptied, *named]))
+    if also_lost == "the last replica":
+        advice = "--lost-partitions"
 
     def refusal():
         done = trefoil(*command, check=False)

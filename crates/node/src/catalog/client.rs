@@ -17,7 +17,7 @@ use trefoil_catalog::{
 use trefoil_model::{Error, ErrorKind, MemberId, NodeId, Result, Stamp, TableId, TimeRange};
 
 use super::batch::{self, Batcher, Waiter};
-use super::copy::CatalogCopy;
+use super::copy::{CatalogCopy, has_new_columns};
 use super::oracle::{CatalogOp, CatalogRequest, StampsWanted, Unwritten, Watch};
 use super::voter::Seat;
 use crate::net::call::{Call, Handlers};
@@ -114,10 +114,14 @@ impl CatalogClient {
         });
         batch::serve(&client, handlers);
         handlers.serve(&client, |client, CatchUp(version)| async move {
-            if client.copy.get().version < version {
-                // Any stamp brings the changes below it. A node that gets none follows when it can.
-                let _ = client.write_stamps(None, 1).await;
-            }
+            client.catch_up(version).await
+        });
+        handlers.serve(&client, |client, Save(version)| async move {
+            client.catch_up(version).await;
+            let is_saved = |saved: &Option<Arc<Catalog>>| {
+                saved.as_ref().is_some_and(|it| it.version >= version)
+            };
+            drop(client.copy.settled().wait_for(is_saved).await);
         });
         {
             // A query then gets its stamp without waking any other thread of this node.
@@ -273,10 +277,14 @@ impl CatalogClient {
     /// Has an operation carried out once, however many copies of it are sent.
     async fn request(&self, subjects: Subjects, op: impl Fn(Request) -> CatalogOp) -> Result<()> {
         for _ in 0..MOST_OVERTAKINGS {
-            let request = self.copy.get().request(rand::random(), subjects);
+            let before = self.copy.get();
+            let request = before.request(rand::random(), subjects);
             match self.catalog_request(op(request)).await {
                 Ok(()) => match self.copy.get().requests.fate(&request) {
-                    Fate::Applied => return Ok(()),
+                    Fate::Applied => {
+                        self.secure_columns(&before).await;
+                        return Ok(());
+                    }
                     Fate::Overtaken => {}
                     Fate::Open | Fate::Forgotten => {
                         let error = request_is_too_old();
@@ -291,6 +299,22 @@ impl CatalogClient {
             }
         }
         Err(ErrorKind::Overloaded.error("others keep changing the same table, node or user"))
+    }
+
+    async fn catch_up(&self, version: u64) {
+        if self.copy.get().version < version {
+            // Any stamp brings the changes below it. A node that gets none follows when it can.
+            let _ = self.write_stamps(None, 1).await;
+        }
+    }
+
+    /// Has every node that answers save the columns that are new since `before`.
+    async fn secure_columns(&self, before: &Catalog) {
+        let now = self.copy.get();
+        if now.has_format_17() && has_new_columns(&now, before) {
+            let call = Save(now.version);
+            join_all(now.nodes.keys().map(|&node| self.peers().call(node, &call))).await;
+        }
     }
 
     /// Waits until every node that answers has all that this node's copy has.
@@ -410,6 +434,16 @@ pub(super) async fn join_next_batch<R, T>(
         ErrorKind::Overloaded.error("too many requests are waiting for the catalog")
     })?;
     replied.await.map_err(|_| ErrorKind::Unavailable.error("the node is stopping"))?
+}
+
+/// Has a node bring its copy of the catalog up to a version, and waits until that is on its disk.
+#[derive(Serialize, Deserialize)]
+struct Save(u64);
+
+impl Call for Save {
+    type Reply = ();
+    const NAME: &'static str = "save-catalog";
+    const TIMEOUT: Duration = Duration::from_secs(1);
 }
 
 /// Tells a voter of the catalog that a member's node has come back with another disk.

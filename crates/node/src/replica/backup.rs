@@ -426,6 +426,13 @@ impl Replica {
         view.content_at(view.last_write()).map(Some)
     }
 
+    /// Removes fetched files that were installed before the node started. A power cut may have brought them back.
+    pub(super) async fn remove_installed(&self) {
+        if !self.store.view().is_unwritten() {
+            self.remove_staged().await;
+        }
+    }
+
     async fn remove_staged(&self) {
         let home = self.store.dir().to_owned();
         blocking(move || {

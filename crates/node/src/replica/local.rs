@@ -605,6 +605,7 @@ impl LocalReplicas {
             suspicion: Default::default(),
             is_disputed: Default::default(),
         });
+        replica.remove_installed().await;
         replica.meter_sorting();
         self.context.relayout.resume(&replica, &definition);
         replica.take_stock(finding, failure);
