@@ -17,7 +17,7 @@ use trefoil_catalog::{
 use trefoil_model::{Error, ErrorKind, MemberId, NodeId, Result, Stamp, TableId, TimeRange};
 
 use super::batch::{self, Batcher, Waiter};
-use super::copy::CatalogCopy;
+use super::copy::{CatalogCopy, has_new_columns};
 use super::oracle::{CatalogOp, CatalogRequest, StampsWanted, Unwritten, Watch};
 use super::voter::Seat;
 use crate::net::call::{Call, Handlers};
@@ -124,10 +124,18 @@ impl CatalogClient {
         });
         batch::serve(&client, handlers);
         handlers.serve(&client, |client, CatchUp(version)| async move {
-            client.catch_up_to(version).await;
+            client.catch_up(version).await
+        });
+        handlers.serve(&client, |client, Save(version)| async move {
+            client.catch_up(version).await;
+            let is_saved = |saved: &Option<Arc<Catalog>>| {
+                saved.as_ref().is_some_and(|it| it.version >= version)
+            };
+            drop(client.copy.settled().wait_for(is_saved).await);
         });
         handlers.serve(&client, |client, ConfirmVersion(version)| async move {
-            client.catch_up_to(version).await
+            client.catch_up(version).await;
+            client.copy.get().version >= version
         });
         {
             // A query then gets its stamp without waking any other thread of this node.
@@ -296,11 +304,6 @@ impl CatalogClient {
         }
     }
 
-    async fn catch_up_to(&self, version: u64) -> bool {
-        // Any stamp brings the changes below it. A node that gets none follows when it can.
-        self.copy.get().version >= version || self.write_stamps(None, 1).await.is_ok()
-    }
-
     /// Closes, seals or reopens partitions.
     pub async fn make_transitions(&self, transitions: Vec<Transition>) -> Result<()> {
         self.catalog_request(CatalogOp::Transitions(transitions)).await.map_err(|it| it.error)
@@ -309,10 +312,14 @@ impl CatalogClient {
     /// Has an operation carried out once, however many copies of it are sent.
     async fn request(&self, subjects: Subjects, op: impl Fn(Request) -> CatalogOp) -> Result<()> {
         for _ in 0..MOST_OVERTAKINGS {
-            let request = self.copy.get().request(rand::random(), subjects);
+            let before = self.copy.get();
+            let request = before.request(rand::random(), subjects);
             match self.catalog_request(op(request)).await {
                 Ok(()) => match self.copy.get().requests.fate(&request) {
-                    Fate::Applied => return Ok(()),
+                    Fate::Applied => {
+                        self.secure_columns(&before).await;
+                        return Ok(());
+                    }
                     Fate::Overtaken => {}
                     Fate::Open | Fate::Forgotten => {
                         let error = request_is_too_old();
@@ -327,6 +334,22 @@ impl CatalogClient {
             }
         }
         Err(ErrorKind::Overloaded.error("others keep changing the same table, node or user"))
+    }
+
+    async fn catch_up(&self, version: u64) {
+        if self.copy.get().version < version {
+            // Any stamp brings the changes below it. A node that gets none follows when it can.
+            let _ = self.write_stamps(None, 1).await;
+        }
+    }
+
+    /// Has every node that answers save the columns that are new since `before`.
+    async fn secure_columns(&self, before: &Catalog) {
+        let now = self.copy.get();
+        if now.has_format_17() && has_new_columns(&now, before) {
+            let call = Save(now.version);
+            join_all(now.nodes.keys().map(|&node| self.peers().call(node, &call))).await;
+        }
     }
 
     /// Waits until every node that answers has all that this node's copy has.
@@ -446,6 +469,16 @@ pub(super) async fn join_next_batch<R, T>(
         ErrorKind::Overloaded.error("too many requests are waiting for the catalog")
     })?;
     replied.await.map_err(|_| ErrorKind::Unavailable.error("the node is stopping"))?
+}
+
+/// Has a node bring its copy of the catalog up to a version, and waits until that is on its disk.
+#[derive(Serialize, Deserialize)]
+struct Save(u64);
+
+impl Call for Save {
+    type Reply = ();
+    const NAME: &'static str = "save-catalog";
+    const TIMEOUT: Duration = Duration::from_secs(1);
 }
 
 /// Tells a voter of the catalog that a member's node has come back with another disk.
