@@ -39,7 +39,7 @@ def test_migrate_fails_if_one_range_replaces_rows_of_another(shared_cluster):
             INSERT INTO metered VALUES ('2026-01-09', '2026-01-01', 1);
             CREATE INDEX ON metered USING brin (received)""")
         done = migrate(source, shared_cluster, "--jobs", 1, check=False)
-    assert done.returncode != 0 and "some have the same key" in done.stdout + done.stderr
+    assert done.returncode != 0 and "4,000,001 rows were sent, but the 4,000,000" in done.stderr
 
 
 @pytest.mark.parametrize("ty, value", [("smallint[]", "ARRAY[3, 40000]"), ("integer[]", "ARRAY[3000000000]")])

@@ -168,8 +168,9 @@ impl Table {
             }
             selected.push(format!("{}::{new}", quoted_name(own)));
         }
-        // Without an index, each slice would read the whole table.
-        let time = columns.iter().find(|it| it.is_time() && it.leads_an_index).map(|it| &it.name);
+        // Without an index, each slice would read the whole table. Outside the key, a row could move to another slice.
+        let mut fixed = columns.iter().filter(|it| !made.has_key() || made.is_key(&it.name));
+        let time = fixed.find(|it| it.is_time() && it.leads_an_index).map(|it| &it.name);
         let slices = self.slices(source, time).await?;
         let retention = made.options.retention_seconds.map(Duration::from_secs);
         let expiring = retention.map(|_| &*made.time);
