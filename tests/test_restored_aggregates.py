@@ -118,3 +118,16 @@ def test_a_new_table_that_has_a_late_row_gives_its_bucket(db):
     run(db, "INSERT INTO r TABLE old", "RESTORE TABLE daily")
     assert rows(db) == rows(db, DAYS)
     assert_live(db)
+
+
+@pytest.mark.parametrize("name", ["kw", "power"])
+def test_a_new_table_is_followed_though_the_old_one_had_dropped_or_renamed_columns(db, name):
+    db.execute("CREATE TABLE r (spare int, time timestamptz, site text, kw float8, PRIMARY KEY (time, site))")
+    run(db, "ALTER TABLE r RENAME site TO turbine", "ALTER TABLE r ADD note text", "ALTER TABLE r DROP spare", LATE)
+    db.execute(f"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS {DAYS}")
+    before = refreshed(db)
+    if name != "kw":
+        db.execute(f"ALTER TABLE r RENAME kw TO {name}")
+    run(db, "ALTER TABLE r DROP note", "DROP TABLE r CASCADE", "RESTORE TABLE daily", READINGS.replace("kw", name))
+    db.execute("INSERT INTO r VALUES (now() - interval '2 days', 'T2', 5)")
+    assert rows(db) == refreshed(db) == before + rows(db, DAYS.replace("kw", name))

@@ -46,12 +46,14 @@ impl Catalog {
     fn expiring(&self, entry: &TableEntry, stamp: Stamp) -> impl Iterator<Item = i64> {
         let now = self.time.for_retention(stamp);
         let is_seen = entry.dropped.is_none() && entry.restoring.is_none();
-        let is_too_old = move |&time: &TimeRange| {
-            is_seen && has_expired(&entry.table, time, now) && !self.is_needed(entry, time, stamp)
-        };
+        let is_too_old = move |&time: &TimeRange| is_seen && has_expired(&entry.table, time, now);
         let too_old = entry.windows.values().map(|window| window.time).take_while(is_too_old);
+        let free = too_old.map_while(move |time| match self.is_needed(entry, time, stamp) {
+            true => self.is_passed_over(&entry.table, time, stamp).then_some(None),
+            false => Some(Some(time.first)),
+        });
         let is_spared = move |first: &i64| entry.trash.spared.get(first) > Some(&stamp);
-        too_old.map(|time| time.first).filter(move |first| !is_spared(first))
+        free.flatten().filter(move |first| !is_spared(first))
     }
 }
 

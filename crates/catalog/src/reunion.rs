@@ -22,6 +22,8 @@ struct Meeting<'a> {
     table: &'a TableEntry,
     /// Whether that may be another table than the view was made for.
     is_stranger: bool,
+    /// Whether the view has just found its columns by their names, as an aggregate can.
+    is_matched: bool,
 }
 
 impl Change {
@@ -126,7 +128,9 @@ impl Catalog {
                 } else {
                     continue;
                 };
-                meetings.push(Meeting { view, source, table, is_stranger });
+                let is_matched =
+                    view.table.continuous().is_some() && source.stored != former.stored;
+                meetings.push(Meeting { view, source, table, is_stranger, is_matched });
             }
         }
         meetings
@@ -160,7 +164,7 @@ impl Meeting<'_> {
     /// A column that the view could not read, or for which it would read another. If not even the stored columns agree, it reads none.
     fn misplaced(&self) -> Option<&str> {
         let (view, source, table) = (&self.view.table, self.source, &self.table.table);
-        table.columns.starts_with(&source.stored).then_some(())?;
+        (!self.is_matched && table.columns.starts_with(&source.stored)).then_some(())?;
         let is_in_place = |(at, name): &(usize, String)| match table.declared_at(*at) {
             // A plain materialized view has rows of its own, and only its refresh fails.
             None => view.view().is_none() && view.continuous().is_none() && table.hides(*at),

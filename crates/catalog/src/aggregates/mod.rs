@@ -2,6 +2,7 @@
 //!
 //! The holdings are part of the aggregate's definition. So a backup has them, and a cached plan ends when they change.
 
+mod columns;
 mod copies;
 #[cfg(test)]
 mod lifetimes;
@@ -148,6 +149,12 @@ impl Catalog {
         };
         self.aggregate_that_needs(raw, window, stamp).is_some()
             || self.has_format_17() && self.aggregates_of(raw.id).any(may_compute)
+    }
+
+    /// Whether later windows no longer wait for one that is needed, as they would for ever if its query fails.
+    pub(crate) fn is_passed_over(&self, raw: &Table, window: TimeRange, stamp: Stamp) -> bool {
+        self.has_format_17()
+            && window.last.saturating_add(OVERDUE) < self.accepted_times(raw, stamp).first
     }
 
     /// An aggregate that still needs a window of its raw table, because it has yet to store its buckets, or

@@ -21,6 +21,9 @@ impl TableEntry {
 impl Catalog {
     /// Brings every aggregate in line with whatever has just been changed.
     pub(crate) fn reconcile_aggregates(&mut self, stamp: Stamp) {
+        if self.has_format_17() {
+            self.match_columns(stamp);
+        }
         let rules = if self.has_format_17() { Self::reconcile } else { Self::reconcile_until_17 };
         self.change_aggregates(|this, entry, it| rules(this, entry, it, stamp));
     }

@@ -28,6 +28,11 @@ const MAX_WINDOWS: usize = 64;
 /// About how many rows a piece should have, and the most buckets that it may.
 const PIECE_ROWS: usize = 64 << 10;
 const PIECE_BUCKETS: i64 = 4096;
+/// A time that would take more pieces has its raw rows counted first, since most may be empty.
+const MANY_PIECES: i64 = 16;
+
+/// The first and the last value of a key.
+type Values<'a> = Option<(GroupKey, [&'a ScalarValue; 2])>;
 
 /// Works on one aggregate.
 pub(crate) struct Filler {
@@ -69,39 +74,41 @@ impl Filler {
                 Some(if takes_over { ended } else { ended.without(&holdings.closed_among(&ended)) })
             };
             // Whatever it has done, no answer has changed.
-            let outcome = self.fill(wanted, Duration::MAX).await;
+            let outcome = self.fill(wanted, Duration::MAX, &mut TimeRange::default()).await;
             outcome.map_err(crate::definitions::never_seen).map_err(recency::for_unpinned)?;
         }
         Ok(())
     }
 
-    /// Stores the buckets that are `wanted`, in one pass from the oldest. It begins no job after its `turn`.
+    /// Stores the buckets that are `wanted`, in one pass over the time that is `left`. It begins no job after its `turn`.
+    /// If a job fails, what comes after it is left.
     pub async fn fill(
         &self,
         wanted: impl Fn(&Table, &Snapshot) -> Option<TimeSet>,
         turn: Duration,
+        left: &mut TimeRange,
     ) -> Result<()> {
-        let (turn_began, mut left, mut windows) = (Instant::now(), TimeRange::default(), 1);
+        let (turn_began, mut windows) = (Instant::now(), 1);
         while turn_began.elapsed() < turn
             && let Some(look) = self.look().await?
             && let Some(wanted) = wanted(&look.aggregate, &look.snapshot)
             && let Snapshot { stamp, catalog } = &look.snapshot
             && let wanted =
                 wanted.intersect(&catalog.retained_buckets(&catalog.tables[&self.id], *stamp))
-            && let Some(time) = look.first_job(&wanted.intersect(&left.into()), windows)
+            && let Some(time) = look.first_job(&wanted.intersect(&(*left).into()), windows)
         {
             let (job, began) = (Job { number: rand::random(), time }, Instant::now());
             self.engine
                 .cluster()
                 .change(Change::Upkeep(Upkeep::Begin(self.id, job.number, time)))
                 .await?;
+            left.first = time.last + 1;
             if let Err(error) = Box::pin(self.run(job)).await
                 && self.look_for(job).await.err() != Some(taken_over())
             {
                 return Err(error);
             }
             windows = if began.elapsed() < QUICK_JOB { MAX_WINDOWS.min(2 * windows) } else { 1 };
-            left.first = time.last + 1;
         }
         Ok(())
     }
@@ -131,21 +138,14 @@ impl Filler {
         cluster.delete(cluster.count_to_delete(&look.snapshot, self.id, stale).await?).await?;
 
         let look = self.look_for(job).await?;
-        let (key, grid) = (look.key_to_cut_by(), look.grid());
+        let key = look.key_to_cut_by();
         let census = self.census(&look, job.time, key).await?;
         let (mut left, mut at_once) = (&census[..], 1);
         while !left.is_empty() {
             let some = left.split_off(..at_once.min(left.len())).expect("there are as many");
             let times = TimeSet::from_iter(some.iter().map(|it| it.1)).hull().unwrap_or(job.time);
-            let (mut first, mut most) = (grid.bucket(times.first).first, 1);
-            while first <= times.last {
-                let width = grid.bucket(first).length() as i64;
-                let last = first.saturating_add(width.saturating_mul(PIECE_BUCKETS) - 1);
-                let time = TimeRange { first, last: grid.bucket(last.min(times.last)).last };
-                let values = key.map(|key| (key, [&some[0].0, &some[some.len() - 1].0]));
-                most = most.max(self.store_piece(job, time, values).await?);
-                first = time.last + 1;
-            }
+            let values = key.map(|key| (key, [&some[0].0, &some[some.len() - 1].0]));
+            let most = self.store_pieces(job, times, values).await?;
             at_once = (at_once * PIECE_ROWS / most).clamp(1, 16 * at_once);
         }
         cluster.change(Change::Upkeep(Upkeep::Finish(self.id, job.number))).await
@@ -176,13 +176,63 @@ impl Filler {
         Ok(rows_of(answer).await?.into_iter().filter_map(value).collect())
     }
 
-    /// Stores the groups of some buckets whose key lies between two values, and returns how many there are.
-    async fn store_piece(
+    /// Stores the groups of the raw rows of some time, and returns how many the largest piece had, or 1.
+    async fn store_pieces(&self, job: Job, time: TimeRange, values: Values<'_>) -> Result<usize> {
+        let grid = self.look_for(job).await?.grid().clone();
+        let (mut left, mut most) = (vec![time], 1);
+        while let Some(mut time) = left.pop() {
+            let mut length =
+                (grid.bucket(time.first).length() as i64).saturating_mul(PIECE_BUCKETS);
+            let mut is_piece = true;
+            if (time.last - time.first) / MANY_PIECES > length {
+                let Some((rows, hull)) = self.count(job, time, values).await? else { continue };
+                (time, is_piece) = (hull, rows <= PIECE_ROWS);
+                length = time.last - grid.bucket(time.first).first + 1;
+                length -= if is_piece { 0 } else { length / 2 };
+            }
+            let first = grid.bucket(time.first).first;
+            let last = grid.bucket(first.saturating_add(length - 1).min(time.last)).last;
+            left.extend((last < time.last).then(|| TimeRange { first: last + 1, ..time }));
+            match is_piece {
+                true => {
+                    most = most.max(self.store_piece(job, TimeRange { first, last }, values).await?)
+                }
+                false => left.push(TimeRange { first, last }),
+            }
+        }
+        Ok(most)
+    }
+
+    /// The number and the times of some raw rows, if there are any.
+    async fn count(
         &self,
         job: Job,
         time: TimeRange,
-        values: Option<(GroupKey, [&ScalarValue; 2])>,
-    ) -> Result<usize> {
+        values: Values<'_>,
+    ) -> Result<Option<(usize, TimeRange)>> {
+        use ScalarValue::{Int64, TimestampMicrosecond as Time};
+        let look = self.look_for(job).await?;
+        let raw = &look.raw.table_as_of(look.snapshot.stamp);
+        let (table, at) = (sql_name(raw), column_name(raw, raw.time));
+        let mut sql = format!(
+            "SELECT count(*), min({at}), max({at}) FROM {table} WHERE {at} BETWEEN $1 AND $2"
+        );
+        let mut parameters = ends_of(time);
+        if let Some((GroupKey { tag: Some(tag), .. }, values)) = values {
+            sql += &format!(" AND {} BETWEEN $3 AND $4", column_name(raw, tag));
+            parameters.extend(values.map(ScalarValue::clone));
+        }
+        let answer = self.engine.run(&Query::new(&sql), parameters, &look.settings()).await?;
+        Ok(match rows_of(answer).await?.concat()[..] {
+            [Int64(Some(rows)), Time(Some(first), _), Time(Some(last), _)] => {
+                Some((rows as usize, TimeRange { first, last }))
+            }
+            _ => None,
+        })
+    }
+
+    /// Stores the groups of some buckets whose key lies between two values, and returns how many there are.
+    async fn store_piece(&self, job: Job, time: TimeRange, values: Values<'_>) -> Result<usize> {
         let look = self.look_for(job).await?;
         let table = &look.snapshot.catalog.tables[&self.id].table_as_of(look.snapshot.stamp);
         let keys = table.continuous().iter().flat_map(|it| it.keys.clone()).collect::<Vec<_>>();

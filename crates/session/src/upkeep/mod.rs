@@ -37,10 +37,13 @@ pub async fn keep_aggregates(engine: Arc<Engine>, loads: Budget) -> Infallible {
     let cluster = engine.cluster();
     // Final buckets take no rows, so those that could not be revived need no second try.
     let mut tried = BTreeMap::new();
+    // What is left of a pass in which a job has failed, so that one bad row does not hold up all later ones.
+    let mut rests = BTreeMap::new();
     loop {
         tokio::time::sleep(ROUND).await;
         let catalog = cluster.catalog();
         tried.retain(|id, _| catalog.tables.contains_key(id));
+        rests.retain(|id, _| catalog.tables.contains_key(id));
         for (&id, entry) in &catalog.tables {
             let Some(aggregate) = entry.table.continuous() else { continue };
             if !aggregate.is_following || !is_in_charge(&**cluster, id.0 as usize) {
@@ -56,7 +59,9 @@ pub async fn keep_aggregates(engine: Arc<Engine>, loads: Budget) -> Infallible {
                     }
                 }
             }
-            if let Err(error) = contain(filler.fill(due, TURN)).await {
+            let mut left = rests.remove(&id).unwrap_or_default();
+            if let Err(error) = contain(filler.fill(due, TURN, &mut left)).await {
+                rests.insert(id, left);
                 tracing::warn!("cannot store buckets of \"{name}\" yet: {error}");
             }
         }
