@@ -236,3 +236,16 @@ def test_an_aggregates_windows_that_expired_before_the_upgrade_come_back_with_th
     with old.connect() as db:
         run(db, "PURGE TRASH OF r", "SELECT remove_retention_policy('daily')")
         assert rows(db) == refreshed(db) == before
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a backup of 0.2.0 does not say which windows it saw")
+def test_an_aggregate_from_a_backup_of_the_previous_release_follows_later_corrections(old, tmp_path):
+    with old.connect() as db:
+        create(db)
+    with releases.previous():
+        trefoil("backup", tmp_path / "backups", "--url", old.url)
+    upgrade(old)
+    with old.connect() as db:
+        run(db, "DROP MATERIALIZED VIEW daily", "UPDATE r SET kw = 0")
+        trefoil("restore", tmp_path / "backups", "--url", old.url, "--table", "daily")
+        assert refreshed(db) == rows(db, QUERY.format("'1 day', time"))

@@ -39,6 +39,19 @@ def test_restoring_a_table_undoes_a_mistake_in_its_aggregate_whichever_is_back_f
         assert_live(db)
 
 
+def test_an_older_backup_undoes_a_mistake_that_a_restored_tables_backup_has(db, node, tool, tmp_path):
+    before = create(db)
+    trefoil("backup", tmp_path / "older", "--url", node.url)
+    db.execute("UPDATE r SET kw = 0")
+    for place in ["backups", "backups", "older"]:
+        assert refreshed(db) != before
+        tool("backup")
+        db.execute("DROP TABLE r CASCADE")
+        trefoil("restore", tmp_path / place, "--url", node.url, "--table", "r")
+        db.execute("RESTORE TABLE daily")
+    assert rows(db) == before
+
+
 def test_a_restored_table_leaves_the_buckets_that_its_original_did_not_give(db, tool):
     before = create(db, window="3650 days")
     run(db, "DROP TABLE r CASCADE", f"{READINGS} WITH (time_window = '3650 days')", LATE)

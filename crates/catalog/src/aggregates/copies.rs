@@ -17,6 +17,8 @@ type Identity = (u64, TableId);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Original {
     table: Identity,
+    /// The same, unless that was itself restored from a backup.
+    first: Identity,
     /// Windows that were opened after the backup have higher ids.
     last_id: u64,
 }
@@ -48,7 +50,10 @@ impl Catalog {
     /// What a backup records of a table.
     pub fn original_of(&self, entry: &TableEntry) -> Option<Original> {
         let id = entry.table.continuous().map_or(Some(entry.id), |it| it.source)?;
-        Some(Original { table: self.tables.get(&id)?.identity(), last_id: self.last_id })
+        let raw = self.tables.get(&id)?;
+        let first =
+            raw.lineage.restored.and_then(|it| it.original).map_or(raw.identity(), |it| it.first);
+        Some(Original { table: raw.identity(), first, last_id: self.last_id })
     }
 
     pub(crate) fn note_originals(&mut self, request: u64, time: i64, all: &[Option<Original>]) {
@@ -73,7 +78,8 @@ impl Catalog {
         let their_original = theirs.and_then(|it| it.original);
         let is_copy = |own: &Restored| match own.original.zip(former) {
             Some((Original { table, .. }, former)) => {
-                table == former.identity() || their_original.is_some_and(|it| it.table == table)
+                table == former.identity()
+                    || their_original.is_some_and(|it| [it.table, it.first].contains(&table))
             }
             None => is_last,
         };
