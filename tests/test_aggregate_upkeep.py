@@ -36,7 +36,7 @@ def test_short_buckets_are_stored_without_a_query_for_the_empty_times_between_th
         insert.format("2 days", "1 hour", "T1", 2000),
         insert.format("2 days", "1 hour", "T2", 2000),
         insert.format("9 days", "10 microseconds", "T2", 70_000),
-        f"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS {query} WITH NO DATA",
+        f"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous, time_window = '3650 days') AS {query}",
         "SET statement_timeout = '2min'",
     )
     assert refreshed(db) == rows(db, query)
