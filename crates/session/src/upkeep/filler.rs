@@ -102,7 +102,9 @@ impl Filler {
                 .cluster()
                 .change(Change::Upkeep(Upkeep::Begin(self.id, job.number, time)))
                 .await?;
-            left.first = time.last + 1;
+            // Short buckets end faster than jobs do, so the pass must not take in new ones.
+            *left =
+                left.intersect(TimeRange { first: time.last + 1, ..wanted.hull().unwrap_or(time) });
             if let Err(error) = Box::pin(self.run(job)).await
                 && self.look_for(job).await.err() != Some(taken_over())
             {
