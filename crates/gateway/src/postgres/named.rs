@@ -94,6 +94,8 @@ impl Connection<'_> {
                 *value = ScalarValue::Utf8(Some(spelling::as_text(ty, text)?.into()));
             }
         }
+        let unrounded = |(value, text): (_, &String)| prepared.unrounded(value, text.as_bytes());
+        let values = Vec::from_iter(values.into_iter().zip(arguments.texts()).map(unrounded));
         self.start(statement, &values, Some(&prepared)).await
     }
 

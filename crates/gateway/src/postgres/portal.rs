@@ -13,7 +13,7 @@ use trefoil_cluster::Answer;
 use trefoil_model::{Error, ErrorKind, Result, cut_name};
 use trefoil_resources::Budget;
 use trefoil_scalar::TimeStyle;
-use trefoil_session::{Session, Signature};
+use trefoil_session::{RoundedOff, Session, Signature};
 use trefoil_sql::off_the_reactor;
 use trefoil_sql::statement::{Declaration, Statement};
 
@@ -105,16 +105,21 @@ impl Prepared {
         // Text that does not fit its column is left for the INSERT, which knows its row and column.
         let may_be_long = || self.signature.parameters.get(at).is_some_and(parameter::may_be_long);
         let is_unfit = self.is_for_a_column(at) && decoded.is_err();
-        // So is a time that must be rounded, which could merge its row with another.
-        let is_rounded = || {
-            self.parameters[at] == Type::TIMESTAMPTZ
-                && self.statement.as_ref().is_some_and(Statement::inserts_values)
-                && bytes.and_then(trefoil_session::nanoseconds_in).is_some()
-        };
-        if !binary && (is_unfit || is_rounded()) && !may_be_long() {
-            return parameter::decode(&Type::TEXT, bytes, binary, style);
+        match bytes.filter(|_| !binary) {
+            Some(_) if is_unfit && !may_be_long() => {
+                parameter::decode(&Type::TEXT, bytes, binary, style)
+            }
+            Some(text) => decoded.map(|value| self.unrounded(value, text)),
+            None => decoded,
         }
-        decoded
+    }
+
+    /// An `INSERT` must know what was rounded off a time's text, since that could merge its row with another.
+    pub fn unrounded(&self, value: ScalarValue, text: &[u8]) -> ScalarValue {
+        match self.statement.as_ref().is_some_and(Statement::inserts_values) {
+            true => RoundedOff::restore(value, text),
+            false => value,
+        }
     }
 }
 

@@ -20,7 +20,7 @@ use trefoil_sql::literal::{self, POSTGRES_EPOCH, fixed, out_of_range};
 
 use super::conform::Fields;
 use super::declared::Rules;
-use super::rounding::RoundedOff;
+use super::rounding::{RoundedOff, nanoseconds_in};
 
 /// One value on its way into a column.
 #[derive(Clone, Copy, Debug)]
@@ -378,10 +378,38 @@ impl RowsBuilder {
     pub fn push(&mut self, position: usize, field: Field) -> Result<()> {
         match self.rules {
             None => self.push_stored(position, field),
-            Some(_) => self.push_by_rules(position, |rules, column, push| {
-                rules.with_stored(column, field, push)
-            }),
+            Some(_) => {
+                self.push_by_rules(position, |rules, column, push| {
+                    rules.with_stored(column, field, push)
+                })?;
+                if let (Field::Text(text), Some(row)) = (field, self.row_of_rounded_tag(position)) {
+                    self.rounded_off.note_tag(row, nanoseconds_in(text).unwrap_or(0));
+                }
+                Ok(())
+            }
         }
+    }
+
+    /// The last row, if the column at `position` is a tag whose times are rounded.
+    fn row_of_rounded_tag(&self, position: usize) -> Option<usize> {
+        let (column, ColumnRole::Tag(tag)) = self.targets[position] else { return None };
+        self.rules.as_ref()?.rounds_tag(column).then(|| self.tags[tag].column.codes.len() - 1)
+    }
+
+    /// Says that the field which was just added was computed from a time with these nanoseconds.
+    pub fn note_nanoseconds(&mut self, position: usize, nanos: i64) {
+        if let Some(row) = self.row_of_rounded_tag(position) {
+            self.rounded_off.note_tag(row, nanos);
+        } else if matches!(self.targets[position].1, ColumnRole::Time) {
+            let row = self.times.len() - 1;
+            self.rounded_off.note(row, nanos, self.times[row]);
+        }
+    }
+
+    /// Whether the column at this position of the statement is stored as text.
+    #[inline]
+    pub fn is_text(&self, position: usize) -> bool {
+        self.table.columns[self.targets[position].0].ty == ColumnType::Text
     }
 
     /// Adds the default of the column at `position`.
@@ -398,13 +426,15 @@ impl RowsBuilder {
     pub fn push_array(&mut self, position: usize, array: &ArrayRef) -> Result<()> {
         let style = self.style;
         if self.rules.as_ref().is_some_and(|it| it.converts(self.targets[position].0)) {
-            return self.push_by_rules(position, |rules, column, push| {
+            self.push_by_rules(position, |rules, column, push| {
                 push(Fields::new(&rules.array(column, array).map_err(|it| it.1)?, style)?.get(0))
-            });
+            })?;
+        } else {
+            let fields =
+                Fields::for_type(array, self.table.columns[self.targets[position].0].ty, style);
+            let fields = fields.map_err(|error| in_column(error, self.name(position)))?;
+            self.push(position, fields.get(0))?;
         }
-        let fields =
-            Fields::new(array, style).map_err(|error| in_column(error, self.name(position)))?;
-        self.push(position, fields.get(0))?;
         self.note_source(position, array);
         Ok(())
     }
@@ -463,7 +493,9 @@ impl RowsBuilder {
 
     /// Says that the field which was just added came from this array of one value.
     fn note_source(&mut self, position: usize, sent: &ArrayRef) {
-        if matches!(self.targets[position].1, ColumnRole::Time) {
+        if let Some(row) = self.row_of_rounded_tag(position) {
+            self.rounded_off.note_tags(row, sent);
+        } else if matches!(self.targets[position].1, ColumnRole::Time) {
             let row = self.times.len() - 1;
             self.rounded_off.note_array(row, sent, &self.times[row..]);
         }

@@ -13,7 +13,7 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Float64Type, Int64Type, TimeUnit, TimestampMicrosecondType};
 use trefoil_model::{ColumnType, Error, ErrorKind, Result, Table};
 use trefoil_scalar::time::micros_of_nanos;
-use trefoil_scalar::{TimeStyle, Zone};
+use trefoil_scalar::{TimeStyle, Type, Value, Zone};
 use trefoil_sql::literal;
 
 use super::builder::{ArrayBuilder, Field, null_key};
@@ -55,6 +55,26 @@ impl Fields {
             }
         };
         Ok(Self { array, decimal })
+    }
+
+    /// The same for a column of this type. As in PostgreSQL, one of text takes the text of any value.
+    pub fn for_type(array: &ArrayRef, ty: ColumnType, style: TimeStyle) -> Result<Self> {
+        let is_other = |it: &Type| {
+            !(it.is_string() || it.is_integer() || matches!(it, Type::Unknown | Type::Numeric))
+        };
+        let (ColumnType::Text, Some(from)) = (ty, Type::of(array.data_type()).filter(is_other))
+        else {
+            return Self::new(array, style);
+        };
+        // The text of these can be far longer than what was sent, and no memory is reserved for it.
+        if from == Type::Bytea || from.element().is_some() {
+            let error =
+                ErrorKind::Unsupported.error(format!("its type is text, and this is {from}"));
+            return Err(error.with_hint("Cast it to text."));
+        }
+        let text = |value: &Value| trefoil_scalar::assign(value, from, (Type::Text, &[]), style);
+        let texts = Value::all_of(array)?.iter().map(text).collect::<Result<Vec<_>>>()?;
+        Self::new(&trefoil_scalar::to_array(&texts, &DataType::Utf8View)?, style)
     }
 
     pub fn get(&self, row: usize) -> Field<'_> {
@@ -131,7 +151,7 @@ pub fn convert(
     ty: ColumnType,
     style: TimeStyle,
 ) -> Result<ArrayRef, (usize, Error)> {
-    let fields = Fields::new(array, style).map_err(|error| (0, error))?;
+    let fields = Fields::for_type(array, ty, style).map_err(|error| (0, error))?;
     if *fields.array.data_type() == ty.arrow() {
         return Ok(fields.array);
     }

@@ -211,6 +211,13 @@ impl Rules {
         self.columns[column].ty.is_some()
     }
 
+    /// Whether a column is a tag whose times are rounded to microseconds.
+    pub fn rounds_tag(&self, column: usize) -> bool {
+        use Type::{Time, Timestamp, Timestamptz};
+        matches!(&self.columns[column].ty, Some((Time | Timestamp | Timestamptz, digits)) if digits.is_empty())
+            && self.table.tags.contains(&column)
+    }
+
     fn stored(&self, column: usize, value: &Value, from: Type) -> Result<Value<'static>> {
         let (Some((ty, modifiers)), false) = (&self.columns[column].ty, value.is_null()) else {
             return Ok(Value::Null);
@@ -224,13 +231,6 @@ impl Rules {
             }
             (value, ColumnType::Text) => {
                 let text = text::shown(&value, *ty, Zone::UTC);
-                // Every reader builds an array of it, and only that checks the ranges of elements and intervals.
-                if matches!(value, Value::Array(_) | Value::Interval(_)) {
-                    trefoil_scalar::to_array(
-                        std::slice::from_ref(&value),
-                        &ty.arrow(&"UTC".into()),
-                    )?;
-                }
                 if self.table.tags.contains(&column) {
                     Tag::check_length(text.len())?;
                 }

@@ -109,6 +109,11 @@ impl Ingest {
     /// For the slice that is about to join `batches`.
     fn note_rounding(&mut self, sent: &RecordBatch, conformed: &RecordBatch) {
         let (time, first) = (self.load.table.time, self.rows - self.load.next_row());
+        for (array, &column) in sent.columns().iter().zip(&self.columns) {
+            if self.load.rules.as_ref().is_some_and(|it| it.rounds_tag(column)) {
+                self.load.rounded_off.note_tags(first, array);
+            }
+        }
         let Some(position) = self.columns.iter().position(|&it| it == time) else { return };
         let times = conformed.column(time).as_primitive::<TimestampMicrosecondType>();
         self.load.rounded_off.note_array(first, sent.column(position), times.values());

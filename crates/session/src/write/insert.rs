@@ -17,11 +17,13 @@ use trefoil_dialect::bounded::expanded_bytes;
 use trefoil_model::{ErrorKind, Result, Table};
 use trefoil_query::Engine;
 use trefoil_scalar::Type;
+use trefoil_sql::lexer::{Lexer, Token};
 use trefoil_sql::statement::{Cell, Plain, Target, Values};
 use trefoil_sql::{Query, off_the_reactor};
 
 use super::builder::{Field, RowsBuilder, in_column};
 use super::ingest::{Ingest, batch_bytes};
+use super::rounding::nanoseconds_in;
 use super::{BATCH_BYTES, Load, find_table, target_columns};
 use crate::coerce;
 
@@ -224,7 +226,13 @@ pub(super) async fn build(
                 Some(plain) => push_plain(builder, cell.position, plain, parameters),
                 None => {
                     let place = *uses.next().expect("each expression was found");
-                    builder.push_array(cell.position, &results[place])
+                    builder.push_array(cell.position, &results[place]).map(|()| {
+                        if builder.is_key(cell.position)
+                            && let Some(nanos) = nanoseconds_of(cell.text, parameters)
+                        {
+                            builder.note_nanoseconds(cell.position, nanos);
+                        }
+                    })
                 }
             };
             pushed.map_err(|error| load.numbering.locate(error, cell.row))
@@ -239,6 +247,20 @@ pub(super) async fn build(
         expansion.add(load, more).await?;
         covered += more;
     }
+}
+
+/// Those of the first literal or parameter in an expression that has any. The engine knows only microseconds.
+fn nanoseconds_of(expression: &str, parameters: &[ScalarValue]) -> Option<i64> {
+    let mut lexer = Lexer::new(expression);
+    let mut tokens = std::iter::from_fn(|| lexer.next().ok().filter(|it| *it != Token::End));
+    tokens.find_map(|token| match token {
+        Token::Text(text) => nanoseconds_in(text.as_bytes()),
+        Token::Parameter(index) => match parameters.get(index)? {
+            ScalarValue::TimestampNanosecond(nanos, _) => *nanos,
+            other => nanoseconds_in(other.try_as_str()??.as_bytes()),
+        },
+        _ => None,
+    })
 }
 
 /// Whether every cell is a literal or a parameter, so that none depends on a snapshot.
@@ -257,7 +279,7 @@ pub(super) fn push_plain(
 ) -> Result<()> {
     let field = match plain {
         Plain::Null => Field::Null,
-        Plain::Boolean(value) => Field::Boolean(*value),
+        Plain::Boolean(value) => return push_value(builder, position, &(*value).into()),
         Plain::Number(number) => Field::Number(number),
         Plain::Text(text) => Field::Text(text.as_bytes()),
         Plain::Default => return builder.push_default(position),
@@ -273,17 +295,20 @@ pub(super) fn push_value(
     position: usize,
     value: &ScalarValue,
 ) -> Result<()> {
+    let is_text = builder.is_text(position);
     let field = match value {
         ScalarValue::Utf8(Some(text)) => Field::Text(text.as_bytes()),
-        ScalarValue::Float64(Some(value)) => Field::Float(*value),
+        ScalarValue::Float64(Some(value)) if !is_text => Field::Float(*value),
         ScalarValue::Int64(Some(value)) => Field::Integer(*value),
-        ScalarValue::TimestampMicrosecond(Some(time), Some(_)) => Field::Time(*time),
+        ScalarValue::TimestampMicrosecond(Some(time), Some(_)) if !is_text => Field::Time(*time),
         null if null.is_null() => Field::Null,
         // A column of type numeric would keep all the digits of the wider float.
-        ScalarValue::Float32(Some(value)) if !builder.has_rules() => Field::Float((*value).into()),
+        ScalarValue::Float32(Some(value)) if !is_text && !builder.has_rules() => {
+            Field::Float((*value).into())
+        }
         ScalarValue::Int32(Some(value)) => Field::Integer((*value).into()),
         ScalarValue::Int16(Some(value)) => Field::Integer((*value).into()),
-        ScalarValue::Boolean(Some(value)) => Field::Boolean(*value),
+        ScalarValue::Boolean(Some(value)) if !is_text => Field::Boolean(*value),
         other => {
             let unreadable = |error: DataFusionError| {
                 in_column(ErrorKind::BadData.error(error.to_string()), builder.name(position))

@@ -89,8 +89,9 @@ pub(super) fn column_type(lexer: &mut Lexer, column: &str) -> Result<SqlType> {
         }
     };
     let has_fields = lexer.any_of(&["year", "month", "day", "hour", "minute", "second"]).is_some();
-    let is_array = lexer.symbol(b'[');
-    if has_fields || is_array && !(modifiers.is_empty() && lexer.symbol(b']')) {
+    let (has_word, has_brackets) = (lexer.keywords("array"), lexer.symbol(b'['));
+    let is_array = has_word || has_brackets;
+    if has_fields || is_array && !modifiers.is_empty() || has_brackets && !lexer.symbol(b']') {
         return Err(unsupported());
     }
     Ok(SqlType { name: [name, if is_array { "[]" } else { "" }].concat(), modifiers })

@@ -67,6 +67,11 @@ impl Arguments {
         self.0.len()
     }
 
+    /// As they were written.
+    pub fn texts(&self) -> &[String] {
+        &self.0
+    }
+
     /// About the memory that they take.
     pub(super) fn bytes(&self) -> usize {
         self.0.iter().map(|text| size_of::<String>() + text.len()).sum()
