@@ -13,6 +13,7 @@ import pyarrow as pa
 import pytest
 
 from harness import flight, programs, releases, wait_until
+from harness.clients import Refused, User
 
 NOON = 1767268800 * 10**9
 _names = (f"converted_{n}" for n in itertools.count())
@@ -135,6 +136,15 @@ def test_an_ingest_reads_arrows_types_as_their_client_means_them(node, type, arr
     assert texts(node, table) == ([] if isinstance(stored, str) else stored)
 
 
+def test_an_ingest_goes_by_the_search_path(node):
+    node.sql("CREATE SCHEMA work; CREATE TABLE work.twin (n int); CREATE TABLE twin (n int)")
+    options = {"adbc.flight.sql.rpc.call_header.search_path": "work"}
+    with adbc.connect(f"grpc://127.0.0.1:{node.flight_port}", options, autocommit=True) as it, it.cursor() as cursor:
+        cursor.adbc_ingest("twin", pa.table({"n": [1]}), mode="append")
+        cursor.adbc_ingest("twin", pa.table({"n": [2]}), mode="append", db_schema_name="public")
+    assert (node.sql("TABLE work.twin"), node.sql("TABLE twin")) == ([(1,)], [(2,)])
+
+
 def copied(server, options, data):
     with server.connect() as connection:
         connection.execute("CREATE TEMP TABLE notes (note text)")
@@ -183,3 +193,111 @@ def test_values_that_the_previous_release_saved_out_of_range_can_be_found_and_me
     node.sql("UPDATE alarms SET codes = NULL WHERE 32767 < ANY (codes::text::int[])")
     node.sql("UPDATE alarms SET took = NULL WHERE took::text ~ '[0-9]{7}:'")
     assert node.sql("SELECT codes, took IS NULL FROM alarms ORDER BY id") == [([1], False), (None, True)]
+
+
+def with_types(connection, sql, values=(), oid=0):
+    """The SQLSTATE of a statement whose parameters are declared to have one type, if it fails."""
+    result = connection.pgconn.exec_params(sql.encode(), [it.encode() for it in values], [oid] * len(values))
+    return result.error_field(psycopg.pq.DiagnosticField.SQLSTATE)
+
+
+@pytest.mark.parametrize("key", ["at", "day, at"])
+@pytest.mark.parametrize("cell", ["{}", "{}::timestamp", "CAST({} AS timestamptz)"])
+@pytest.mark.parametrize("way", ["literal", "timestamp", "text", "execute"])
+def test_no_spelling_of_a_time_merges_two_readings_in_a_microsecond(node, key, cell, way):
+    with node.connect() as connection:
+        connection.execute(f"CREATE TEMP TABLE fine (day timestamptz, at timestamptz, v int, PRIMARY KEY ({key}))")
+
+        def insert(n):
+            time, sql = f"2026-01-01 12:00:00.000000{n}00", f"INSERT INTO fine VALUES ('2026-01-01', {cell}, {n})"
+            if way == "literal":
+                return with_types(connection, sql.format(f"'{time}'"))
+            if way == "execute":
+                connection.execute(f"DEALLOCATE ALL; PREPARE it AS {sql.format('$1')}")
+                return with_types(connection, f"EXECUTE it('{time}')")
+            return with_types(connection, sql.format("$1"), [time], {"timestamp": 1114, "text": 25}[way])
+
+        assert [insert(1), insert(3), insert(1)] == [None, b"22000", None]
+        assert connection.execute("SELECT v FROM fine").fetchall() == [(1,)]
+
+
+def test_an_ingest_merges_no_rows_by_a_second_time_in_their_key(node):
+    node.sql("CREATE TABLE forecasts (made timestamptz, due timestamptz, v int, PRIMARY KEY (made, due))")
+    made, due = (pa.array(it, pa.timestamp("ns", "UTC")) for it in ([NOON, NOON], [NOON + 100, NOON + 300]))
+    with pytest.raises(adbc.Error, match="22000"):
+        flight.ingest(node, "forecasts", pa.table({"made": made, "due": due, "v": [1, 2]}))
+
+
+@pytest.mark.parametrize(
+    "type, oid, sent",
+    [
+        *((type, 1184, "2026-03-08 01:30:00.123456700+02") for type in ["timestamp", "date", "time", "text"]),
+        ("timestamptz", 1114, "2026-03-08 01:30:00.1234565001+02"),
+        *(("text", oid, "0.1") for oid in [700, 701]),
+        ("text", 16, "t"),
+        ("text", 1082, "2026-03-08"),
+        ("float8 ARRAY", 1022, "{1.5}"),
+    ],
+)
+def test_a_parameter_of_another_type_is_stored_as_in_postgres(node, postgres, type, oid, sent):
+    def stored(server):
+        with server.connect() as connection:
+            connection.execute(f"CREATE TEMP TABLE other (v {type})")
+            assert with_types(connection, "INSERT INTO other VALUES ($1)", [sent], oid) is None
+            return connection.execute("SELECT v::text FROM other").fetchall()
+
+    assert stored(node) == stored(postgres)
+
+
+def test_a_line_for_a_table_that_cannot_be_written_costs_no_other(shared_secure_cluster):
+    node = shared_secure_cluster.node(1)
+    node.sql("CREATE TABLE wind (time timestamptz PRIMARY KEY, v float8); CREATE TABLE shut (time timestamptz PRIMARY KEY, v float8)")
+    node.sql("CREATE MATERIALIZED VIEW peaks AS SELECT max(v) AS v FROM wind")
+    node.sql("CREATE USER collector PASSWORD 'a long enough password'")
+    node.sql("REVOKE reader FROM collector; GRANT INSERT ON wind TO collector")
+    collector = User(node, "collector", "a long enough password")
+    with pytest.raises(Refused, match="2 of 4 points were saved"):
+        collector.http("/api/v2/write", f"shut v=1\nwind v=2 {NOON}\npeaks v=3\nwind v=4 {NOON + 1000}")
+    with pytest.raises(Refused, match="forbidden"):
+        collector.http("/api/v2/write", "shut v=1")
+    assert node.sql("SELECT v FROM wind ORDER BY time") == [(2,), (4,)]
+
+
+def test_points_that_only_a_value_column_tells_apart_do_not_replace_one_another(node):
+    node.sql("CREATE TABLE cpu (time timestamptz PRIMARY KEY, host text, idle float8)")
+    first, second = f"cpu,host=a idle=10 {NOON}", f"cpu,host=b idle=90 {NOON}"
+    assert [post(node, it) for it in (f"{first}\n{second}", second, first)] == [422, 400, 204]
+    assert node.sql("SELECT host, idle FROM cpu") == [("a", 10)]
+
+
+def test_a_line_whose_time_is_refused_gives_no_new_field_its_type(node):
+    assert post(node, f"pitch angle=true {NOON * 2}\npitch angle=4.5 {NOON}") == 422
+    assert node.sql("SELECT angle FROM pitch") == [(4.5,)]
+
+
+def test_a_line_changes_a_row_of_an_ordinary_table(node):
+    node.sql("CREATE TABLE assets (turbine text PRIMARY KEY, time timestamptz, kw int, site text)")
+    node.sql("INSERT INTO assets VALUES ('T1', NULL, 2000, 'north')")
+    assert post(node, f"assets,turbine=T1 kw=3000i {NOON + 1}") == 204
+    assert node.sql("SELECT time = '2026-01-01 12:00Z', kw, site FROM assets") == [(True, 3000, "north")]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a row keeps no bucket")
+def test_a_point_of_one_bucket_replaces_none_of_another(node):
+    post(node, f"bucketed v=1 {NOON}", "?bucket=north")
+    post(node, f"bucketed v=2 {NOON}", "?bucket=south")
+    assert (1,) in node.sql("SELECT v FROM bucketed")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is just what a correction sends")
+def test_a_reading_on_a_whole_microsecond_replaces_none_that_was_rounded_to_it(node):
+    post(node, f"vibration v=1 {NOON - 300}")
+    post(node, f"vibration v=2 {NOON}")
+    assert (1,) in node.sql("SELECT v FROM vibration")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the driver sends the same double as for 1")
+def test_flight_jdbc_rounds_no_long_decimal_to_a_short_one(node):
+    table, sent = table_of(node, "numeric"), "1.00000000000000000001"
+    by_jdbc(node, [(f"INSERT INTO {table} VALUES (1, ?)", "decimal", sent)])
+    assert texts(node, table) in ([], [sent])

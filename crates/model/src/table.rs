@@ -357,6 +357,11 @@ impl Table {
         TimeRange { first: self.retention.map_or(DAWN, oldest), last }
     }
 
+    /// The times that a table without options accepts.
+    pub fn default_times(now: i64) -> TimeRange {
+        TimeRange { first: DAWN, last: now.saturating_add(micros(MAX_LEAD)) }
+    }
+
     /// The shard, out of `shards`, of the rows whose `shard_by` tags have these values, unless their
     /// window's [`ShardMap`](crate::ShardMap) says otherwise.
     pub fn shard_of<'a>(tags: impl IntoIterator<Item = &'a Tag>, shards: u32) -> u32 {

@@ -739,9 +739,9 @@ impl Session {
     }
 
     /// Begins a write of batches with this schema, whose columns are matched to the table's by name.
-    pub async fn ingest(&self, table: &str, schema: &Schema) -> Result<Ingest> {
+    pub async fn ingest(&self, table: &TableName, schema: &Schema) -> Result<Ingest> {
         let names: Vec<String> = schema.fields().iter().map(|field| field.name().clone()).collect();
-        Ingest::new(self.load(&TableName::new("public", table)).await?, &names, names.len())
+        Ingest::new(self.load(table).await?, &names, names.len())
     }
 
     /// The tables that a query would see, for the protocols that list them without SQL.

@@ -22,6 +22,7 @@ use tonic::{Request, Response, Status, Streaming};
 use trefoil_cluster::Answer;
 use trefoil_model::{Error, ErrorKind, Result};
 use trefoil_session::Session;
+use trefoil_sql::statement::TableName;
 
 use super::meter::{Arrival, Inflow};
 use super::statement::Handle;
@@ -159,7 +160,7 @@ impl Door {
                 let ingest = async |session: &mut Session| {
                     check_appends(&command)?;
                     supervise(
-                        upload::save(session, &command.table, arrivals(first, &mut inflow)),
+                        upload::save(session, &table_of(&command), arrivals(first, &mut inflow)),
                         session.time_out(),
                     )
                     .await
@@ -322,10 +323,17 @@ fn check_appends(command: &CommandStatementIngest) -> Result<()> {
         let option = trefoil_scalar::text::excerpt(option);
         return Err(unsupported(&format!("the option \"{option}\" of an ingest")));
     }
-    if !metadata::is_ours(&command.catalog, &command.schema) {
-        return Err(ErrorKind::UndefinedObject.error("all tables are in the schema trefoil.public"));
+    if !metadata::is_ours(&command.catalog, &None) {
+        return Err(ErrorKind::UndefinedObject.error("all tables are in the catalog trefoil"));
     }
     Ok(())
+}
+
+/// Without a schema, it goes by `search_path`.
+fn table_of(command: &CommandStatementIngest) -> TableName {
+    let mut name = TableName::new(command.schema(), &command.table);
+    name.schema.take_if(|it| it.is_empty());
+    name
 }
 
 fn malformed() -> Error {

@@ -7,6 +7,7 @@ use arrow::compute::cast;
 use futures::{Stream, TryStreamExt};
 use trefoil_model::{ErrorKind, Result};
 use trefoil_session::{Ingest, Session};
+use trefoil_sql::statement::TableName;
 
 use super::ipc::{Decoded, Decoder};
 use super::meter::Arrival;
@@ -16,7 +17,7 @@ use crate::unless_silent;
 /// Returns the number of rows.
 pub(super) async fn save(
     session: &Session,
-    table: &str,
+    table: &TableName,
     messages: impl Stream<Item = Result<Arrival>>,
 ) -> Result<usize> {
     let (mut messages, mut decoder, mut ingest) = (pin!(messages), Decoder::default(), None);

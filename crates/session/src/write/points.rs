@@ -5,11 +5,13 @@
 //! judged by itself, and the good ones are saved.
 
 use std::fmt::Write;
+use std::hash::BuildHasher;
 
+use foldhash::HashMap;
 use trefoil_cluster::{Snapshot, find_table, recency};
 use trefoil_model::{
     Assignment, Collisions, Error, ErrorKind, MAX_PART_BYTES, OnConflict, Privilege, Result,
-    Rounded, Rows,
+    Rounded, Rows, Table, TableKind,
 };
 use trefoil_resources::Budget;
 use trefoil_sql::literal::excerpt;
@@ -19,7 +21,7 @@ use trefoil_sql::statement::TableName;
 use super::builder::{Field, RowsBuilder, in_column};
 use super::collisions::{self, collision_with, collision_with_stored};
 use super::growth::Growth;
-use super::line_protocol::{Parser, Point, Precision};
+use super::line_protocol::{Parser, Point, Precision, Value};
 use super::{
     BATCH_BYTES, Load, Numbering, Refusals, Reservation, most_text_in_a_row, no_such_column,
     too_much_text,
@@ -43,6 +45,8 @@ struct Origin {
     line: u32,
     /// What was rounded off its time.
     nanoseconds: i16,
+    /// Tells its tags that name value columns from those of other lines. It is 0 if it has none.
+    loose_tags: i16,
     is_refused: bool,
 }
 
@@ -61,6 +65,8 @@ struct Target {
     filled: Vec<bool>,
     /// One for each of `rows`.
     origins: Vec<Origin>,
+    /// A number for the hash of each set of loose tags so far.
+    loose_tags: HashMap<u64, i16>,
     most_text: usize,
 }
 
@@ -71,6 +77,8 @@ struct Request<'a> {
     precision: Precision,
     parser: Parser<'a>,
     targets: Vec<Target>,
+    /// The measurements whose tables the user may not write.
+    denied: Vec<(String, Error)>,
     refusals: Refusals,
     growth: &'a mut Growth,
 }
@@ -109,7 +117,13 @@ impl Session {
             let Collisions { count, first } = load.collisions.take().unwrap_or_default();
             refusals.refused += count - first.len();
             for line in first.into_iter().map(|line| line as usize) {
-                refusals.add(line, || at_line(collision_with_stored(), line));
+                let error = || match collision_with_stored() {
+                    it if it.kind == ErrorKind::BadData && !target.loose_tags.is_empty() => {
+                        would_replace("a stored row")
+                    }
+                    other => other,
+                };
+                refusals.add(line, || at_line(error(), line));
             }
             (refusals.saved, memory) = (load.saved, load.memory);
         }
@@ -124,9 +138,17 @@ impl Session {
         growth: &mut Growth,
     ) -> Result<(Vec<Target>, Refusals, Reservation)> {
         let snapshot = self.engine.cluster().snapshot_to_write().await?;
-        let (parser, (targets, refusals)) = (Parser::new(text), Default::default());
-        let mut request =
-            Request { session: self, snapshot, precision, parser, targets, refusals, growth };
+        let (parser, (targets, denied, refusals)) = (Parser::new(text), Default::default());
+        let mut request = Request {
+            session: self,
+            snapshot,
+            precision,
+            parser,
+            targets,
+            denied,
+            refusals,
+            growth,
+        };
         let (mut memory, mut has_more) = (self.loads.reservation(), true);
         while has_more {
             has_more = off_the_reactor(text.len() / 8, || request.read_some())?;
@@ -144,6 +166,10 @@ impl Session {
             tokio::task::consume_budget().await;
         }
 
+        // A collector keeps a request that gets this error, and a grant may let it in.
+        if let (true, Some((_, error))) = (request.targets.is_empty(), request.denied.pop()) {
+            return Err(error);
+        }
         Ok((request.targets, request.refusals, memory))
     }
 }
@@ -178,10 +204,17 @@ impl Request<'_> {
                         made += target.rows.made_bytes() - before;
                         outcome
                     }
+                    // A user who may write nothing is refused for any name, and each refusal is recorded.
+                    Err(error) if self.denied.len() > self.snapshot.catalog.tables.len() => {
+                        return Err(error);
+                    }
                     Err(error)
                         if matches!(
                             error.kind,
-                            ErrorKind::UndefinedTable | ErrorKind::Unsupported
+                            ErrorKind::UndefinedTable
+                                | ErrorKind::Unsupported
+                                | ErrorKind::WrongObjectType
+                                | ErrorKind::Forbidden
                         ) =>
                     {
                         Err(error)
@@ -194,7 +227,13 @@ impl Request<'_> {
             if let Err(mut error) = outcome {
                 if matches!(error.kind, ErrorKind::UndefinedTable | ErrorKind::UndefinedColumn) {
                     let target = self.targets.iter().find(|it| it.measurement == point.measurement);
-                    error = self.growth.note(&point, target.map(|it| &*it.load.table), error);
+                    let time = point.timestamp.map_or(0, |it| self.precision.split(it).0);
+                    error = match target {
+                        None if !Table::default_times(self.snapshot.now()).contains(time) => {
+                            error.with_hint("A line makes no table that would refuse its time. Check its clock, and the precision.")
+                        }
+                        _ => self.growth.note(&point, target.map(|it| &*it.load.table), error),
+                    };
                 }
                 self.refusals.add(line, || {
                     if last_line > line {
@@ -211,13 +250,22 @@ impl Request<'_> {
         let known = self.targets.iter().position(|target| target.measurement == point.measurement);
         if known.is_none() {
             let name = TableName::new("public", &point.measurement);
-            let load = self.session.load_at(self.snapshot.clone(), &name, Privilege::Insert)?;
-            if load.table.hides(load.table.time) {
-                let message =
-                    format!("table \"{name}\" has no time in its key, which a point needs");
+            if let Some((_, error)) = self.denied.iter().find(|it| it.0 == point.measurement) {
+                return Err(error.clone());
+            }
+            let load = self.session.load_at(self.snapshot.clone(), &name, Privilege::Insert);
+            let target = load.map(|load| Target::new(load, &point.measurement));
+            let target =
+                target.and_then(|it| it.load.scopes().map(|_| it)).inspect_err(|error| {
+                    if error.kind == ErrorKind::Forbidden {
+                        self.denied.push((point.measurement.to_string(), error.clone()));
+                    }
+                })?;
+            if target.load.is_keyless() {
+                let message = format!("table \"{name}\" has no key, which a point needs");
                 return Err(ErrorKind::Unsupported.error(message).with_hint("Use INSERT or COPY."));
             }
-            self.targets.push(Target::new(load, &point.measurement));
+            self.targets.push(target);
         }
         Ok(known.unwrap_or(self.targets.len() - 1))
     }
@@ -240,6 +288,7 @@ impl Target {
             columns: Vec::new(),
             filled,
             origins: Vec::new(),
+            loose_tags: HashMap::default(),
             most_text,
         }
     }
@@ -247,11 +296,12 @@ impl Target {
     fn push(&mut self, point: &Point, precision: Precision, line: usize) -> Result<()> {
         let now = || (self.load.snapshot.now(), 0);
         let (time, nanoseconds) = point.timestamp.map_or_else(now, |ticks| precision.split(ticks));
-        self.load.first_bad_time(&[time]).map_or(Ok(()), |(_, error)| Err(error))?;
+        let (in_key, nanoseconds) = if self.is_ordinary() { (0, 0) } else { (time, nanoseconds) };
+        self.load.first_bad_time(&[in_key]).map_or(Ok(()), |(_, error)| Err(error))?;
         if point.text_bytes() > self.most_text {
             return Err(too_much_text());
         }
-        let outcome = self.push_fields(point, time);
+        let outcome = self.push_fields(point, time, in_key);
         if outcome.is_err() {
             // A builder takes nothing back, so the row is completed and then left out.
             for column in (0..self.filled.len()).filter(|&column| !self.filled[column]) {
@@ -259,23 +309,52 @@ impl Target {
                 self.rows.push_stored(column, any).expect("a tag of any type can be 0");
             }
         }
-        self.origins.push(Origin { line: line as u32, nanoseconds, is_refused: outcome.is_err() });
+        let (line, is_refused) = (line as u32, outcome.is_err());
+        let loose_tags =
+            if is_refused || self.is_ordinary() { 0 } else { self.number_loose_tags(point) };
+        self.origins.push(Origin { line, nanoseconds, loose_tags, is_refused });
         outcome
+    }
+
+    fn is_ordinary(&self) -> bool {
+        matches!(self.load.table.declaration.kind, TableKind::Keyed)
+    }
+
+    /// For the point that was just pushed. To its sender those tags tell series apart, though the key does not.
+    fn number_loose_tags(&mut self, point: &Point) -> i16 {
+        let tags = point.pairs[..point.tags].iter().zip(&self.columns);
+        let hashes = tags.filter_map(|((_, value), &column)| match value {
+            Value::Text(text) if !self.rows.is_key(column) => {
+                Some(self.loose_tags.hasher().hash_one((column, text)))
+            }
+            _ => None,
+        });
+        let Some(hash) = hashes.reduce(u64::wrapping_add) else { return 0 };
+        let next = (self.loose_tags.len() % usize::from(u16::MAX) + 1) as i16;
+        *self.loose_tags.entry(hash).or_insert(next)
     }
 
     /// Takes the rows of the good lines.
     fn take(&mut self, refusals: &mut Refusals) -> Rows {
         let (mut rows, mut origins) = (self.rows.take(), std::mem::take(&mut self.origins));
-        if origins.iter().any(|origin| origin.nanoseconds != 0) {
-            let numbers = origins.iter().map(|it| if it.nanoseconds == 0 { 0 } else { it.line });
+        // Such a row may be another reading than the one that has its key, and so must change nothing of that.
+        let is_doubtful = |it: &Origin| (it.nanoseconds, it.loose_tags) != (0, 0);
+        if origins.iter().any(is_doubtful) {
+            let numbers = origins.iter().map(|it| if is_doubtful(it) { it.line } else { 0 });
             rows.rounded = Rounded { numbers: numbers.collect(), skips_collisions: true };
             let trace = collisions::tracer(&rows);
-            let traces = good_rows(&origins).map(|row| trace(row, row, origins[row].nanoseconds));
-            collisions::find(traces.collect(), |row, other| {
-                origins[row].is_refused = true;
-                let (line, other) = (origins[row].line as usize, origins[other].line);
-                refusals.add(line, || at_line(collision_with(&format!("line {other}")), line));
-            });
+            let mut refuse = |mark: fn(&Origin) -> i16, error: fn(&str) -> Error| {
+                let traces = good_rows(&origins).map(|row| trace(row, row, mark(&origins[row])));
+                collisions::find(traces.collect(), |row, other| {
+                    origins[row].is_refused = true;
+                    let (line, other) = (origins[row].line as usize, origins[other].line);
+                    refusals.add(line, || at_line(error(&format!("line {other}")), line));
+                });
+            };
+            refuse(|it| it.nanoseconds, collision_with);
+            if !self.loose_tags.is_empty() {
+                refuse(|it| it.loose_tags, would_replace);
+            }
         }
         match origins.iter().any(|origin| origin.is_refused) {
             true => rows.select(good_rows(&origins).map(|row| row as u32).collect()),
@@ -283,10 +362,10 @@ impl Target {
         }
     }
 
-    fn push_fields(&mut self, point: &Point, time: i64) -> Result<()> {
+    fn push_fields(&mut self, point: &Point, time: i64, in_key: i64) -> Result<()> {
         let table = &*self.load.table;
         self.filled.fill(false);
-        self.rows.push(table.time, Field::Time(time))?;
+        self.rows.push(table.time, Field::Time(in_key))?;
         self.filled[table.time] = true;
         self.columns.resize(point.pairs.len(), 0);
         for ((name, value), column) in point.pairs.iter().zip(&mut self.columns) {
@@ -311,6 +390,11 @@ impl Target {
                 *filled = true;
                 continue;
             }
+            if table.hides(table.time) && table.columns[column].name == "time" {
+                self.rows.push(column, Field::Time(time))?;
+                *filled = true;
+                continue;
+            }
             // A null here would keep what an existing row has, and leave a new row without the default.
             if table
                 .declaration
@@ -329,6 +413,12 @@ impl Target {
         }
         Ok(())
     }
+}
+
+fn would_replace(other: &str) -> Error {
+    ErrorKind::BadData
+        .error(format!("it would replace {other}, since a tag is not in the table's key"))
+        .with_hint("Make a table whose key has every tag, or send that one as a field.")
 }
 
 fn at_line(error: Error, line: usize) -> Error {
