@@ -17,7 +17,7 @@ use trefoil_catalog::{
 use trefoil_model::{Error, ErrorKind, MemberId, NodeId, Result, Stamp, TableId, TimeRange};
 
 use super::batch::{self, Batcher, Waiter};
-use super::copy::CatalogCopy;
+use super::copy::{CatalogCopy, has_new_columns};
 use super::oracle::{CatalogOp, CatalogRequest, StampsWanted, Unwritten, Watch};
 use super::voter::Seat;
 use crate::net::call::{Call, Handlers};
@@ -55,6 +55,16 @@ impl Call for CatchUp {
     type Reply = ();
     const NAME: &'static str = "catch-up-catalog";
     const TIMEOUT: Duration = Duration::from_secs(2);
+}
+
+/// As [`CatchUp`], but says whether the node has got that far. Since format 17.
+#[derive(Serialize, Deserialize)]
+struct ConfirmVersion(u64);
+
+impl Call for ConfirmVersion {
+    type Reply = bool;
+    const NAME: &'static str = "confirm-catalog-version";
+    const TIMEOUT: Duration = CatchUp::TIMEOUT;
 }
 
 type Reopener = (Transition, oneshot::Sender<Result<()>>);
@@ -114,10 +124,18 @@ impl CatalogClient {
         });
         batch::serve(&client, handlers);
         handlers.serve(&client, |client, CatchUp(version)| async move {
-            if client.copy.get().version < version {
-                // Any stamp brings the changes below it. A node that gets none follows when it can.
-                let _ = client.write_stamps(None, 1).await;
-            }
+            client.catch_up(version).await
+        });
+        handlers.serve(&client, |client, Save(version)| async move {
+            client.catch_up(version).await;
+            let is_saved = |saved: &Option<Arc<Catalog>>| {
+                saved.as_ref().is_some_and(|it| it.version >= version)
+            };
+            drop(client.copy.settled().wait_for(is_saved).await);
+        });
+        handlers.serve(&client, |client, ConfirmVersion(version)| async move {
+            client.catch_up(version).await;
+            client.copy.get().version >= version
         });
         {
             // A query then gets its stamp without waking any other thread of this node.
@@ -256,13 +274,34 @@ impl CatalogClient {
 
     /// Changes the catalog, and the copy with it.
     pub async fn change(&self, change: Change) -> Result<()> {
-        self.request(change.subjects(), |request| CatalogOp::Change(request, change.clone())).await
+        self.request(change.subjects(), |request| CatalogOp::Change(request, change.clone()))
+            .await?;
+        self.outlast_old_rights(&change).await;
+        Ok(())
     }
 
     /// The same, on a condition.
     pub async fn change_if(&self, change: Change, condition: Unwritten) -> Result<()> {
         let op = |request| CatalogOp::ChangeIf(request, change.clone(), condition.clone());
-        self.request(change.subjects(), op).await
+        self.request(change.subjects(), op).await?;
+        self.outlast_old_rights(&change).await;
+        Ok(())
+    }
+
+    /// Waits until no node serves stale reads by rights that a change has withdrawn.
+    async fn outlast_old_rights(&self, change: &Change) {
+        let catalog = self.copy.get();
+        if change.withdraws_rights() && catalog.has_format_17() {
+            // Another node's clock may run slower.
+            let lease = tokio::time::sleep(Change::RIGHTS_LEASE.mul_f32(1.05));
+            let (peers, call) = (&self.leaders.peers, ConfirmVersion(catalog.version));
+            let nodes = catalog.nodes.keys().filter(|&&node| !catalog.is_removed(node));
+            let replies =
+                join_all(Vec::from_iter(nodes.map(|&node| peers.call(node, &call)))).await;
+            if !replies.iter().all(|it| matches!(it, Ok(true))) {
+                lease.await;
+            }
+        }
     }
 
     /// Closes, seals or reopens partitions.
@@ -273,10 +312,14 @@ impl CatalogClient {
     /// Has an operation carried out once, however many copies of it are sent.
     async fn request(&self, subjects: Subjects, op: impl Fn(Request) -> CatalogOp) -> Result<()> {
         for _ in 0..MOST_OVERTAKINGS {
-            let request = self.copy.get().request(rand::random(), subjects);
+            let before = self.copy.get();
+            let request = before.request(rand::random(), subjects);
             match self.catalog_request(op(request)).await {
                 Ok(()) => match self.copy.get().requests.fate(&request) {
-                    Fate::Applied => return Ok(()),
+                    Fate::Applied => {
+                        self.secure_columns(&before).await;
+                        return Ok(());
+                    }
                     Fate::Overtaken => {}
                     Fate::Open | Fate::Forgotten => {
                         let error = request_is_too_old();
@@ -291,6 +334,22 @@ impl CatalogClient {
             }
         }
         Err(ErrorKind::Overloaded.error("others keep changing the same table, node or user"))
+    }
+
+    async fn catch_up(&self, version: u64) {
+        if self.copy.get().version < version {
+            // Any stamp brings the changes below it. A node that gets none follows when it can.
+            let _ = self.write_stamps(None, 1).await;
+        }
+    }
+
+    /// Has every node that answers save the columns that are new since `before`.
+    async fn secure_columns(&self, before: &Catalog) {
+        let now = self.copy.get();
+        if now.has_format_17() && has_new_columns(&now, before) {
+            let call = Save(now.version);
+            join_all(now.nodes.keys().map(|&node| self.peers().call(node, &call))).await;
+        }
     }
 
     /// Waits until every node that answers has all that this node's copy has.
@@ -410,6 +469,16 @@ pub(super) async fn join_next_batch<R, T>(
         ErrorKind::Overloaded.error("too many requests are waiting for the catalog")
     })?;
     replied.await.map_err(|_| ErrorKind::Unavailable.error("the node is stopping"))?
+}
+
+/// Has a node bring its copy of the catalog up to a version, and waits until that is on its disk.
+#[derive(Serialize, Deserialize)]
+struct Save(u64);
+
+impl Call for Save {
+    type Reply = ();
+    const NAME: &'static str = "save-catalog";
+    const TIMEOUT: Duration = Duration::from_secs(1);
 }
 
 /// Tells a voter of the catalog that a member's node has come back with another disk.

@@ -19,7 +19,7 @@ use trefoil_sql::off_the_reactor;
 use trefoil_sql::statement::TableName;
 
 use super::builder::{Field, RowsBuilder, in_column};
-use super::collisions::{self, collision_with, collision_with_stored};
+use super::collisions::{self, collision_with};
 use super::growth::Growth;
 use super::line_protocol::{Parser, Point, Precision, Value};
 use super::{
@@ -108,7 +108,7 @@ impl Session {
 
         // Each load carries on the count of the one before, so that a failure reports all that was saved.
         for mut target in targets {
-            let rows = off_the_reactor(text.len() / 8, || target.take(&mut refusals));
+            let rows = off_the_reactor(text.len() / 8, || target.take(&mut refusals))?;
             let mut load = target.load;
             (load.saved, load.numbering) = (refusals.saved, Numbering::Rows);
             // Or else the load could wait for an overdraft that this request holds.
@@ -117,7 +117,7 @@ impl Session {
             let Collisions { count, first } = load.collisions.take().unwrap_or_default();
             refusals.refused += count - first.len();
             for line in first.into_iter().map(|line| line as usize) {
-                let error = || match collision_with_stored() {
+                let error = || match load.collision() {
                     it if it.kind == ErrorKind::BadData && !target.loose_tags.is_empty() => {
                         would_replace("a stored row")
                     }
@@ -128,6 +128,10 @@ impl Session {
             (refusals.saved, memory) = (load.saved, load.memory);
         }
         self.progress.lock().unfinished = None;
+        if let Some((_, error)) = refusals.lines.iter().find(|it| it.1.kind == ErrorKind::Forbidden)
+        {
+            self.record_refusal(error);
+        }
         Ok(refusals)
     }
 
@@ -335,7 +339,7 @@ impl Target {
     }
 
     /// Takes the rows of the good lines.
-    fn take(&mut self, refusals: &mut Refusals) -> Rows {
+    fn take(&mut self, refusals: &mut Refusals) -> Result<Rows> {
         let (mut rows, mut origins) = (self.rows.take(), std::mem::take(&mut self.origins));
         // Such a row may be another reading than the one that has its key, and so must change nothing of that.
         let is_doubtful = |it: &Origin| (it.nanoseconds, it.loose_tags) != (0, 0);
@@ -356,10 +360,18 @@ impl Target {
                 refuse(|it| it.loose_tags, would_replace);
             }
         }
-        match origins.iter().any(|origin| origin.is_refused) {
+        for row in self.load.outside(&rows, &self.load.scopes()?) {
+            let line = origins[row].line as usize;
+            if !std::mem::replace(&mut origins[row].is_refused, true) {
+                refusals.add(line, || at_line(self.load.violation(), line));
+            }
+        }
+        self.load.spare_stored_values(&mut rows, |row| origins[row].line);
+        rows.rounded.skips_collisions = !rows.rounded.is_empty();
+        Ok(match origins.iter().any(|origin| origin.is_refused) {
             true => rows.select(good_rows(&origins).map(|row| row as u32).collect()),
             false => rows,
-        }
+        })
     }
 
     fn push_fields(&mut self, point: &Point, time: i64, in_key: i64) -> Result<()> {
