@@ -9,6 +9,12 @@ from harness import container
 from harness.cluster import stats_in
 
 
+def seconds_of(cluster, *threads):
+    """The processor time of the first node's threads with these names. The others' grows with any wait."""
+    stats = map(str.split, stats_in(f"/proc/{cluster.node(1).pid}/task"))
+    return sum(int(stat[13]) + int(stat[14]) for stat in stats if stat[1].strip("()") in threads) / 100
+
+
 def load_notes(cluster, rows, longest):
     """Each turbine's first note is its greatest, and only that row has a `remark`."""
     cluster.sql("CREATE TABLE events (time timestamptz, turbine text, note text, remark text, PRIMARY KEY (time, turbine))")
@@ -48,13 +54,11 @@ def test_a_cached_plan_leaves_slow_statistics_to_a_worker(up):
     calls = ", ".join(f"corr(v, v) FILTER (WHERE n > {i})" for i in range(14))
     query = f"SELECT k / 2, {calls} FROM (SELECT n, v, row_number() OVER (ORDER BY n) AS k FROM r) x GROUP BY 1"
 
-    def seconds_of_the_node():
-        return sum(map(int, container.text_of_process(cluster.node(1).pid, "stat").split()[13:15])) / 100
-
     # A worker does this work, since it can be killed. The node could not be stopped in the middle of it.
-    before = seconds_of_the_node()
+    run_plans = ["query", "bulk", "dear", "analyst", "template"]
+    before = seconds_of(cluster, *run_plans)
     assert len(cluster.sql(query)) == 9001
-    assert seconds_of_the_node() - before < 2
+    assert seconds_of(cluster, *run_plans) - before < 2
 
 
 def test_a_chart_with_many_statistics_leaves_the_threads_of_clients_free(up):
@@ -65,13 +69,9 @@ def test_a_chart_with_many_statistics_leaves_the_threads_of_clients_free(up):
         FROM generate_series(0, 179999) i""")
     calls = ", ".join(f"corr(v, v * 1.{i}1)" for i in range(130))
 
-    def seconds_of_the_threads_that_serve_clients():
-        stats = [stat for stat in stats_in(f"/proc/{cluster.node(1).pid}/task") if "(query)" in stat]
-        return sum(int(ticks) for stat in stats for ticks in stat.split()[13:15]) / 100
-
     # Those threads notice the time-out, so they must be free for it.
-    before = seconds_of_the_threads_that_serve_clients()
+    before = seconds_of(cluster, "query")
     with cluster.connect(options="-c statement_timeout=8s") as connection:
         with contextlib.suppress(psycopg.errors.QueryCanceled, psycopg.errors.OutOfMemory):
             connection.execute(f"SELECT time_bucket('1 second', time), turbine, {calls} FROM r GROUP BY 1, 2 ORDER BY 3 LIMIT 1")
-    assert seconds_of_the_threads_that_serve_clients() - before < 3
+    assert seconds_of(cluster, "query") - before < 3
