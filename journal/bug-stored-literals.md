@@ -6,6 +6,6 @@
 
 **Cause.** Definitions keep their text, and only a default that was a bare literal was pinned down.
 
-**Fix.** The planner reports each literal that it reads as a time, and the definition stores its value. A literal that is used as two types, and the one ambiguous name, are refused. An aggregate is bound with its own order of dates. Defaults and views that 0.2.0 stored keep their text.
+**Fix.** The planner reports each literal that it reads as a time, and the definition stores its value. Equal literals are told apart by trailing spaces: counting their uses took a label for a date. One literal that is read as two types, and the one ambiguous name, are refused. An aggregate is bound with its own order of dates. Defaults and views that 0.2.0 stored keep their text.
 
 **Test.** The first four in `tests/test_stored_sql.py`.

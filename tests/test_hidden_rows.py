@@ -291,6 +291,8 @@ SWAP = "ALTER TABLE pay RENAME TO old; ALTER TABLE spare RENAME TO pay; DROP TAB
     "steps",
     [
         [STORE, REPLACE, GUARD],
+        [GUARD, "BEGIN; CREATE VIEW w AS TABLE v; CREATE MATERIALIZED VIEW m AS TABLE w", f"other: {REPLACE}", "COMMIT"],
+        [GUARD, "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE spare", f"other: {REPLACE}", STORE, "COMMIT"],
         [GUARD, f"{STORE}; {REPLACE}"],
         [GUARD, f"BEGIN; {STORE}", f"other: {REPLACE}", "COMMIT"],
         [GUARD, STORE, SWAP, "RESTORE TABLE m; RESTORE TABLE v", "ALTER TABLE pay RENAME TO old"],
@@ -366,3 +368,19 @@ def test_replacing_a_view_fails_no_query_of_another_table(secure, user):
         while not answer.done() and (number := next(numbers)) < 100:
             admin.execute(f"CREATE OR REPLACE VIEW {name}_v AS SELECT {number} AS n")
         assert answer.result() == [(2,)]
+
+
+@pytest.mark.parametrize(
+    "steps", [[REPLACE, "REFRESH MATERIALIZED VIEW m", GUARD], [GUARD, f"{REPLACE}; REFRESH MATERIALIZED VIEW m"]]
+)
+def test_an_earlier_copy_of_a_stored_view_goes_by_the_table_that_filled_it(secure, steps):
+    user = new_user(secure, "reader")
+    with secure.connect() as admin:
+        admin.execute(f"CREATE SCHEMA {user.name}; SET search_path = {user.name}")
+        admin.execute(f"{OTHER}; {PAY.format('spare')}; CREATE VIEW v AS TABLE pay; {STORE}")
+        pin = now(secure)
+        for step in steps:
+            admin.execute(step)
+    assert len(names_at(user, now(secure), f"{user.name}.m")) == 2
+    with refused("42501"):
+        names_at(user, pin, f"{user.name}.m")

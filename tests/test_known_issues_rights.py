@@ -24,3 +24,11 @@ def test_a_row_that_a_view_hides_fails_no_query(secure):
     secure.sql(f"""CREATE TABLE t (k text PRIMARY KEY, firm text); INSERT INTO t VALUES ('1', 'acme'), ('x', 'other');
         CREATE VIEW v AS SELECT * FROM t WHERE firm = 'acme'; GRANT SELECT ON v TO {user.name}""")
     assert outcome(user, "SELECT k FROM v WHERE k::int > 0") == [("1",)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it follows the renames of a table that is not its own")
+def test_a_restored_view_reads_no_renamed_column_of_a_new_table(secure):
+    make = "CREATE TABLE t AS SELECT 1 AS a, 2 AS b"
+    secure.sql(f"{make}; CREATE VIEW v AS SELECT a FROM t")
+    secure.sql(f"DROP TABLE t CASCADE; {make}; ALTER TABLE t RENAME a TO old; ALTER TABLE t RENAME b TO a")
+    assert outcome(new_user(secure, "admin", node=1), "RESTORE TABLE v") == "42P16"

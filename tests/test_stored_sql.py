@@ -37,8 +37,9 @@ def test_a_views_literal_now_is_when_it_was_made(db):
     [(after,)] = rows(db, "SELECT now()")
     [(made, label)] = rows(db, "TABLE v")
     assert before <= made <= after and label == "today"
-    with refused("0A000"):
-        db.execute("CREATE VIEW w AS SELECT 'today'::date AS made, 'today' AS label")
+    db.execute("""CREATE VIEW w AS SELECT 'today' AS label
+        WHERE 'today' BETWEEN date '2000-01-01' AND date '3000-01-01' AND now() >= 'today'""")
+    assert rows(db, "TABLE w") == [("today",)]
 
 
 def test_a_view_does_not_take_one_catalog_table_for_another(db):

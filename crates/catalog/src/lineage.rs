@@ -8,11 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trefoil_model::{Stamp, TableId};
+use trefoil_model::{Stamp, TableId, View};
 
 use crate::aggregates::Restored;
 use crate::reunion::by_name;
-use crate::{Catalog, TableEntry};
+use crate::{Catalog, Redefinition, TableEntry};
 
 /// The default is that of any other table.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,7 +21,7 @@ pub struct Lineage {
     /// If it has been refreshed, the id that it was created with. An earlier copy that is restored gets an id that no table has.
     pub copy_of: Option<TableId>,
     /// The [first ids](TableEntry::first_id) of the tables whose rows may count in it. Since format 17.
-    origins: BTreeSet<TableId>,
+    pub(crate) origins: BTreeSet<TableId>,
     /// The first id of the table that each of its sources last led to, by their positions. Since format 17.
     pub(crate) ties: BTreeMap<usize, TableId>,
     /// If it has come from a backup, which any table may. Since format 17.
@@ -58,6 +58,12 @@ impl From<Lineage> for Stored {
 }
 
 impl Catalog {
+    /// The change which notes that a view is filled by a query at `stamp`, if every node knows such changes.
+    pub fn tracing(&self, view: TableId, query: &View, stamp: Stamp) -> Option<Redefinition> {
+        let reached = behind(query, &by_name(&self.tables, stamp), stamp);
+        self.has_format_17().then(|| Redefinition::Trace(view, with_origins(&reached).collect()))
+    }
+
     /// Notes what each materialized view's names lead to now, and locks those that policies no longer reach.
     pub(crate) fn trace_origins(&mut self, stamp: Stamp) {
         let views =
@@ -70,11 +76,12 @@ impl Catalog {
         let guarded = BTreeSet::from_iter(guarded.map(|it| it.first_id()));
         let (named, mut changes) = (by_name(&self.tables, stamp), Vec::new());
         for view in views {
-            let reached =
-                if view.dropped.is_none() { behind(view, &named) } else { BTreeMap::new() };
+            // Snapshots still read a copy that a refresh has replaced.
+            let is_read = view.dropped.is_none() || self.successor_of(view.id).is_some();
+            let query = view.table.query().filter(|_| is_read);
+            let reached = query.map(|it| behind(it, &named, stamp)).unwrap_or_default();
             let mut origins = view.lineage.origins.clone();
-            origins
-                .extend(reached.keys().chain(reached.values().flat_map(|it| &it.lineage.origins)));
+            origins.extend(with_origins(&reached));
             // The names of one that awaits its commit do not follow renames yet.
             let escapes = |id: &TableId| {
                 view.restoring.is_none() && guarded.contains(id) && !reached.contains_key(id)
@@ -96,16 +103,24 @@ impl Catalog {
     }
 }
 
-/// All that a view reads, through any other views, by their first ids.
+/// All that a query reads, through any views, by their first ids.
 fn behind<'a>(
-    view: &'a TableEntry,
+    query: &View,
     named: &BTreeMap<&str, &'a TableEntry>,
+    stamp: Stamp,
 ) -> BTreeMap<TableId, &'a TableEntry> {
-    let (mut next, mut reached) = (vec![view], BTreeMap::new());
-    while let Some(view) = next.pop() {
-        let sources = view.table.query().into_iter().flat_map(|it| &it.sources);
-        let tables = sources.filter_map(|it| named.get(&*it.table).copied());
-        next.extend(tables.filter(|it| reached.insert(it.first_id(), *it).is_none()));
+    let tables_of = |query: &View| {
+        Vec::from_iter(query.sources.iter().filter_map(|it| named.get(&*it.table).copied()))
+    };
+    let (mut next, mut reached) = (tables_of(query), BTreeMap::new());
+    while let Some(entry) = next.pop() {
+        if reached.insert(entry.first_id(), entry).is_none() {
+            next.extend(entry.table_as_of(stamp).query().into_iter().flat_map(tables_of));
+        }
     }
     reached
+}
+
+fn with_origins(tables: &BTreeMap<TableId, &TableEntry>) -> impl Iterator<Item = TableId> {
+    tables.keys().chain(tables.values().flat_map(|it| &it.lineage.origins)).copied()
 }

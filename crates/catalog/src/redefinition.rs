@@ -45,6 +45,8 @@ pub enum Redefinition {
     Supersede(TableId, Arc<Table>, TableId),
     /// Changes nothing, but fails unless a table is still so. Since format 17.
     Expect(TableId, crate::Expected),
+    /// Notes the tables from which a materialized view was filled. Since format 17.
+    Trace(TableId, BTreeSet<TableId>),
 }
 
 impl Redefinition {
@@ -56,6 +58,7 @@ impl Redefinition {
             | Self::Edit(table, _)
             | Self::Supersede(table, ..)
             | Self::Expect(table, _)
+            | Self::Trace(table, _)
             | Self::Tie(table, _) => Some(*table),
             Self::CreateSchema(_) | Self::DropSchema(_) => None,
         }
@@ -131,14 +134,6 @@ impl Catalog {
         let is_drop = |it: &Redefinition| matches!(it, Redefinition::Drop(_));
         // Views may be dropped together with what they read, in any order.
         for run in changes.chunk_by(|one, next| is_drop(one) && is_drop(next)) {
-            if matches!(
-                run[0],
-                Redefinition::Drop(_)
-                    | Redefinition::Supersede(..)
-                    | Redefinition::Edit(_, Edit::Query(..))
-            ) {
-                self.trace_origins(stamp);
-            }
             let ids = run.iter().filter(|it| is_drop(it)).filter_map(Redefinition::table);
             let live = ids.filter_map(|id| self.tables.get(&id).filter(|it| it.dropped.is_none()));
             let dropped = Vec::from_iter(live.map(|entry| entry.table.clone()));
@@ -235,6 +230,10 @@ impl Catalog {
             Redefinition::DropSchema(name) => _ = Arc::make_mut(&mut self.schemas).remove(name),
             Redefinition::Tie(view, sources) => self.tie(stamp, *view, sources)?,
             Redefinition::Expect(..) => {}
+            Redefinition::Trace(view, origins) => {
+                let view = self.tables.get_mut(view).ok_or_else(was_lost)?;
+                Arc::make_mut(view).lineage.origins.extend(origins);
+            }
         }
         Ok(())
     }

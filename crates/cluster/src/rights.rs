@@ -187,8 +187,12 @@ impl Clearance {
                 (entry.id, closed)
             })
         };
-        let scopes =
-            all().filter_map(|(it, rights)| Some((it.id, rights.scope(user, Privilege::Select)?)));
+        let scopes = all().filter_map(|(it, rights)| {
+            // But one that is locked stays so, since it may have rows of other tables than the latest.
+            let own = it.table.declaration.rights.scope(user, Privilege::Select);
+            let lock = own.filter(|it| it.0.is_empty());
+            Some((it.id, lock.or_else(|| rights.scope(user, Privilege::Select))?))
+        });
         let narrower = all().map(|(entry, rights)| {
             let now = rights.scope(user, Privilege::Select);
             let lacks_some = |Scope(then)| {

@@ -1,7 +1,7 @@
 //! `CREATE TABLE`, `CREATE VIEW` and `CREATE SCHEMA`.
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -85,43 +85,54 @@ impl Session {
     pub(super) async fn fixed_default(&self, column: &Declared) -> Result<Option<String>> {
         let Some(text) = &column.default else { return Ok(None) };
         let is_time = ["date", "time"].iter().any(|it| column.ty.name.starts_with(it));
-        let query = match strings_in(text)[..] {
-            [] => return Ok(column.default.clone()),
-            _ if is_time => format!("SELECT CAST(({text}) AS {})", column.ty),
-            [(ref only, _)] if only.len() == text.len() => return Ok(column.default.clone()),
-            _ => format!("SELECT ({text})"),
+        let query = |text: &str| match is_time {
+            true => format!("SELECT CAST(({text}) AS {})", column.ty),
+            false => format!("SELECT ({text})"),
         };
-        let settings = Settings { plan_cache: false, ..self.variables.settings.clone() };
-        let prepared = self.engine.prepare(&Query::new(&query), &[], &settings).await?;
-        self.with_times_fixed(text, &prepared.loose.times).await.map(Some)
+        let may_be_time = |place: &Range<usize>, _: &str| is_time || place.len() < text.len();
+        self.with_times_fixed(text, query, may_be_time).await.map(Some)
     }
 
-    /// SQL with some of its literals, each given with its type, spelt so that everyone reads them as this connection does now.
-    async fn with_times_fixed(&self, sql: &str, times: &[(String, String)]) -> Result<String> {
-        let (strings, mut fixed) = (strings_in(sql), BTreeMap::new());
-        for (text, ty) in BTreeSet::from_iter(times) {
-            let written = Vec::from_iter(strings.iter().filter(|it| it.1 == *text));
-            let Some((first, _)) = written.first() else { continue };
-            let query = Query::new(&format!("SELECT CAST({} AS {ty})::text", &sql[first.clone()]));
-            let answer = self.engine.run(&query, Vec::new(), &self.variables.settings).await?;
-            let value = rows_of(answer).await?[0][0].to_string();
-            let is_text_too = times.iter().filter(|it| it.0 == *text).count() < written.len();
-            if is_text_too && value != *text || *fixed.entry(text).or_insert(value.clone()) != value
-            {
+    /// SQL in which those `chosen` literals that its `query` reads as times are spelt so that everyone reads them as this connection does now.
+    async fn with_times_fixed(
+        &self,
+        sql: &str,
+        query: impl Fn(&str) -> String,
+        chosen: impl Fn(&Range<usize>, &str) -> bool,
+    ) -> Result<String> {
+        let mut strings = strings_in(sql);
+        strings.retain(|(place, text)| chosen(place, text));
+        if strings.is_empty() {
+            return Ok(sql.into());
+        }
+        let settings = &Settings { plan_cache: false, ..self.variables.settings.clone() };
+        let times = self.engine.prepare(&Query::new(&query(sql)), &[], settings).await?.loose.times;
+        strings.retain(|(_, text)| times.iter().any(|it| it.0 == *text));
+        // The planner knows a literal only by its text. Spaces tell equal ones apart, and change no time.
+        let mut seen = BTreeSet::new();
+        for (_, text) in &mut strings {
+            while !seen.insert(text.clone()) {
+                text.push(' ');
+            }
+        }
+        let apart = Query::new(&query(&with_strings(sql, &strings)));
+        let times = self.engine.prepare(&apart, &[], settings).await?.loose.times;
+        let mut fixed = Vec::new();
+        for (place, text) in strings {
+            let mut values = BTreeSet::new();
+            for (_, ty) in BTreeSet::from_iter(times.iter().filter(|it| it.0 == text)) {
+                let query = Query::new(&format!("SELECT CAST({} AS {ty})::text", quoted(&text)));
+                let answer = self.engine.run(&query, Vec::new(), settings).await?;
+                values.insert(rows_of(answer).await?[0][0].to_string());
+            }
+            if values.len() > 1 {
                 let message =
-                    format!("a definition that uses '{text}' as two types is not supported");
-                return Err(ErrorKind::Unsupported
-                    .error(message)
-                    .with_hint("Spell one differently."));
+                    format!("a definition that reads one '{text}' as two types is not supported");
+                return Err(ErrorKind::Unsupported.error(message).with_hint("Cast it."));
             }
+            fixed.extend(values.pop_first().map(|value| (place, value)));
         }
-        let mut sql = sql.to_owned();
-        for (place, text) in strings.iter().rev() {
-            if let Some(value) = fixed.get(text) {
-                sql.replace_range(place.clone(), &format!("'{value}'"));
-            }
-        }
-        Ok(sql)
+        Ok(with_strings(sql, &fixed))
     }
 
     /// Fails if a table's defaults cannot be worked out, or do not fit their columns.
@@ -208,8 +219,9 @@ impl Session {
                 .with_hint(format!("Write system.{name}.")));
         }
         // A view keeps the zone and the order in which its other literals are read.
-        prepared.loose.times.retain(|it| CLOCK_WORDS.iter().any(|word| mentions(&it.0, word)));
-        let text = self.with_times_fixed(&query.text, &prepared.loose.times).await?;
+        let reads_clock =
+            |_: &Range<usize>, text: &str| CLOCK_WORDS.iter().any(|it| mentions(text, it));
+        let text = self.with_times_fixed(&query.text, str::to_owned, reads_clock).await?;
         let Settings { time_zone: zone, conventions, .. } = settings;
         let date_order = conventions.date_order;
         let ids = Vec::from_iter(prepared.sources.iter().filter_map(|it| {
@@ -303,4 +315,15 @@ fn strings_in(sql: &str) -> Vec<(Range<usize>, String)> {
         }
     }
     strings
+}
+
+/// SQL with other literals in some places, which ascend.
+fn with_strings(sql: &str, strings: &[(Range<usize>, String)]) -> String {
+    let mut sql = sql.to_owned();
+    strings.iter().rev().for_each(|(place, text)| sql.replace_range(place.clone(), &quoted(text)));
+    sql
+}
+
+fn quoted(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
 }

@@ -123,9 +123,15 @@ impl Session {
         let mut created = self.create_unseen(&table).await?;
         let mut rows = None;
         if new.with_data && !new.is_continuous {
-            let settings = Cow::Borrowed(&self.variables.settings);
-            let query = (&new.query, Vec::new(), &*self.at_held_snapshot(settings));
-            rows = Some(self.fill_unseen(name, &created, query).await?);
+            let settings =
+                self.at_held_snapshot(Cow::Borrowed(&self.variables.settings)).into_owned();
+            let Snapshot { stamp, catalog } =
+                settings.view(self.engine.cluster().snapshot(settings.snapshot).await?);
+            let trace =
+                table.query().and_then(|it| catalog.tracing(created.new_table(), it, stamp));
+            rows =
+                Some(self.fill_unseen(name, &created, (&new.query, Vec::new(), &settings)).await?);
+            created.append(Vec::from_iter(trace).into());
         }
         let id = created.new_table();
         created.append(vec![Redefinition::Tie(id, sources)].into());
@@ -152,7 +158,11 @@ impl Session {
         let created = self.create_unseen(&copy).await?;
         let supersede = Redefinition::Supersede(old.id, old.table.clone(), created.new_table());
         let mut changes = Uncommitted::from(vec![supersede]);
+        let trace = copy
+            .query()
+            .and_then(|it| snapshot.catalog.tracing(created.new_table(), it, snapshot.stamp));
         changes.append(created);
+        changes.append(Vec::from_iter(trace).into());
         if with_data {
             let settings = Settings {
                 aggregate_part: Some((old.id, AggregatePart::Computed(TimeRange::default()))),

@@ -176,7 +176,7 @@ impl Uncommitted {
                 about("DROP", table, None)
             }
             Redefinition::Edit(table, _) => about("ALTER", table, None),
-            Redefinition::Tie(..) | Redefinition::Expect(..) => None,
+            Redefinition::Tie(..) | Redefinition::Expect(..) | Redefinition::Trace(..) => None,
             Redefinition::CreateSchema(name) => Some(format!("CREATE SCHEMA {}", quote_name(name))),
             Redefinition::DropSchema(name) => Some(format!("DROP SCHEMA {}", quote_name(name))),
         });
