@@ -125,3 +125,22 @@ def test_the_catalog_lists_what_postgres_does(both, rows):
         connection.execute("CREATE TEMP TABLE IF NOT EXISTS named (id int, CONSTRAINT own PRIMARY KEY (id))")
     ours, theirs = (it.execute(f"SELECT count(*) > 0 FROM {rows}").fetchall() for it in both)
     assert ours == theirs
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.InvalidDatetimeFormat, reason="it is taken for an origin")
+def test_a_buckets_zone_may_be_a_parameter_without_a_type(both):
+    both[0].execute("SELECT time_bucket('1 day', seen, %s) FROM prices", ["Europe/Berlin"])
+
+
+def test_a_computed_limit_may_be_zero(up):
+    cluster = up(1)
+    cluster.sql("CREATE TABLE scores (id int PRIMARY KEY, score int); INSERT INTO scores VALUES (1, 1), (2, 2)")
+    for _ in range(3):
+        assert cluster.sql("SELECT id FROM scores ORDER BY score DESC LIMIT (SELECT count(*) / 100 FROM scores)") == []
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.OutOfMemory, reason="each share keeps all its batches' texts")
+def test_a_join_that_carries_long_texts_is_divided_until_it_fits(up):
+    cluster = up(1, query_memory="64MiB")
+    cluster.sql("CREATE TABLE alarms AS SELECT id, repeat(md5(id::text), 8) AS note FROM generate_series(1, 300000) id")
+    assert cluster.value("SELECT count(*) FROM alarms a JOIN alarms b ON b.id = a.id + 1 AND b.note <> a.note") == 299_999

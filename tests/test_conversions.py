@@ -301,3 +301,11 @@ def test_flight_jdbc_rounds_no_long_decimal_to_a_short_one(node):
     table, sent = table_of(node, "numeric"), "1.00000000000000000001"
     by_jdbc(node, [(f"INSERT INTO {table} VALUES (1, ?)", "decimal", sent)])
     assert texts(node, table) in ([], [sent])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each row is a write of its own")
+def test_a_flight_batch_with_a_bad_row_and_a_computed_default_saves_nothing(node):
+    node.sql("CREATE TABLE seen (code smallint, at timestamptz DEFAULT now())")
+    with flight.connect(node) as connection, connection.cursor() as cursor, pytest.raises(adbc.Error):
+        cursor.executemany("INSERT INTO seen (code) VALUES (?)", [(1,), (70000,)])
+    assert node.sql("SELECT code FROM seen") == []

@@ -242,6 +242,9 @@ impl Reader<'_> {
             filler.node(node).map(Transformed::yes)
         });
         let plan = plan.ok().filter(|it| !was_generic || bounded::plan(&it.data).is_some());
+        // Only the optimiser removes a limit of 0, which DataFusion's sort cannot take.
+        let takes_none = |node: &LogicalPlan| Ok(node.fetch()? == Some(0));
+        let plan = plan.filter(|it| !it.data.exists(takes_none).unwrap_or(true));
         let execution =
             Execution { push_aggregates: self.push_aggregates, ..self.execution.clone() };
         execution.answer_optimized(plan.ok_or_else(needs_worker)?.data).await
