@@ -275,6 +275,19 @@ impl Holding {
             && self.log.can_follow(&damaged.log)
     }
 
+    /// Whether it can follow the `source`, and whichever of the `holders` may lead after that.
+    ///
+    /// The source may have dropped the entries which show that an earlier recovery gave up this one's. Another
+    /// leader would find that out, and this node's whole disk would be retired.
+    fn can_follow(&self, source: &Self, holders: &[Holder]) -> bool {
+        let committed = self.log.committed;
+        let mut further = (holders.iter())
+            .filter(|(_, it)| it.end() > self.end() && it.log.last().index >= committed);
+        self.log.can_follow(&source.log)
+            && (committed >= source.log.base.index
+                || further.all(|(_, it)| self.log.can_follow(&it.log)))
+    }
+
     /// The end of its log, in the order in which logs are more advanced.
     fn end(&self) -> (Term, LogIndex) {
         (self.log.last().term, self.log.last().index)
@@ -342,7 +355,7 @@ fn left_out(
             && (head.epoch == catalog.epoch && head.version >= version)
     });
     let is_covered = |node: &Holdings, id: &PartitionId, own: &Holding| match holders.get(id) {
-        Some(holders) => own.log.can_follow(&holders[0].1.log) && own.end() <= holders[0].1.end(),
+        Some(holders) => own.can_follow(holders[0].1, holders) && own.end() <= holders[0].1.end(),
         // It has expired, or been dropped.
         None => {
             !known.contains(id)
@@ -410,7 +423,7 @@ fn refound(
         partition.phase = Phase::Sealed(Fence { index: first, term });
     }
     let can_follow = |(node, it): &&Holder| {
-        nodes.contains(node) && source.is_some_and(|(_, source)| it.log.can_follow(&source.log))
+        nodes.contains(node) && source.is_some_and(|(_, source)| it.can_follow(source, holders))
     };
     let kept = holders.iter().filter(can_follow).map(|&(node, _)| node).collect();
     Beginning { source: nodes[0], first, kept, replays }
@@ -501,6 +514,25 @@ mod tests {
             refound(&mut partition, &holders, std::slice::from_ref(&disk), term);
             // A lower fence lets a replica answer without the last writes, and a higher one is never reached.
             assert_eq!(partition.seal(), Some(Fence { index: LogIndex(last.0 + 1), term }));
+        }
+    }
+
+    #[test]
+    fn a_replica_is_not_kept_if_any_further_log_shows_that_its_entries_were_given_up() {
+        let at = |index, term| LogPosition { index: LogIndex(index), term: Term(term) };
+        let holding = |base, last: LogPosition| Holding {
+            log: Outline { base, committed: last.index, ends: vec![last], ..Outline::default() },
+            fitness: Fitness::Whole,
+            reaches: last.index,
+            rests_on: base.index,
+            values: Vec::new(),
+        };
+        let source = holding(at(96, FORCED_TERMS), at(108, FORCED_TERMS));
+        let witness = holding(at(67, 1), at(108, FORCED_TERMS));
+        for (last, is_kept) in [(67, true), (73, false)] {
+            let old = holding(at(0, 0), at(last, 1));
+            let holders = [(NodeId(1), &source), (NodeId(2), &witness), (NodeId(3), &old)];
+            assert_eq!(old.can_follow(&source, &holders), is_kept);
         }
     }
 
