@@ -8,9 +8,10 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use trefoil_catalog::DiskReport;
-use trefoil_model::Result;
+use trefoil_model::{PartitionId, Result};
 
 use crate::Config;
+use crate::catalog::client::CatalogClient;
 use crate::catalog::inventories::{GetDiskSummary, GetInventory, Inventory};
 use crate::disk::size_and_available;
 use crate::net::call::Handlers;
@@ -23,6 +24,7 @@ const ROUND_PER_REPLICA: Duration = Duration::from_micros(200);
 /// The room that the log may yet grow into is not free. On a disk that is small for its `wal_size`, only one
 /// part in so many is set aside for that, or nothing could ever be rebuilt there.
 const DISK_PER_LOG_GROWTH: u64 = 8;
+const STAMP_PATIENCE: Duration = Duration::from_secs(3);
 
 /// Serves both calls, and returns the task that keeps their answers fresh.
 pub(crate) fn serve(
@@ -31,9 +33,11 @@ pub(crate) fn serve(
     handlers: &mut Handlers,
 ) -> impl Future<Output = Result<()>> + use<> {
     let (measured, latest) = watch::channel(None::<Arc<DiskReport>>);
-    let source = Arc::new(Source { log: local.log.clone(), latest });
+    let source =
+        Arc::new(Source { log: local.log.clone(), catalog: local.catalog.clone(), latest });
     handlers.serve(&source, |source, GetInventory| async move { source.inventory().await });
     handlers.serve(&source, |source, GetDiskSummary| async move {
+        source.bound_doubt().await;
         let Inventory { is_writable, disk } = source.inventory().await;
         Inventory { is_writable, disk: disk.summary().into() }
     });
@@ -54,11 +58,24 @@ pub(crate) fn serve(
 }
 
 struct Source {
+    catalog: Arc<CatalogClient>,
     log: Arc<trefoil_log::Log>,
     latest: watch::Receiver<Option<Arc<DiskReport>>>,
 }
 
 impl Source {
+    /// A node is asked for its summary before a window is placed on it. One that has only just started must
+    /// first learn which groups exist, or it would doubt the new ones too, and wait for all their voters.
+    async fn bound_doubt(&self) {
+        let copy = &self.catalog.copy;
+        let is_starting = copy.settled().borrow().is_none();
+        if is_starting
+            && let Ok(Ok(_)) = tokio::time::timeout(STAMP_PATIENCE, self.catalog.stamp()).await
+        {
+            self.log.bound_doubt(PartitionId(copy.get().last_id));
+        }
+    }
+
     async fn inventory(&self) -> Inventory {
         let disk =
             self.latest.clone().wait_for(Option::is_some).await.ok().and_then(|it| it.clone());

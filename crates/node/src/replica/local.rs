@@ -169,7 +169,7 @@ pub(super) struct Posting {
 pub(crate) struct LocalReplicas {
     pub context: ReplicaContext,
     pub log: Arc<Log>,
-    pub(super) catalog: Arc<CatalogClient>,
+    pub catalog: Arc<CatalogClient>,
     inquiry: Arc<Inquiry>,
     supervisor: Supervisor,
     /// The replicas that no longer belong here and are not removed, each with why.
