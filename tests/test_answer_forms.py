@@ -110,3 +110,18 @@ def test_flight_changes_no_exact_numeric(shared_cluster):
             with pytest.raises((adbc.Error, OSError, ValueError), match="22003"):
                 cursor.execute(f"SELECT {inexact} FROM meters")
                 cursor.fetchall()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the planner takes both for text")
+def test_a_bpchar_parameter_finds_a_varchar_that_ends_in_spaces(both):
+    ours, theirs = (it.pgconn.exec_params(b"SELECT 'E1  '::varchar(4) = $1", [b"E1  "], [1042]) for it in both)
+    assert ours.get_value(0, 0) == theirs.get_value(0, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing fills them")
+@pytest.mark.parametrize("rows", ["pg_operator", "pg_cast", "pg_aggregate", "pg_constraint WHERE conname = 'own'"])
+def test_the_catalog_lists_what_postgres_does(both, rows):
+    for connection in both:
+        connection.execute("CREATE TEMP TABLE IF NOT EXISTS named (id int, CONSTRAINT own PRIMARY KEY (id))")
+    ours, theirs = (it.execute(f"SELECT count(*) > 0 FROM {rows}").fetchall() for it in both)
+    assert ours == theirs
