@@ -8,6 +8,8 @@
 
 **Fix.** A node notes the inode of its log's mark. If that has changed, its files are a copy, and its surveys wait for the emptied disk until peers have vouched for it or `recover --lost` names that disk.
 
+The price is that a current disk which was just moved waits too, if another is emptied at the same time. Nothing tells it from an old copy, and the recovery then loses nothing.
+
 Two other ways were dropped by argument. To wait after every power cut that empties a disk would need an operator for one bad disk. So would waiting whenever the third node had been away.
 
 A snapshot of a whole volume keeps its inodes, and still looks like an honest disk. Two copies and no emptied disk look like two nodes that were moved.

@@ -5,6 +5,7 @@ import time
 
 from harness import eventually, trefoil, wait_until
 from test_last_copies import until_catalog_is_saved
+from test_old_disks import back_up
 from test_recovery import until_whole, voters_first
 
 
@@ -19,6 +20,25 @@ def test_a_drained_node_whose_disk_fails_stays_drained(up):
     drained.start()
     query = "SELECT state, incarnation FROM system.nodes WHERE node = 4"
     wait_until(lambda: cluster.sql(query) == [("drained", 1)], "its next disk is drained too")
+
+
+def test_an_old_disk_brings_back_no_drain_that_was_called_off(up):
+    cluster = up(nodes=4)
+    node = cluster.node(4)
+    trefoil("drain", 4, "--url", cluster.url)
+    until_catalog_is_saved(node, "a_sign")
+    restore = back_up(node)
+    eventually(lambda: cluster.sql("UNDRAIN NODE 4"))
+    eventually(lambda: cluster.sql("CREATE TABLE IF NOT EXISTS t (k int PRIMARY KEY) WITH (shards = 8)"))
+    eventually(lambda: cluster.sql("INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING"))
+    wait_until(lambda: any(it.node == 4 and it.applied_index for it in cluster.replicas("t")), "it has a replica")
+    until_whole(cluster)
+    node.kill()
+    restore()
+    node.start()
+    query = "SELECT state FROM system.nodes WHERE node = 4 AND incarnation = 1"
+    [[state]] = wait_until(lambda: node.sql(query), "it serves on its next disk")
+    assert not state.startswith("drain")
 
 
 def test_a_receipt_does_not_wait_for_holders_that_were_drained_and_stopped(up):
