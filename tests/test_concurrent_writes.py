@@ -121,6 +121,19 @@ def test_repeatable_read_overwrites_its_own_rows_but_not_anothers(one, other):
     assert other.sql("SELECT k, v FROM t ORDER BY k") == [(1, 50), (2, 21)]
 
 
+@pytest.mark.parametrize("rule", ["", "ON CONFLICT DO NOTHING", "ON CONFLICT (k) DO UPDATE SET v = excluded.v"])
+def test_repeatable_read_writes_its_own_key_again_until_another_has(one, other, rule):
+    upsert = "INSERT INTO t VALUES (2, %s) ON CONFLICT (k) DO UPDATE SET v = excluded.v"
+    one.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t; INSERT INTO t VALUES (2, 20) {rule}")
+    with pytest.raises(errors.UniqueViolation), one.transaction():
+        one.execute("INSERT INTO t VALUES (1, 0)")
+    one.execute(upsert, [21])
+    other.sql("UPDATE t SET v = v + 100")
+    with pytest.raises(errors.SerializationFailure):
+        one.execute(upsert, [22])
+    assert other.value("SELECT v FROM t WHERE k = 2") == 121
+
+
 def test_a_portal_reads_the_snapshot_of_its_binding(one, other):
     with Wire(other) as wire:
         wire.send(query("BEGIN"))
@@ -172,6 +185,11 @@ def test_an_insert_that_times_out_leaves_no_rows_for_the_next(up):
         assert not [k for (k,) in node.sql(f"SELECT k FROM {table}") if k % 2 != parity or k in refused]
 
 
+def wait_past_deadlines(node):
+    sent, is_late = eventually(lambda: node.value("SELECT now()")), "SELECT now() > %s + interval '12 s'"
+    wait_until(lambda: eventually(lambda: node.value(is_late, [sent])), "the deadlines of earlier writes have passed")
+
+
 def test_a_write_that_was_stuck_on_a_link_does_not_undo_a_later_correction(unstarted):
     cluster = unstarted()
     with Relays(cluster) as relays:
@@ -186,11 +204,26 @@ def test_a_write_that_was_stuck_on_a_link_does_not_undo_a_later_correction(unsta
             wire.send(query(write("stuck")))
             assert relays.has_held.wait(PATIENCE)
             with sender.paused():
-                sent = eventually(lambda: leader.value("SELECT now()"))
-                is_late = "SELECT now() > %s + interval '12 s'"
-                wait_until(lambda: eventually(lambda: leader.value(is_late, [sent])), "its deadline has passed")
+                wait_past_deadlines(leader)
                 eventually(lambda: leader.sql(write("corrected")))
                 relays.goes_on.set()
                 assert {eventually(lambda: leader.value("SELECT v FROM t")) for _ in range(20)} == {"corrected"}
             wire.tags()
         assert eventually(lambda: leader.value("SELECT v FROM t")) == "corrected"
+
+
+def test_a_frozen_node_sends_no_write_whose_client_has_hung_up_meanwhile(cluster):
+    cluster.sql("CREATE TABLE t (time timestamptz, k int, v text, PRIMARY KEY (time, k))")
+    write, frozen, other = "INSERT INTO t VALUES ('2026-03-01', {}, '{}')".format, cluster.node(3), cluster.node(1)
+    frozen.sql(write(0, "first"))
+    with contextlib.ExitStack() as freeze:
+        with contextlib.ExitStack() as clients:
+            wires = [clients.enter_context(Wire(frozen)) for _ in range(60)]
+            for k, wire in enumerate(wires):
+                wire.send(query(write(k, "stale")) * 1000)
+            wires[-1].tags()
+            freeze.enter_context(frozen.paused())
+        wait_past_deadlines(other)
+        eventually(lambda: other.sql(";".join(write(k, "corrected") for k in range(len(wires)))))
+    eventually(lambda: frozen.sql(write(-1, "corrected")))
+    assert {eventually(lambda: frozen.value("SELECT max(v) FROM t")) for _ in range(20)} == {"corrected"}

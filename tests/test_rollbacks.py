@@ -1,12 +1,13 @@
 """A transaction that fails loses no row that it deleted, and its end says truly what stays."""
 
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg2
 import pytest
 from psycopg import errors
 
-from harness import eventually
+from harness import PATIENCE, eventually
 from harness.conversation import assert_goes_as_with
 
 ROWS = [(1, 10), (2, 20), (3, 30)]
@@ -44,6 +45,8 @@ CONVERSATIONS = {
     "undone": f"""BEGIN | DELETE FROM t WHERE k < 3 | {put((1, 11))} | {put((2, "x"))} | ROLLBACK | {LOOK}
         | BEGIN | TRUNCATE t | INSERT INTO t (k, v) SELECT 1, 1 / 0 | COMMIT | {LOOK}
         | DELETE FROM t; BEGIN | ROLLBACK | DELETE FROM t; ROLLBACK | TRUNCATE t; {put((7, 7))}; {put((8, "x"))}""",
+    "a namesake": """CREATE SCHEMA staging | CREATE TABLE staging.t AS SELECT 0 AS k | BEGIN | TRUNCATE t
+        | INSERT INTO t (k) SELECT 1 / k FROM staging.t | ROLLBACK | DROP SCHEMA staging CASCADE""",
     "committed": f"""BEGIN | DELETE FROM t WHERE k = 1 | DELETE FROM t WHERE t.v < 30 | {put((1, 11), (4, 40))}
         | {put((2, 21))} | COMMIT | {LOOK} | BEGIN | DELETE FROM t WHERE k = 1 | UPDATE t SET v = v + 1 | COMMIT""",
     "read back": f"""CREATE VIEW w AS SELECT k FROM t | BEGIN | DELETE FROM t WHERE k = 1 | SELECT count(*) FROM w
@@ -178,9 +181,10 @@ def test_a_long_insert_from_a_query_is_one_write(one, other):
     assert one.execute(insert(1)).rowcount == 90_000
 
 
-def test_rows_that_are_moved_are_never_gone_from_both_tables(one, other):
+@pytest.mark.parametrize("removal", ["DELETE FROM u; TABLE u", "UPDATE u SET v = 0", "UPDATE u SET v = 0; TABLE u"])
+def test_rows_that_are_moved_are_never_gone_from_both_tables(one, other, removal):
     one.execute("CREATE TABLE u AS SELECT 7 AS k, 70 AS v")
-    one.execute("BEGIN; DELETE FROM t; INSERT INTO t TABLE u; DELETE FROM u; TABLE u")
+    one.execute(f"BEGIN; DELETE FROM t; INSERT INTO t TABLE u; {removal}")
     one.close()
     assert (7, 70) in other.sql("TABLE t UNION TABLE u")
 
@@ -204,3 +208,40 @@ def test_a_write_does_not_follow_a_deletion_into_a_table_that_has_replaced_its_o
     with pytest.raises(errors.UndefinedTable):
         one.execute(put((1, 11)))
     assert rows(other) == ROWS
+
+
+def test_a_column_is_not_dropped_if_the_rows_that_were_copied_from_it_are_refused(one, other):
+    one.execute("CREATE TABLE u (k int PRIMARY KEY); INSERT INTO u VALUES (1)")
+    with pytest.raises(errors.UniqueViolation):
+        one.execute("BEGIN; ALTER TABLE u ADD v int; INSERT INTO u TABLE t; ALTER TABLE t DROP v; COMMIT")
+    assert rows(other) == ROWS
+
+
+def test_a_refresh_that_would_lack_its_transactions_writes_is_refused(one):
+    one.execute("CREATE TABLE u AS SELECT 7 AS k, 70 AS v; CREATE MATERIALIZED VIEW m AS TABLE t")
+    one.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; DELETE FROM t; INSERT INTO t TABLE u")
+    with pytest.raises(errors.FeatureNotSupported):
+        one.execute("REFRESH MATERIALIZED VIEW m")
+
+
+def test_transactions_that_delete_the_same_rows_take_turns(one, shared_cluster):
+    one.execute("INSERT INTO t SELECT g, 0 FROM generate_series(4, 30) g")
+    together = threading.Barrier(2)
+
+    def purge(node):
+        deleted, failures = 0, 0
+        with node.connect() as connection:
+            for k in range(1, 31):
+                together.wait(PATIENCE)
+                try:
+                    with connection.transaction():
+                        count = connection.execute("DELETE FROM t WHERE k <= %s", [k]).rowcount
+                    deleted += count
+                except errors.SerializationFailure:
+                    failures += 1
+        return deleted, failures
+
+    with ThreadPoolExecutor(2) as pool:
+        deleted, failures = map(sum, zip(*pool.map(purge, shared_cluster.nodes[:2]), strict=True))
+    # A stall of the host can end a turn early.
+    assert deleted == 30 and failures < 5

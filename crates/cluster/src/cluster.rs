@@ -10,7 +10,7 @@ use tonic::transport::Channel;
 use trefoil_catalog::{Catalog, Change, Partition};
 use trefoil_model::{
     Author, Content, Deletion, ErrorKind, Gathered, NodeId, PartitionId, ReplicaAudit, Result,
-    Saved, SnapshotId, Stamp, Table, TableId, Threshold,
+    Saved, Sender, SnapshotId, Stamp, Table, TableId, Threshold,
 };
 use trefoil_router::Class;
 use trefoil_store::View;
@@ -74,7 +74,7 @@ pub struct Counted {
     /// Each partition that has any, with their content.
     pub partitions: Vec<(Arc<Partition>, Content)>,
     /// The connection that deletes them, unless the cluster does so by itself.
-    pub author: Option<Author>,
+    pub sender: Option<Sender>,
 }
 
 impl Counted {
@@ -166,6 +166,15 @@ pub trait Cluster: Send + Sync + 'static {
         _tables: Vec<(TableId, Stamp)>,
     ) -> BoxFuture<'_, Result<()>> {
         self.change(change)
+    }
+
+    /// Fails if [`Self::replace`] would now fail for others' writes.
+    fn check_unwritten<'a>(
+        &'a self,
+        _: Author,
+        _tables: &'a [(TableId, Stamp)],
+    ) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async { Ok(()) })
     }
 
     /// Where this node's writers wait for the transactions that redefine their tables.

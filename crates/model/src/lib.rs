@@ -23,6 +23,7 @@ mod problem;
 mod report;
 mod rights;
 mod rows;
+mod sender;
 mod sharding;
 mod stamp;
 mod table;
@@ -64,6 +65,7 @@ pub use rows::{
     PART_BYTES, Parts, Rounded, Rows, Saved, Tag, TagColumn, decode_sharing, is_all_null,
     row_too_large, too_large_for_the_log,
 };
+pub use sender::Sender;
 pub use sharding::{ShardKey, ShardMap};
 pub use stamp::{SnapshotId, Stamp};
 pub use table::{

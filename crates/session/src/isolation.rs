@@ -42,8 +42,11 @@ impl HeldSnapshot {
             ))
         };
         let is_written = |name: &str| self.written.contains(name);
+        let refreshes =
+            matches!(&*statement.0, Define(it) if matches!(**it, Definition::Materialize { .. }));
         if (self.lacks_more || !self.written.is_empty() && statement.has_name(is_written))
             && may_read(statement)
+            || refreshes && !self.written.is_empty()
         {
             return refuse("reading what was changed after the transaction's first read");
         }

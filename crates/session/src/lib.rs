@@ -40,7 +40,8 @@ pub use transaction::TransactionStatus;
 use trefoil_catalog::{Change, EventKind, Redefinition};
 use trefoil_cluster::{Answer, Snapshot, StaleReadLease, recency};
 use trefoil_model::{
-    Author, Client, Error, ErrorKind, InventoryItem, NodeId, Privilege, Result, Table, cut_name,
+    Author, Client, Error, ErrorKind, InventoryItem, NodeId, Privilege, Result, Sender, Table,
+    cut_name,
 };
 use trefoil_query::Engine;
 use trefoil_scalar::{TimeStyle, Zone};
@@ -61,7 +62,7 @@ use write::{Batch, Deferred, Load, Progress, insert};
 pub struct Session {
     engine: Arc<Engine>,
     client: Arc<Client>,
-    author: Author,
+    sender: Sender,
     loads: Budget,
     variables: Variables,
     /// What `RESET` goes back to.
@@ -125,8 +126,9 @@ impl Session {
             Variables::of(&client, engine.cluster().catalog().users.of(&client).map(|it| &**it));
         variables.connect_to(engine.cluster().id());
         let (progress, author) = (Arc::default(), Author(rand::random()));
+        let sender = Sender::new(author);
         let (writer, recency) =
-            ((engine.cluster().clone(), author), variables.settings.recency.clone());
+            ((engine.cluster().clone(), sender.clone()), variables.settings.recency.clone());
         let deferred = Deferred::new(writer, Arc::clone(&progress), recency, loads.clone()).into();
         // A clone, so that `RESET ALL` keeps the connection's recency.
         let initial = variables.clone();
@@ -134,7 +136,7 @@ impl Session {
         let mut session = Self {
             engine,
             client,
-            author,
+            sender,
             deferred,
             loads,
             variables,
@@ -153,6 +155,11 @@ impl Session {
         };
         session.settle();
         session
+    }
+
+    /// The connection, as its writes know it.
+    pub fn sender(&self) -> &Sender {
+        &self.sender
     }
 
     /// Who is on the other end.
@@ -302,9 +309,6 @@ impl Session {
 
     /// Records that a statement has failed or was stopped, and returns the error for the client.
     pub fn fail(&mut self, error: Error) -> Error {
-        if self.progress.lock().is_loading() {
-            self.guard().inspect(|guard| guard.forget());
-        }
         let mut error = self.progress.lock().account_for(error);
         self.abort(&mut error);
         self.is_in_message = false;

@@ -6,7 +6,8 @@ use std::collections::BTreeSet;
 
 use trefoil_catalog::Redefinition;
 use trefoil_cluster::Snapshot;
-use trefoil_model::{ColumnEdit, Edit, Result, TableId, cut_name};
+use trefoil_model::{ColumnEdit, Edit, Result, TEMPORARY, TableId, cut_name};
+use trefoil_sql::lexer::{Lexer, Token};
 use trefoil_sql::statement::{Command, Definition, Statement};
 
 use super::definitions::Uncommitted;
@@ -40,6 +41,7 @@ impl Session {
     }
 
     /// Commits definitions, and then rows: a deletion must not outlive the failure of the table that its rows were copied to.
+    /// Nor may a drop outlive the failure of rows that were copied from it, so those then come first.
     pub(super) async fn commit_waiting(
         &mut self,
         definitions: Uncommitted,
@@ -48,12 +50,34 @@ impl Session {
         let (changes, deferred) = (definitions.list(), self.deferred.clone());
         let is_redefined = |table| changes.iter().any(|it| it.table() == Some(table));
         for table in deferred.tables() {
-            match changes.contains(&Redefinition::Drop(table)) {
-                true => deferred.forget(table),
-                false => drop(deferred.check(table).await?),
-            }
+            deferred.check(table).await?;
         }
         self.progress.lock().effects.forget(|table| definitions.creates(table));
+        let drops = |change: &Redefinition| match change {
+            Redefinition::Drop(table)
+            | Redefinition::Edit(table, Edit::Column(_, ColumnEdit::Drop)) => {
+                !definitions.creates(*table)
+            }
+            _ => false,
+        };
+        let copies = deferred.tables_with_copies();
+        if !copies.is_empty() && changes.iter().any(drops) {
+            // What would fail the definitions is found while nothing is saved.
+            let cluster = self.engine.cluster();
+            let Snapshot { stamp, catalog } = cluster.snapshot(None).await?;
+            catalog.with_uncommitted(&self.temporary.list(), stamp).redefine(stamp, &changes)?;
+            cluster
+                .check_unwritten(self.sender.author, &replacements.of(&changes, &catalog))
+                .await?;
+            for table in copies {
+                deferred.save_at(table, deferred.check(table).await?).await?;
+            }
+        }
+        for table in
+            deferred.tables().into_iter().filter(|&it| changes.contains(&Redefinition::Drop(it)))
+        {
+            deferred.forget(table);
+        }
         if !definitions.is_empty() {
             self.commit_definitions(definitions, Some(&replacements)).await?;
         }
@@ -72,7 +96,12 @@ impl Session {
         self.defers() && !self.open().is_some_and(|it| it.definitions.creates(table))
     }
 
-    /// Whether new rows for it should.
+    /// Whether a write that can overwrite its values should.
+    pub(super) fn defers_overwriting(&self, table: TableId) -> bool {
+        self.defers_deletions(table) && !self.deferred.tables_with_copies().is_empty()
+    }
+
+    /// Whether any new rows for it should.
     pub(super) fn defers_rows(&self, table: TableId) -> bool {
         let changes_columns = |change: &Redefinition| matches!(change, Redefinition::Edit(id, Edit::Show(..) | Edit::Column(_, ColumnEdit::Drop)) if *id == table);
         self.deferred.has(table)
@@ -109,13 +138,40 @@ impl Session {
                 }
                 Command::Define(it) if matches!(**it, Definition::Materialize { .. }) => true,
                 Command::Backup(_) | Command::Trash(_) => true,
-                _ => statement.has_name(|it| it == name),
+                _ => {
+                    statement.has_name(|it| it == name) && !self.names_only_others(statement, table)
+                }
             };
             if is_read || self.names_a_view_of(statement, table) {
                 self.deferred.save_early(table).await?;
             }
         }
         Ok(())
+    }
+
+    /// Whether a statement has the name of a table only after that of another schema, or of an alias.
+    fn names_only_others(&self, statement: &Statement, table: TableId) -> bool {
+        let catalog = self.engine.cluster().catalog();
+        let seen = self.variables.settings.view(Snapshot { stamp: catalog.changed, catalog });
+        let table = seen.catalog.tables.get(&table).map(|it| &it.table);
+        let Some((query, table)) =
+            statement.query().zip(table.filter(|it| it.schema() != TEMPORARY))
+        else {
+            return false;
+        };
+        let (mut lexer, mut is_of_another) = (Lexer::new(&query.text), false);
+        while let Ok(token) = lexer.next() {
+            let name = token.name();
+            match name.as_deref().map(cut_name) {
+                None if token == Token::End => return true,
+                Some(name) if name == cut_name(table.own_name()) && !is_of_another => break,
+                name => {
+                    is_of_another =
+                        name.is_some_and(|it| it != table.schema()) && lexer.symbol(b'.')
+                }
+            }
+        }
+        false
     }
 
     /// Whether a statement may read a table through views.

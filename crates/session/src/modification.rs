@@ -72,13 +72,17 @@ impl Session {
 
     /// The settings for a statement's queries. In a continuous aggregate, it may delete only buckets that would not be computed again.
     async fn settings_to_modify(
-        &self,
+        &mut self,
         statement: &Modification,
         parameters: &[ScalarValue],
     ) -> Result<Settings> {
         let (settings, snapshot) = (self.variables.settings.clone(), self.fresh_snapshot().await?);
         let entry = self.find_as(&snapshot, &statement.table, None)?;
-        self.engine.cluster().turnstile().until_open(entry.id, self.author).await;
+        self.engine.cluster().turnstile().until_open_to_changes(entry.id, self.sender.author).await;
+        if statement.assignments.is_empty() && self.defers_deletions(entry.id) {
+            self.require_on(&entry.table, privilege_for(statement))?;
+            self.take_turn_to_delete(entry.id).await;
+        }
         if entry.table.continuous().is_none() || !statement.assignments.is_empty() {
             return check_not_materialized(&entry.table).map(|()| settings);
         }
@@ -133,9 +137,17 @@ impl Session {
     ) -> Result<Option<u64>> {
         let running =
             self.engine.queries().begin(&delete.text().into(), &self.variables.settings.client);
+        let (turnstile, mut pass) = (self.engine.cluster().turnstile(), None);
         let count = async {
-            let (table, counted) =
-                self.count(&running, delete, parameters.into(), settings).await?;
+            let (table, counted) = loop {
+                let found = self.count(&running, delete, parameters.into(), settings).await?;
+                pass.replace(turnstile.enter(found.0));
+                if !turnstile.is_closed(found.0, self.sender.author) {
+                    break found;
+                }
+                pass.take();
+                turnstile.until_open(found.0, self.sender.author).await;
+            };
             let waits = self.defers_deletions(table) && settings.aggregate_part.is_none();
             if waits && (delete.is_truncate || !self.can_list(table, &counted)) {
                 self.hold_table(table).await;

@@ -4,7 +4,8 @@
 //! Here they are [held back](super::holding) only for a while, and the commit fails if one got through. A drop or a renaming
 //! that puts nothing in its place needs no such care: the outcome is that of the writes having come first.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use trefoil_catalog::{Catalog, Redefinition};
 use trefoil_model::{ColumnEdit, Edit, Result, Stamp, TableId};
@@ -12,6 +13,9 @@ use trefoil_sql::statement::Command;
 
 use super::Session;
 use super::holding::Holding;
+
+/// How often a transaction gives way to others that begin to delete at the same time.
+const MOST_RETREATS: u64 = 20;
 
 #[derive(Default)]
 pub(super) struct Replacements {
@@ -22,6 +26,8 @@ pub(super) struct Replacements {
     /// Whether its client may have been told of a change before the commit.
     pub is_interactive: bool,
     holding: Holding,
+    /// The tables that it has deleted from.
+    deleted: BTreeSet<TableId>,
 }
 
 impl Replacements {
@@ -83,7 +89,7 @@ impl Session {
 
     /// Holds back others' writes to the tables of changes that will wait for their commit.
     pub(super) async fn reserve_tables(&mut self, changes: &[Redefinition]) -> Result<()> {
-        let (cluster, author) = (self.engine.cluster().clone(), self.author);
+        let (cluster, author) = (self.engine.cluster().clone(), self.sender.author);
         let (catalog, own) = (cluster.catalog(), &mut self.current().replacements);
         let takes_writes = |id: &TableId| {
             let entry = catalog.tables.get(id);
@@ -93,7 +99,7 @@ impl Session {
         let new =
             Vec::from_iter(tables.filter(|it| takes_writes(it) && !own.since.contains_key(it)));
         if !new.is_empty() {
-            own.holding.add(cluster.clone(), author, new.clone()).await;
+            own.holding.add(cluster.clone(), author, new.clone(), false).await;
             let stamp = cluster.snapshot(None).await?.stamp;
             own.since.extend(new.into_iter().map(|table| (table, stamp)));
         }
@@ -102,8 +108,27 @@ impl Session {
 
     /// Holds back others' writes to a table that the transaction is about to empty.
     pub(super) async fn hold_table(&mut self, table: TableId) {
-        let (cluster, author) = (self.engine.cluster().clone(), self.author);
-        self.current().replacements.holding.add(cluster, author, vec![table]).await;
+        let (cluster, author) = (self.engine.cluster().clone(), self.sender.author);
+        self.current().replacements.holding.add(cluster, author, vec![table], false).await;
+    }
+
+    /// Has others' updates and deletions wait, since they could fail the commit of this transaction's deletion.
+    pub(super) async fn take_turn_to_delete(&mut self, table: TableId) {
+        let (cluster, author) = (self.engine.cluster().clone(), self.sender.author);
+        let (turnstile, own) = (cluster.turnstile(), &mut self.current().replacements);
+        if !own.deleted.insert(table) {
+            return;
+        }
+        let may_retreat = own.holding.is_empty();
+        for retreats in 1..=MOST_RETREATS {
+            own.holding.add(cluster.clone(), author, vec![table], true).await;
+            if !may_retreat || !turnstile.is_contested(table, author) {
+                return;
+            }
+            own.holding = Holding::default();
+            tokio::time::sleep(Duration::from_millis(rand::random_range(0..5 * retreats))).await;
+            turnstile.until_open_to_changes(table, author).await;
+        }
     }
 
     /// Says whether the connection is at work. Others do not wait for a client that is idle.

@@ -61,6 +61,8 @@ impl<'a> Connection<'a> {
     pub fn new(mut session: Session, inbox: &'a mut Inbox, outbox: &'a mut Outbox) -> Self {
         use ErrorKind::{DuplicatePortal, DuplicateStatement, UndefinedPortal, UndefinedStatement};
         session.batch_inserts();
+        let socket = inbox.descriptor;
+        session.sender().watch(move || crate::accept::is_closed(socket));
         let statements = ByName::new(
             "prepared statement",
             UndefinedStatement,

@@ -33,7 +33,7 @@ pub(super) struct Frame {
 pub(super) struct Inbox {
     socket: ReadHalf,
     /// That of the socket, which is open for as long as this is.
-    descriptor: RawFd,
+    pub descriptor: RawFd,
     buffer: BytesMut,
     /// Bytes still to come of a frame that was refused.
     unwanted: usize,

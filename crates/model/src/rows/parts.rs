@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{EncodedRows, Rows};
-use crate::{Attempt, Author, Error, ErrorKind, Result, TimeRange};
+use crate::{Attempt, Error, ErrorKind, Result, Sender, TimeRange};
 
 /// The most that a write's parts may take as they are encoded. A `COPY` of 64 MiB comes to less.
 pub const MAX_ENCODED_BYTES: usize = 128 << 20;
@@ -94,7 +94,7 @@ pub struct Gathered {
     /// The client's number for the statement, if it gave one.
     pub attempt: Option<Attempt>,
     /// The connection that sends them, unless the cluster does so by itself.
-    pub author: Option<Author>,
+    pub sender: Option<Sender>,
     /// The table's columns that the statement gives values.
     pub columns: Vec<usize>,
     /// Their room in the node's memory. A write goes on when its statement is cancelled.

@@ -45,7 +45,7 @@ impl ClusterHandle {
         let counts = stream::iter(counts).buffer_unordered(COUNTS_PER_NODE * catalog.nodes.len());
         let mut partitions: Vec<_> = counts.try_collect().await?;
         partitions.retain(|(_, content)| content.rows > 0);
-        Ok(Counted { rows, stamp: *stamp, partitions, author: None })
+        Ok(Counted { rows, stamp: *stamp, partitions, sender: None })
     }
 
     /// Asks all the replicas, since that of the best layout may be twenty times as quick as another.
@@ -93,14 +93,15 @@ impl ClusterHandle {
 pub(crate) async fn delete_rows(writer: Arc<Writer>, counted: Counted) -> Result<()> {
     let (total, abandoned) = (counted.total() as usize, CancellationToken::new());
     let _waiting = abandoned.clone().drop_guard();
-    let Counted { rows, stamp, partitions, author } = counted;
+    let Counted { rows, stamp, partitions, sender: client } = counted;
     // No leader logs it after a later one, since its rows were counted before.
     let (recovered, sender) = (writer.last_recovery(), writer.clone());
     let log = move |(partition, content): (Arc<Partition>, Content)| {
         let (writer, rows, abandoned) = (sender.clone(), Deletion::clone(&rows), abandoned.clone());
+        let client = client.clone();
         async move {
             let logged =
-                writer.log_delete(&partition, rows, (stamp, content), author, Some(&abandoned));
+                writer.log_delete(&partition, rows, (stamp, content), client, Some(&abandoned));
             logged.await.map(|()| (content.rows as usize, recovered))
         }
     };

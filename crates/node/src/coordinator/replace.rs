@@ -51,16 +51,26 @@ impl ClusterHandle {
         if replaced.is_empty() || !self.catalog().has_format_17() {
             return self.catalog.change(change).await;
         }
+        let since = self.unwritten_until(author, &replaced).await?;
+        let tables = replaced.into_iter().map(|it| it.0).collect();
+        self.catalog.change_if(change, Unwritten { tables, since }).await
+    }
+
+    /// A fresh stamp, up to which only the author has written to these tables since theirs.
+    pub(crate) async fn unwritten_until(
+        &self,
+        author: Author,
+        replaced: &[(TableId, Stamp)],
+    ) -> Result<Stamp> {
         let Snapshot { stamp, catalog } = self.snapshot(None).await?;
         let mut checks = Vec::new();
-        for &(table, since) in &replaced {
+        for &(table, since) in replaced {
             let all = catalog.tables.get(&table).into_iter().flat_map(|it| it.partitions());
             let written = all.filter(|it| self.last_write(&[it.id], stamp) > since);
             checks.extend(written.map(|it| self.check_only_author(it.clone(), author, since)));
         }
         stream::iter(checks).buffer_unordered(ASKED_AT_ONCE).try_collect::<()>().await?;
-        let tables = replaced.into_iter().map(|it| it.0).collect();
-        self.catalog.change_if(change, Unwritten { tables, since: stamp }).await
+        Ok(stamp)
     }
 
     async fn check_only_author(

@@ -15,9 +15,9 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use trefoil_catalog::{Partition, TableEntry};
 use trefoil_model::{
-    Attempt, Author, EncodedRows, Error, ErrorKind, Expectation, Gathered, MAX_ENCODED_BYTES,
-    MAX_KEPT_TEXT_BYTES, OnConflict, PART_BYTES, Parts, Result, Rows, Saved, Stamp, TableId,
-    WriteId, too_large_for_the_log,
+    Attempt, EncodedRows, Error, ErrorKind, Expectation, Gathered, MAX_ENCODED_BYTES,
+    MAX_KEPT_TEXT_BYTES, OnConflict, PART_BYTES, Parts, Result, Rows, Saved, Sender, Stamp,
+    TableId, WriteId, too_large_for_the_log,
 };
 use trefoil_resources::Share;
 use trefoil_store::Verdict;
@@ -71,11 +71,16 @@ impl Writer {
         abandoned: CancellationToken,
     ) -> Result<Saved> {
         let _room = rows.room.take();
-        let (author, columns) = (rows.author, std::mem::take(&mut rows.columns));
+        let (author, columns) =
+            (rows.sender.as_ref().map(|it| it.author), std::mem::take(&mut rows.columns));
         let premise = Premise { author, seen: stamp, columns, deadline: stamp };
         // Only a connection keeps its snapshot fresh.
-        let origin =
-            Origin { attempt: rows.attempt, premise, seen_at: author.map(|_| Instant::now()) };
+        let origin = Origin {
+            attempt: rows.attempt,
+            sender: rows.sender.take(),
+            premise,
+            seen_at: author.map(|_| Instant::now()),
+        };
         let now = self.catalog.copy.get().time.at(stamp);
         let (entry, rows) = self.opener.open_for(table, rows, (stamp, now)).await?;
 
@@ -308,6 +313,11 @@ impl Writer {
             false => self.catalog.write_stamps(None, 1).await,
         };
         let now = now.map_err(|error| Unconfirmed { maybe_done: false, error })?;
+        // After the stamp, so that a write which a freeze has delayed either fails here or misses its deadline.
+        if origin.sender.as_ref().is_some_and(Sender::has_hung_up) {
+            let error = ErrorKind::Cancelled.error("the client hung up");
+            return Err(Unconfirmed { maybe_done: false, error });
+        }
         Ok(Some(origin.premise.sent_at(now, bytes)))
     }
 
@@ -317,11 +327,12 @@ impl Writer {
         partition: &Partition,
         rows: trefoil_model::Deletion,
         counted: (Stamp, trefoil_model::Content),
-        author: Option<Author>,
+        sender: Option<Sender>,
         abandoned: Option<&CancellationToken>,
     ) -> Result<(), Unconfirmed> {
+        let author = sender.as_ref().map(|it| it.author);
         let premise = Premise { author, seen: counted.0, ..Premise::default() };
-        let premise = self.premise_now(&Origin { premise, ..Origin::default() }, 0).await?;
+        let premise = self.premise_now(&Origin { premise, sender, ..Origin::default() }, 0).await?;
         let members = &GroupMembers::from(partition);
         let id = self.in_flight.lock().begin();
         let call = LogDelete(partition.id, trefoil_store::Delete { id, rows, counted });
@@ -360,6 +371,7 @@ fn is_long(rows: &Parts) -> bool {
 /// What the writes of one statement have in common.
 #[derive(Default)]
 struct Origin {
+    sender: Option<Sender>,
     attempt: Option<Attempt>,
     premise: Premise,
     /// When the premise's snapshot was fresh, if that is known.
@@ -633,7 +645,7 @@ mod tests {
         let partitions = (0..LOGGED_AT_ONCE + 5).map(|it| (partition(it), Content::default()));
         let rows = Deletion::of_nothing().into();
         let counted =
-            Counted { rows, stamp: Stamp(0), partitions: partitions.collect(), author: None };
+            Counted { rows, stamp: Stamp(0), partitions: partitions.collect(), sender: None };
         tokio::select! {
             _ = crate::coordinator::delete::delete_rows(writer.clone(), counted) => unreachable!("none is answered"),
             () = leader.has_had(LOGGED_AT_ONCE) => {}
@@ -696,7 +708,7 @@ mod tests {
             };
             let one_row = |shard| (partition(shard), Content { rows: 1, ..Content::default() });
             let (rows, partitions) = (Deletion::of_nothing().into(), (0..2).map(one_row).collect());
-            let counted = Counted { rows, stamp: Stamp(0), partitions, author: None };
+            let counted = Counted { rows, stamp: Stamp(0), partitions, sender: None };
             let deleting = crate::coordinator::delete::delete_rows(writer.clone(), counted);
             let (outcome, ()) = tokio::join!(deleting, recover);
             assert_eq!(outcome.err().map(|error| error.kind), expected);

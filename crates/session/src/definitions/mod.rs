@@ -166,7 +166,7 @@ impl Session {
         let must_spread = list.iter().any(|it| matches!(it, Redefinition::Edit(..)));
         let replaced = waited.map_or(Vec::new(), |it| it.of(&list, &cluster.catalog()));
         let commit = async {
-            cluster.replace(Change::Redefine(list), self.author, replaced).await?;
+            cluster.replace(Change::Redefine(list), self.sender.author, replaced).await?;
             changes.keep();
             if must_spread {
                 cluster.spread_catalog().await;

@@ -16,8 +16,8 @@ use tokio::sync::OwnedSemaphorePermit;
 use trefoil_catalog::table_was_dropped;
 use trefoil_cluster::{Cluster, Counted, Recency, Snapshot, recency};
 use trefoil_model::{
-    Author, Deletion, EncodedRows, Error, ErrorKind, Expectation, Gathered, OnConflict, PART_BYTES,
-    Result, Rows, Stamp, Table, TableId, TableKind,
+    Deletion, EncodedRows, Error, ErrorKind, Expectation, Gathered, OnConflict, PART_BYTES, Result,
+    Rows, Sender, Stamp, Table, TableId, TableKind,
 };
 use trefoil_sql::off_the_reactor;
 
@@ -71,7 +71,7 @@ pub(super) struct Added {
 /// One connection's changes that wait.
 pub(crate) struct Deferred {
     cluster: Arc<dyn Cluster>,
-    author: Author,
+    sender: Sender,
     progress: Arc<Mutex<Progress>>,
     recency: Recency,
     memory: Budget,
@@ -80,20 +80,25 @@ pub(crate) struct Deferred {
 
 impl Deferred {
     pub fn new(
-        (cluster, author): (Arc<dyn Cluster>, Author),
+        (cluster, sender): (Arc<dyn Cluster>, Sender),
         progress: Arc<Mutex<Progress>>,
         recency: Recency,
         memory: Budget,
     ) -> Self {
-        Self { cluster, author, progress, recency, memory, tables: Mutex::default() }
+        Self { cluster, sender, progress, recency, memory, tables: Mutex::default() }
     }
 
-    /// The tables that have any. They are in the order of their deletions, whose rows may have been copied to the tables before.
+    /// The tables that have any. They are in the order in which they were given rows, which may come from those after.
     pub fn tables(&self) -> Vec<TableId> {
         let tables = self.tables.lock();
         let mut ids = Vec::from_iter(tables.keys().copied());
-        ids.sort_by_key(|id| tables[id].last_deletion());
+        ids.sort_by_key(|id| (tables[id].first_copy().is_none(), tables[id].first_copy()));
         ids
+    }
+
+    /// Those of them that do not only lose rows.
+    pub fn tables_with_copies(&self) -> Vec<TableId> {
+        self.tables().into_iter().filter(|id| !self.tables.lock()[id].only_deletes()).collect()
     }
 
     pub fn has(&self, table: TableId) -> bool {
@@ -168,7 +173,7 @@ impl Deferred {
 
     /// A fresh snapshot that has been [checked](Self::check_at), once no other transaction holds a table.
     pub async fn check(&self, table: TableId) -> Result<Snapshot> {
-        self.cluster.turnstile().until_open(table, self.author).await;
+        self.cluster.turnstile().until_open(table, self.sender.author).await;
         let snapshot = self.cluster.snapshot(None).await?;
         self.check_at(&snapshot, Some(table)).map(|()| snapshot)
     }
@@ -196,11 +201,11 @@ impl Deferred {
 
     /// Saves a table's changes before the commit. Rows that it loses may have been copied to others, which go first.
     pub async fn save_early(&self, table: TableId) -> Result<()> {
-        let deleted = self.tables.lock().get(&table).and_then(Waiting::last_deletion);
-        let is_copy =
-            |step: &Step| !matches!(step.effect, Effect::Deleted(_)) && Some(step.at) < deleted;
+        let last = self.tables.lock().get(&table).and_then(Waiting::last_change);
+        let is_earlier =
+            |id: &TableId| self.tables.lock()[id].first_copy().is_some_and(|it| Some(it) < last);
         let mut tables = self.tables();
-        tables.retain(|id| *id == table || self.tables.lock()[id].steps.iter().any(is_copy));
+        tables.retain(|id| *id == table || is_earlier(id));
         for table in tables {
             Box::pin(async { self.save_at(table, self.check(table).await?).await }).await?;
         }
@@ -223,7 +228,7 @@ impl Deferred {
             snapshot = self.cluster.snapshot_to_write().await?;
         }
         if rows.rows() > 0 {
-            rows.author = Some(self.author);
+            rows.sender = Some(self.sender.clone());
             let write = async {
                 match self.cluster.write(&snapshot, table, rows).await? {
                     saved if saved.collisions.count == 0 => Ok(()),
@@ -254,7 +259,7 @@ impl Deferred {
     /// Deletes whole series at once, for the statement of this moment.
     pub async fn delete(&self, (table, at): (TableId, Moment), counted: Counted) -> Result<()> {
         let effects = Vec::from_iter((counted.total() > 0).then_some((Effect::Deleted(table), at)));
-        let delete = self.cluster.delete(Counted { author: Some(self.author), ..counted });
+        let delete = self.cluster.delete(Counted { sender: Some(self.sender.clone()), ..counted });
         self.accounting_for(effects, delete).await
     }
 
@@ -301,9 +306,13 @@ impl Deferred {
 }
 
 impl Waiting {
-    fn last_deletion(&self) -> Option<Moment> {
-        let step = self.steps.iter().rfind(|it| matches!(it.effect, Effect::Deleted(_)));
-        step.map(|it| it.at).or(self.series.as_ref().map(|it| it.0))
+    /// When it was first given values, which may have been read from another table.
+    fn first_copy(&self) -> Option<Moment> {
+        self.steps.iter().find(|it| !matches!(it.effect, Effect::Deleted(_))).map(|it| it.at)
+    }
+
+    fn last_change(&self) -> Option<Moment> {
+        self.steps.last().map(|it| it.at).or(self.series.as_ref().map(|it| it.0))
     }
 
     fn only_deletes(&self) -> bool {

@@ -1,7 +1,11 @@
 //! Keeps a `REPEATABLE READ` transaction from overwriting what others have saved since its snapshot.
 
+use std::collections::BTreeMap;
+
 use parking_lot::Mutex;
 use trefoil_model::{OnConflict, Rows, Stamp, TableId};
+
+use super::deferred::key_hash;
 
 /// To write a key again that came after so many is taken for a conflict.
 const MAX_OWN_KEYS: usize = 100_000;
@@ -9,7 +13,13 @@ const MAX_OWN_KEYS: usize = 100_000;
 /// A transaction's snapshot, and the keys that it has written since.
 pub(crate) struct Guard {
     pub(super) read_at: Stamp,
-    own_keys: Mutex<foldhash::HashSet<(TableId, u64)>>,
+    /// Each with a stamp from the end of its last write.
+    own_keys: Mutex<foldhash::HashMap<(TableId, u64), Stamp>>,
+}
+
+/// Adds the keys of some rows to those of a write.
+pub(super) fn list_keys(keys: &mut Vec<u64>, rows: &Rows) {
+    keys.extend(rows.keys.rows().map(|at| key_hash(rows, at)[0]).take(MAX_OWN_KEYS - keys.len()));
 }
 
 impl Guard {
@@ -17,28 +27,28 @@ impl Guard {
         Self { read_at, own_keys: Mutex::default() }
     }
 
-    /// Has the partitions refuse `rows` if any has changed. Takes out and returns those that the transaction has changed itself.
-    pub(super) fn protect(&self, table: TableId, rows: &mut Rows) -> Option<Rows> {
-        let OnConflict::Update(rules) = rows.on_conflict.clone() else { return None };
-        let (mut own_keys, mut new, mut own) = (self.own_keys.lock(), Vec::new(), Vec::new());
+    /// The same rows, which their partitions refuse if any has changed since the transaction read or wrote it.
+    pub(super) fn protect(&self, table: TableId, rows: Rows) -> Vec<Rows> {
+        let OnConflict::Update(rules) = &rows.on_conflict else { return vec![rows] };
+        let (own_keys, mut by_stamp) = (self.own_keys.lock(), BTreeMap::<_, Vec<_>>::new());
         for place @ (_, row) in rows.keys.rows() {
-            let key = (table, super::deferred::key_hash(rows, place)[0]);
-            let is_new = match own_keys.len() < MAX_OWN_KEYS {
-                true => own_keys.insert(key),
-                false => !own_keys.contains(&key),
-            };
-            if is_new { &mut new } else { &mut own }.push(row as u32);
+            let written = own_keys.get(&(table, key_hash(&rows, place)[0]));
+            by_stamp.entry(*written.unwrap_or(&self.read_at)).or_default().push(row as u32);
         }
-        let own = (!own.is_empty()).then(|| rows.select(own));
-        if own.is_some() {
-            *rows = rows.select(new);
-        }
-        rows.on_conflict = OnConflict::UpdateAsRead(self.read_at, rules);
-        own
+        let as_read = |(stamp, picked)| Rows {
+            on_conflict: OnConflict::UpdateAsRead(stamp, rules.clone()),
+            ..rows.select(picked)
+        };
+        by_stamp.into_iter().map(as_read).collect()
     }
 
-    /// After a failure, the keys that it has noted may not have been written.
-    pub fn forget(&self) {
-        self.own_keys.lock().clear();
+    /// Takes note of keys that the transaction has written by this stamp.
+    pub(super) fn note(&self, table: TableId, keys: Vec<u64>, stamp: Stamp) {
+        let mut own_keys = self.own_keys.lock();
+        for key in keys {
+            if own_keys.len() < MAX_OWN_KEYS || own_keys.contains_key(&(table, key)) {
+                own_keys.insert((table, key), stamp);
+            }
+        }
     }
 }

@@ -57,9 +57,9 @@ use trefoil_catalog::Redefinition;
 use trefoil_cluster::turnstile::{DRAIN_PATIENCE, Pass};
 use trefoil_cluster::{Cluster, Recency, Settings, Snapshot, require_on};
 use trefoil_model::{
-    Attempt, Author, Client, Collisions, Error, ErrorKind, Expectation, Gathered, MAX_PART_BYTES,
-    OnConflict, PART_BYTES, Privilege, Result, Rows, Saved, Scope, SearchPath, Stamp, Table,
-    TableId, TableKind,
+    Attempt, Client, Collisions, Error, ErrorKind, Expectation, Gathered, MAX_PART_BYTES,
+    OnConflict, PART_BYTES, Privilege, Result, Rows, Saved, Scope, SearchPath, Sender, Stamp,
+    Table, TableId, TableKind,
 };
 use trefoil_scalar::TimeStyle;
 use trefoil_sql::off_the_reactor;
@@ -111,10 +111,6 @@ impl Progress {
         for (effect, at) in std::mem::take(&mut self.in_doubt).into_iter().filter(|_| may_be_done) {
             self.effects.note(effect, at);
         }
-    }
-
-    pub fn is_loading(&self) -> bool {
-        self.unfinished.is_some()
     }
 
     /// Whether the load that has just failed was refused whole.
@@ -186,7 +182,7 @@ impl Numbering {
 pub(super) struct Load {
     cluster: Arc<dyn Cluster>,
     client: Arc<Client>,
-    author: Author,
+    sender: Sender,
     /// With when it was given.
     pass: Option<(Pass, Instant)>,
     snapshot: Snapshot,
@@ -206,6 +202,8 @@ pub(super) struct Load {
     /// What its rows do to those that exist.
     on_conflict: OnConflict,
     guard: Option<Arc<Guard>>,
+    /// If it has one, the keys of the rows that are held.
+    guarded_keys: Vec<u64>,
     memory: Reservation,
     /// The rows that are checked and not yet saved, and the time and the number of the oldest of them.
     held: Gathered,
@@ -226,6 +224,8 @@ pub(super) struct Load {
     /// Where its rows go instead, if they wait for their transaction's end, and how many of `saved` have gone there.
     deferred: Option<Arc<Deferred>>,
     waiting: usize,
+    /// Where they go if they can overwrite values, whose only other copies may be waiting there.
+    if_overwriting: Option<Arc<Deferred>>,
     is_batch: bool,
     /// Whether its rows are given up if it fails.
     is_unseen: bool,
@@ -251,7 +251,7 @@ impl Load {
         Ok(Self {
             cluster: session.engine.cluster().clone(),
             client: session.client.clone(),
-            author: session.author,
+            sender: session.sender.clone(),
             pass: Some((session.engine.cluster().turnstile().enter(id), snapshot_taken)),
             snapshot,
             snapshot_taken,
@@ -266,6 +266,7 @@ impl Load {
             attempt: None,
             on_conflict: OnConflict::Replace,
             guard: session.guard(),
+            guarded_keys: Vec::new(),
             memory: session.loads.reservation(),
             held: Gathered::default(),
             oldest: None,
@@ -278,6 +279,7 @@ impl Load {
             skipped: 0,
             deferred: session.defers_rows(id).then(|| session.deferred.clone()),
             waiting: 0,
+            if_overwriting: session.defers_overwriting(id).then(|| session.deferred.clone()),
             is_batch: false,
             is_unseen: false,
             progress,
@@ -305,7 +307,7 @@ impl Load {
 
     /// What it must wait for, if another transaction holds its table.
     pub fn next_turn(&self) -> Option<impl Future<Output = ()> + use<>> {
-        let (turnstile, id, author) = (self.cluster.turnstile(), self.id, self.author);
+        let (turnstile, id, author) = (self.cluster.turnstile(), self.id, self.sender.author);
         let is_closed = turnstile.is_closed(id, author);
         is_closed.then(|| Box::pin(async move { turnstile.until_open(id, author).await }))
     }
@@ -352,7 +354,16 @@ impl Load {
         let deletes = matches!(self.effect(), Effect::Deleted(_)) && self.table.query().is_none();
         let waits = session.deferred.has(self.id) || deletes && session.defers_deletions(self.id);
         self.deferred = waits.then(|| session.deferred.clone());
+        self.defer_if_overwriting();
         self
+    }
+
+    fn defer_if_overwriting(&mut self) {
+        if matches!(self.on_conflict, OnConflict::Update(_) | OnConflict::UpdateAsRead(..))
+            && !self.is_keyless()
+        {
+            self.deferred = self.deferred.take().or(self.if_overwriting.take());
+        }
     }
 
     fn effect(&self) -> Effect {
@@ -380,6 +391,7 @@ impl Load {
             TableKind::Keyless if self.may_only_append() => OnConflict::Nothing,
             _ => OnConflict::set(&self.table, columns),
         };
+        self.defer_if_overwriting();
     }
 
     /// Whether its rows have yet to get their keys.
@@ -419,6 +431,7 @@ impl Load {
     fn obey(&mut self, target: &Target) -> Result<()> {
         if let Some(clause) = &target.conflict {
             self.on_conflict = conflict::rule(&self.table, clause)?;
+            self.defer_if_overwriting();
         }
         Ok(())
     }
@@ -608,13 +621,18 @@ impl Load {
         Ok(())
     }
 
-    fn keep(&mut self, mut rows: Rows) -> Result<()> {
-        if let Some(rounds) = &mut self.rounds {
-            return rounds.push(rows);
-        }
+    fn keep(&mut self, rows: Rows) -> Result<()> {
         let guard = self.guard.as_ref().filter(|_| !self.is_keyless());
-        let own = guard.and_then(|it| it.protect(self.id, &mut rows));
-        [rows].iter().chain(&own).filter(|it| !it.is_empty()).try_for_each(|it| self.held.push(it))
+        if guard.is_some() && self.deferred.is_none() {
+            guard::list_keys(&mut self.guarded_keys, &rows);
+        }
+        match (&mut self.rounds, guard) {
+            (Some(rounds), _) => rounds.push(rows),
+            (None, Some(guard)) => {
+                guard.protect(self.id, rows).iter().try_for_each(|it| self.held.push(it))
+            }
+            (None, None) => self.held.push(&rows),
+        }
     }
 
     /// Saves a [round](Rounds), given its last rows. Says whether another must follow.
@@ -661,7 +679,7 @@ impl Load {
                 .map_err(trefoil_cluster::recency::for_unpinned)?;
         }
         (self.held.attempt, self.held.room) = (self.attempt, Some(self.memory.pin()));
-        (self.held.author, self.held.columns) = (Some(self.author), self.columns.clone());
+        (self.held.sender, self.held.columns) = (Some(self.sender.clone()), self.columns.clone());
         let rows = std::mem::take(&mut self.held);
         match self.deferred.clone() {
             _ if rows.rows() == 0 => Ok(()),
@@ -721,6 +739,13 @@ impl Load {
         self.skipped += count - collisions.count - rows;
         self.collisions.iter_mut().for_each(|all| all.merge(collisions.clone()));
         self.record(0);
+        let keys = std::mem::take(&mut self.guarded_keys);
+        // A row that `DO NOTHING` has passed over may be another's.
+        if let Some(guard) = self.guard.as_ref().filter(|_| rows == count && !keys.is_empty())
+            && let Ok(after) = self.cluster.snapshot(None).await
+        {
+            guard.note(self.id, keys, after.stamp);
+        }
         Ok(())
     }
 
