@@ -210,20 +210,3 @@ def test_a_write_that_was_stuck_on_a_link_does_not_undo_a_later_correction(unsta
                 assert {eventually(lambda: leader.value("SELECT v FROM t")) for _ in range(20)} == {"corrected"}
             wire.tags()
         assert eventually(lambda: leader.value("SELECT v FROM t")) == "corrected"
-
-
-def test_a_frozen_node_sends_no_write_whose_client_has_hung_up_meanwhile(cluster):
-    cluster.sql("CREATE TABLE t (time timestamptz, k int, v text, PRIMARY KEY (time, k))")
-    write, frozen, other = "INSERT INTO t VALUES ('2026-03-01', {}, '{}')".format, cluster.node(3), cluster.node(1)
-    frozen.sql(write(0, "first"))
-    with contextlib.ExitStack() as freeze:
-        with contextlib.ExitStack() as clients:
-            wires = [clients.enter_context(Wire(frozen)) for _ in range(60)]
-            for k, wire in enumerate(wires):
-                wire.send(query(write(k, "stale")) * 1000)
-            wires[-1].tags()
-            freeze.enter_context(frozen.paused())
-        wait_past_deadlines(other)
-        eventually(lambda: other.sql(";".join(write(k, "corrected") for k in range(len(wires)))))
-    eventually(lambda: frozen.sql(write(-1, "corrected")))
-    assert {eventually(lambda: frozen.value("SELECT max(v) FROM t")) for _ in range(20)} == {"corrected"}

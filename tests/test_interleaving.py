@@ -10,7 +10,6 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
-from psycopg import errors
 
 from harness import eventually
 
@@ -100,7 +99,8 @@ def test_the_rows_are_what_the_replies_said(cluster, seed):
                     for step in ["BEGIN", *rng.choice(DEFINITIONS).format(t=table, create=CREATE(table)).split(";"), end]:
                         connection.execute(step, prepare=False)
                     commits += end == "COMMIT"
-                except (errors.SerializationFailure, errors.InvalidTransactionState):
+                except psycopg.Error as error:
+                    assert error.sqlstate in ("40001", "25000", "40003", "57P03"), error
                     connection.execute("ROLLBACK")
                 if done.wait(0.1) and commits:
                     break

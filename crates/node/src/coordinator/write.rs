@@ -537,13 +537,20 @@ mod tests {
 
     impl Leader {
         fn with_writer(reply: Result<(), LeaderError>) -> (Arc<Self>, Arc<Writer>) {
+            Self::with_writer_in(Catalog::default(), reply)
+        }
+
+        fn with_writer_in(
+            catalog: Catalog,
+            reply: Result<(), LeaderError>,
+        ) -> (Arc<Self>, Arc<Writer>) {
             let leader = Self { reply, calls: Default::default(), replies: Semaphore::new(0) };
             let (leader, mut handlers) = (Arc::new(leader), Handlers::default());
             handlers.serve(&leader, |leader, _: Save| async {
                 leader.answer().await.map(|()| Logged::default())
             });
             handlers.serve(&leader, |leader, _: LogDelete| leader.answer());
-            let copy = CatalogCopy::new(Catalog::default());
+            let copy = CatalogCopy::new(catalog);
             let peers = Peers::new(crate::Identity::of(ME), None, copy.watch(), Handle::current());
             let (leaders, supervisor) = (Leaders::new(peers.clone()), Supervisor::default());
             let catalog = CatalogClient::start(
@@ -617,6 +624,18 @@ mod tests {
         let write =
             |shard| Write { count: 1, rows: rows.clone(), ..Write::empty(partition(shard)) };
         (0..count).map(write).collect()
+    }
+
+    #[tokio::test]
+    async fn no_write_is_sent_whose_client_has_hung_up_unnoticed() {
+        let catalog = Catalog { format: trefoil_model::format::VERSION, ..Catalog::default() };
+        let (_, writer) = Leader::with_writer_in(catalog, Ok(()));
+        let sender = Sender::new(trefoil_model::Author(1));
+        sender.watch(|| true);
+        let origin =
+            Origin { sender: Some(sender), seen_at: Some(Instant::now()), ..Origin::default() };
+        let outcomes = writer.save_all(some_writes(1), 1, &origin, &CancellationToken::new()).await;
+        assert_eq!(outcome_of_writes(outcomes, 1).unwrap_err().kind, ErrorKind::Cancelled);
     }
 
     #[tokio::test]
