@@ -39,3 +39,12 @@ def test_an_insert_of_over_a_gibibyte_with_a_key_twice_saves_nothing(one):
     with contextlib.suppress(errors.UniqueViolation, errors.StatementCompletionUnknown):
         one.execute(f"INSERT INTO t {rows}")
     assert one.execute("SELECT count(*) FROM t").fetchone() == (1,)
+
+
+@known("a deletion that waits compares values, and not whether they were written again")
+def test_a_row_that_is_sent_again_outlives_an_idle_transactions_deletion(one, shared_cluster):
+    one.execute("BEGIN; DELETE FROM t")
+    shared_cluster.sql("INSERT INTO t VALUES (1, 0) ON CONFLICT (k) DO UPDATE SET v = excluded.v")
+    with contextlib.suppress(errors.SerializationFailure):
+        one.execute("COMMIT")
+    assert shared_cluster.value("SELECT count(*) FROM t") == 1

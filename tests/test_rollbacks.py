@@ -245,3 +245,13 @@ def test_transactions_that_delete_the_same_rows_take_turns(one, shared_cluster):
         deleted, failures = map(sum, zip(*pool.map(purge, shared_cluster.nodes[:2]), strict=True))
     # A stall of the host can end a turn early.
     assert deleted == 30 and failures < 5
+
+
+def test_a_day_keeps_its_rows_if_the_day_that_they_move_to_refuses_them(one, other):
+    one.execute(f"CREATE TABLE u {KINDS['series']} WITH (time_window = '1 day')")
+    one.execute("INSERT INTO u VALUES (1, 10, '2020-03-01Z'), (2, 20, '2026-03-01Z')")
+    one.execute("BEGIN; DELETE FROM u; INSERT INTO u VALUES (1, 10), (2, 20)")
+    other.sql("UPDATE u SET v = 0 WHERE k = 2")
+    with pytest.raises(errors.SerializationFailure):
+        one.execute("COMMIT")
+    assert other.sql("SELECT k, v FROM u ORDER BY k") == [(1, 10), (2, 0)]

@@ -28,8 +28,6 @@ pub struct Hold {
     pub author: Author,
     /// The tables.
     pub tables: Vec<TableId>,
-    /// Whether it is only against `UPDATE` and `DELETE`, for the sake of a deletion that waits.
-    pub spares_inserts: bool,
 }
 
 /// The holds that one node knows of, and its writes that are under way.
@@ -66,43 +64,28 @@ impl Turnstile {
 
     /// Whether a connection's writes to a table should wait.
     pub fn is_closed(&self, table: TableId, author: Author) -> bool {
-        self.closed_until(table, author, false).is_some()
+        self.closed_until(table, author).is_some()
     }
 
-    /// Whether another connection has any hold on a table.
+    /// Whether another connection has a hold on a table.
     pub fn is_contested(&self, table: TableId, author: Author) -> bool {
         let is_rival = |it: &Hold| it.author != author && it.tables.contains(&table);
         self.state.lock().holds.iter().any(|it| is_rival(&it.0) && it.1 > Instant::now())
     }
 
-    fn closed_until(&self, table: TableId, author: Author, changes_rows: bool) -> Option<Instant> {
+    fn closed_until(&self, table: TableId, author: Author) -> Option<Instant> {
         let holds = &mut self.state.lock().holds;
         holds.retain(|it| it.1 > Instant::now());
-        // A holder waits only for a stronger one, or two could wait for one another.
-        let strength = |hold: &Hold| if hold.spares_inserts { 1 } else { 2 };
-        let own = holds.iter().filter(|it| it.0.author == author).map(|it| strength(&it.0));
-        let own = own.fold(u8::from(!changes_rows), u8::max);
-        holds
-            .iter()
-            .filter(|it| strength(&it.0) > own && it.0.tables.contains(&table))
-            .map(|it| it.1)
-            .max()
+        // Or two transactions could wait for one another.
+        let may_wait = holds.iter().all(|it| it.0.author != author);
+        holds.iter().filter(|it| may_wait && it.0.tables.contains(&table)).map(|it| it.1).max()
     }
 
-    /// Waits until a connection may write to a table.
+    /// Waits until they need not.
     pub async fn until_open(&self, table: TableId, author: Author) {
-        self.wait(table, author, false).await;
-    }
-
-    /// Waits until it may begin an `UPDATE` or a `DELETE`.
-    pub async fn until_open_to_changes(&self, table: TableId, author: Author) {
-        self.wait(table, author, true).await;
-    }
-
-    async fn wait(&self, table: TableId, author: Author, changes_rows: bool) {
         loop {
             let released = self.released.notified();
-            let Some(end) = self.closed_until(table, author, changes_rows) else { return };
+            let Some(end) = self.closed_until(table, author) else { return };
             let _ = tokio::time::timeout_at(end, released).await;
         }
     }
@@ -111,7 +94,7 @@ impl Turnstile {
     pub async fn hold(&self, hold: Hold) {
         let under_way: Vec<_> = {
             let State { holds, passes } = &mut *self.state.lock();
-            let is_new = !hold.spares_inserts && holds.iter().all(|it| it.0.id != hold.id);
+            let is_new = holds.iter().all(|it| it.0.id != hold.id);
             holds.retain(|it| it.0.id != hold.id && it.1 > Instant::now());
             if hold.tables.is_empty() {
                 return self.released.notify_waiters();

@@ -167,6 +167,14 @@ impl Cluster for ClusterHandle {
         Box::pin(self.change_unless_written(change, author, tables))
     }
 
+    fn check_unwritten<'a>(
+        &'a self,
+        author: Author,
+        tables: &'a [(TableId, Stamp)],
+    ) -> BoxFuture<'a, Result<()>> {
+        Box::pin(async move { self.unwritten_until(author, tables).await.map(drop) })
+    }
+
     fn turnstile(&self) -> Arc<Turnstile> {
         self.turnstile.clone()
     }

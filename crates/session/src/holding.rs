@@ -30,15 +30,8 @@ impl Holding {
     }
 
     /// Returns once the nodes hold back others' writes to these tables.
-    pub async fn add(
-        &self,
-        cluster: Arc<dyn Cluster>,
-        author: Author,
-        tables: Vec<TableId>,
-        spares_inserts: bool,
-    ) {
-        let (hold, mut busy) =
-            (Hold { id: rand::random(), author, tables, spares_inserts }, self.0.subscribe());
+    pub async fn add(&self, cluster: Arc<dyn Cluster>, author: Author, tables: Vec<TableId>) {
+        let (hold, mut busy) = (Hold { id: rand::random(), author, tables }, self.0.subscribe());
         let (begun, has_begun) = oneshot::channel();
         tokio::spawn(async move {
             cluster.hold_back(hold.clone()).await;

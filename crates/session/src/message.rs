@@ -96,11 +96,6 @@ impl Session {
         self.defers() && !self.open().is_some_and(|it| it.definitions.creates(table))
     }
 
-    /// Whether a write that can overwrite its values should.
-    pub(super) fn defers_overwriting(&self, table: TableId) -> bool {
-        self.defers_deletions(table) && !self.deferred.tables_with_copies().is_empty()
-    }
-
     /// Whether any new rows for it should.
     pub(super) fn defers_rows(&self, table: TableId) -> bool {
         let changes_columns = |change: &Redefinition| matches!(change, Redefinition::Edit(id, Edit::Show(..) | Edit::Column(_, ColumnEdit::Drop)) if *id == table);
@@ -121,13 +116,12 @@ impl Session {
         tables.into_iter().filter_map(|id| Some((id, name(id)?))).collect()
     }
 
-    /// Saves the changes that a statement has to see.
+    /// Saves the changes that a statement has to see, or that must not be saved after its own.
     pub(super) async fn save_deferred_before(&mut self, statement: &Statement) -> Result<()> {
-        if self.guard().is_some() {
-            // Its snapshot lacks them, so the statement is refused if it needs them.
+        if self.batch.is_some() {
             return Ok(());
         }
-        if super::isolation::may_read(statement) {
+        if super::isolation::may_read(statement) || !statement.0.changed_tables().is_empty() {
             // Another node may have made a view, or replaced one of the tables, just now.
             self.deferred.check_at(&self.engine.cluster().snapshot(None).await?, None)?;
         }
@@ -142,11 +136,22 @@ impl Session {
                     statement.has_name(|it| it == name) && !self.names_only_others(statement, table)
                 }
             };
-            if is_read || self.names_a_view_of(statement, table) {
+            // A snapshot that has been read at lacks them, so a statement that needs them is refused.
+            let is_seen =
+                self.guard().is_none() && (is_read || self.names_a_view_of(statement, table));
+            if is_seen || self.writes_beside(&statement.0, table) {
                 self.deferred.save_early(table).await?;
             }
         }
         Ok(())
+    }
+
+    /// Whether a command writes to another table that outlasts a rollback. What is saved must be a prefix of the statements.
+    fn writes_beside(&self, command: &Command, table: TableId) -> bool {
+        use Command::{CopyIn, InsertQuery, InsertValues, Modify};
+        let mut targets = command.changed_tables().iter().map(|name| self.guess(name));
+        matches!(command, InsertValues(..) | InsertQuery(..) | CopyIn(..) | Modify(_))
+            && targets.any(|it| it.is_some_and(|it| it.id != table && self.defers_deletions(it.id)))
     }
 
     /// Whether a statement has the name of a table only after that of another schema, or of an alias.

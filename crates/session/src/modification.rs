@@ -78,7 +78,7 @@ impl Session {
     ) -> Result<Settings> {
         let (settings, snapshot) = (self.variables.settings.clone(), self.fresh_snapshot().await?);
         let entry = self.find_as(&snapshot, &statement.table, None)?;
-        self.engine.cluster().turnstile().until_open_to_changes(entry.id, self.sender.author).await;
+        self.engine.cluster().turnstile().until_open(entry.id, self.sender.author).await;
         if statement.assignments.is_empty() && self.defers_deletions(entry.id) {
             self.require_on(&entry.table, privilege_for(statement))?;
             self.take_turn_to_delete(entry.id).await;
@@ -149,13 +149,6 @@ impl Session {
                 turnstile.until_open(found.0, self.sender.author).await;
             };
             let waits = self.defers_deletions(table) && settings.aggregate_part.is_none();
-            if waits && (delete.is_truncate || !self.can_list(table, &counted)) {
-                self.hold_table(table).await;
-                return Ok((
-                    self.count(&running, delete, parameters.into(), settings).await?,
-                    waits,
-                ));
-            }
             Ok(((table, counted), waits))
         };
         let outcome = match running.until_irrevocable(count).await {

@@ -99,20 +99,14 @@ impl Session {
         let new =
             Vec::from_iter(tables.filter(|it| takes_writes(it) && !own.since.contains_key(it)));
         if !new.is_empty() {
-            own.holding.add(cluster.clone(), author, new.clone(), false).await;
+            own.holding.add(cluster.clone(), author, new.clone()).await;
             let stamp = cluster.snapshot(None).await?.stamp;
             own.since.extend(new.into_iter().map(|table| (table, stamp)));
         }
         Ok(())
     }
 
-    /// Holds back others' writes to a table that the transaction is about to empty.
-    pub(super) async fn hold_table(&mut self, table: TableId) {
-        let (cluster, author) = (self.engine.cluster().clone(), self.sender.author);
-        self.current().replacements.holding.add(cluster, author, vec![table], false).await;
-    }
-
-    /// Has others' updates and deletions wait, since they could fail the commit of this transaction's deletion.
+    /// Has others' writes wait, since they could fail the commit of this transaction's deletion.
     pub(super) async fn take_turn_to_delete(&mut self, table: TableId) {
         let (cluster, author) = (self.engine.cluster().clone(), self.sender.author);
         let (turnstile, own) = (cluster.turnstile(), &mut self.current().replacements);
@@ -121,13 +115,13 @@ impl Session {
         }
         let may_retreat = own.holding.is_empty();
         for retreats in 1..=MOST_RETREATS {
-            own.holding.add(cluster.clone(), author, vec![table], true).await;
+            own.holding.add(cluster.clone(), author, vec![table]).await;
             if !may_retreat || !turnstile.is_contested(table, author) {
                 return;
             }
             own.holding = Holding::default();
             tokio::time::sleep(Duration::from_millis(rand::random_range(0..5 * retreats))).await;
-            turnstile.until_open_to_changes(table, author).await;
+            turnstile.until_open(table, author).await;
         }
     }
 

@@ -98,7 +98,13 @@ impl Writer {
         }
         // Each is copied several times on its way, also by this node if it has a replica.
         let most = (Share::Log.bytes() / 2) as usize;
-        outcome_of_writes(self.save_all(writes, most, &origin, &abandoned).await, total)
+        // No partition only loses rows until the others have those that replace them.
+        let (first, last) = writes.into_iter().partition(|it| it.has_values);
+        let mut outcomes = self.save_all(first, most, &origin, &abandoned).await;
+        if outcomes.iter().all(|it| it.as_ref().is_ok_and(|it| it.collisions.count == 0)) {
+            outcomes.extend(self.save_all(last, most, &origin, &abandoned).await);
+        }
+        outcome_of_writes(outcomes, total)
     }
 
     /// Finds a duplicate key before any partition has saved its rows, unless another statement brings it meanwhile.
@@ -382,6 +388,8 @@ struct Origin {
 struct Write {
     /// Whether a stored row with the key of one of its own has it refused.
     needs_new_keys: bool,
+    /// Whether it does more than delete.
+    has_values: bool,
     partition: Arc<Partition>,
     count: usize,
     rows: Parts,
@@ -415,6 +423,7 @@ impl Write {
             values,
             counts_new_rows,
             needs_new_keys: false,
+            has_values: false,
             may_be_refused,
             skips_collisions,
             expectation: None,
@@ -449,6 +458,7 @@ fn encode(entry: &TableEntry, rows: Gathered, now: i64) -> Result<Vec<Write>> {
             write.skips_collisions |= rows.rounded.skips_collisions;
             write.expectation = write.expectation.or(rows.on_conflict.expectation());
             write.needs_new_keys |= rows.on_conflict == OnConflict::Fail;
+            write.has_values |= !matches!(rows.on_conflict, OnConflict::DeleteAsRead(_));
             write.values = rows.values.len();
             write.counts_new_rows = rows.on_conflict == OnConflict::Nothing;
         }

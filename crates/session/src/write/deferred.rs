@@ -88,12 +88,9 @@ impl Deferred {
         Self { cluster, sender, progress, recency, memory, tables: Mutex::default() }
     }
 
-    /// The tables that have any. They are in the order in which they were given rows, which may come from those after.
+    /// The tables that have any: one at most, since a write to another first saves them.
     pub fn tables(&self) -> Vec<TableId> {
-        let tables = self.tables.lock();
-        let mut ids = Vec::from_iter(tables.keys().copied());
-        ids.sort_by_key(|id| (tables[id].first_copy().is_none(), tables[id].first_copy()));
-        ids
+        self.tables.lock().keys().copied().collect()
     }
 
     /// Those of them that do not only lose rows.
@@ -199,17 +196,12 @@ impl Deferred {
         Ok(())
     }
 
-    /// Saves a table's changes before the commit. Rows that it loses may have been copied to others, which go first.
+    /// Saves a table's changes before the commit, if it has any.
     pub async fn save_early(&self, table: TableId) -> Result<()> {
-        let last = self.tables.lock().get(&table).and_then(Waiting::last_change);
-        let is_earlier =
-            |id: &TableId| self.tables.lock()[id].first_copy().is_some_and(|it| Some(it) < last);
-        let mut tables = self.tables();
-        tables.retain(|id| *id == table || is_earlier(id));
-        for table in tables {
-            Box::pin(async { self.save_at(table, self.check(table).await?).await }).await?;
+        match self.has(table) {
+            true => Box::pin(async { self.save_at(table, self.check(table).await?).await }).await,
+            false => Ok(()),
         }
-        Ok(())
     }
 
     /// Saves a table's changes, once they are checked. After a failure they still wait, so that no commit can pass over them.
@@ -306,15 +298,6 @@ impl Deferred {
 }
 
 impl Waiting {
-    /// When it was first given values, which may have been read from another table.
-    fn first_copy(&self) -> Option<Moment> {
-        self.steps.iter().find(|it| !matches!(it.effect, Effect::Deleted(_))).map(|it| it.at)
-    }
-
-    fn last_change(&self) -> Option<Moment> {
-        self.steps.last().map(|it| it.at).or(self.series.as_ref().map(|it| it.0))
-    }
-
     fn only_deletes(&self) -> bool {
         // No deletion follows a step of another kind.
         self.steps.last().is_none_or(|it| matches!(it.effect, Effect::Deleted(_)))

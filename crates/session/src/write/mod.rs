@@ -224,8 +224,6 @@ pub(super) struct Load {
     /// Where its rows go instead, if they wait for their transaction's end, and how many of `saved` have gone there.
     deferred: Option<Arc<Deferred>>,
     waiting: usize,
-    /// Where they go if they can overwrite values, whose only other copies may be waiting there.
-    if_overwriting: Option<Arc<Deferred>>,
     is_batch: bool,
     /// Whether its rows are given up if it fails.
     is_unseen: bool,
@@ -279,7 +277,6 @@ impl Load {
             skipped: 0,
             deferred: session.defers_rows(id).then(|| session.deferred.clone()),
             waiting: 0,
-            if_overwriting: session.defers_overwriting(id).then(|| session.deferred.clone()),
             is_batch: false,
             is_unseen: false,
             progress,
@@ -354,16 +351,7 @@ impl Load {
         let deletes = matches!(self.effect(), Effect::Deleted(_)) && self.table.query().is_none();
         let waits = session.deferred.has(self.id) || deletes && session.defers_deletions(self.id);
         self.deferred = waits.then(|| session.deferred.clone());
-        self.defer_if_overwriting();
         self
-    }
-
-    fn defer_if_overwriting(&mut self) {
-        if matches!(self.on_conflict, OnConflict::Update(_) | OnConflict::UpdateAsRead(..))
-            && !self.is_keyless()
-        {
-            self.deferred = self.deferred.take().or(self.if_overwriting.take());
-        }
     }
 
     fn effect(&self) -> Effect {
@@ -391,7 +379,6 @@ impl Load {
             TableKind::Keyless if self.may_only_append() => OnConflict::Nothing,
             _ => OnConflict::set(&self.table, columns),
         };
-        self.defer_if_overwriting();
     }
 
     /// Whether its rows have yet to get their keys.
@@ -431,7 +418,6 @@ impl Load {
     fn obey(&mut self, target: &Target) -> Result<()> {
         if let Some(clause) = &target.conflict {
             self.on_conflict = conflict::rule(&self.table, clause)?;
-            self.defer_if_overwriting();
         }
         Ok(())
     }
