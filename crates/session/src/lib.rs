@@ -309,6 +309,7 @@ impl Session {
 
     /// Records that a statement has failed or was stopped, and returns the error for the client.
     pub fn fail(&mut self, error: Error) -> Error {
+        self.record_refusal(&error);
         let mut error = self.progress.lock().account_for(error);
         self.abort(&mut error);
         self.is_in_message = false;
@@ -353,6 +354,7 @@ impl Session {
         declared: &[Option<DataType>],
     ) -> Result<Signature> {
         self.check_transaction(statement)?;
+        self.look_for_grant(statement).await?;
         self.authorize(statement)?;
         self.variables.settings.recency.note_arrival(Instant::now());
         let settings = &self.at_held_snapshot(self.cleared_settings());
@@ -416,6 +418,7 @@ impl Session {
         arrived: Instant,
     ) -> Result<Outcome> {
         self.check_transaction(statement)?;
+        self.look_for_grant(statement).await?;
         let access = self.authorize(statement)?;
         self.set_busy(true);
         self.keep_time();
@@ -551,7 +554,7 @@ impl Session {
         parameters: Vec<ScalarValue>,
     ) -> Result<Answer> {
         let answered = setting_functions::answer(query, &self.variables, Some(&parameters))?;
-        let settings = self.at_held_snapshot(self.variables.settings_for(&query.text));
+        let settings = self.at_held_snapshot(Cow::Borrowed(&self.variables.settings));
         let mut answer = self.engine.run_coded(&answered.query, parameters, &settings).await;
         if settings.snapshot.is_none() {
             answer = answer.map_err(recency::for_unpinned).map(|Answer { schema, batches }| {
@@ -730,6 +733,7 @@ impl Session {
     /// Brings up to date what follows from the transaction and the variables.
     fn settle(&mut self) {
         self.variables.in_transaction = self.open().map(|it| it.modes);
+        self.variables.publish();
         let own = [&self.temporary].into_iter().chain(self.open().map(|it| &it.definitions));
         let has_temporary = own.clone().any(Uncommitted::has_temporary);
         self.variables.settings.uncommitted = own.flat_map(Uncommitted::list).collect();
