@@ -10,7 +10,7 @@ use trefoil_model::{ColumnEdit, Edit, Result, TEMPORARY, TableId, cut_name};
 use trefoil_sql::lexer::{Lexer, Token};
 use trefoil_sql::statement::{Command, Definition, Statement};
 
-use super::definitions::Uncommitted;
+use super::definitions::{Uncommitted, find};
 use super::{Replacements, Session};
 
 impl Session {
@@ -149,7 +149,10 @@ impl Session {
     /// Whether a command writes to another table that outlasts a rollback. What is saved must be a prefix of the statements.
     fn writes_beside(&self, command: &Command, table: TableId) -> bool {
         use Command::{CopyIn, InsertQuery, InsertValues, Modify};
-        let mut targets = command.changed_tables().iter().map(|name| self.guess(name));
+        let (catalog, settings) = (self.engine.cluster().catalog(), &self.variables.settings);
+        let seen = settings.view(Snapshot { stamp: catalog.changed, catalog });
+        let target = |name| find(&seen, settings.conventions.search_path, name).ok();
+        let mut targets = command.changed_tables().iter().map(target);
         matches!(command, InsertValues(..) | InsertQuery(..) | CopyIn(..) | Modify(_))
             && targets.any(|it| it.is_some_and(|it| it.id != table && self.defers_deletions(it.id)))
     }

@@ -94,7 +94,7 @@ impl Session {
     }
 
     /// What a name means by this node's copy of the catalog, if the connection has tables of its own.
-    pub(crate) fn guess(&self, name: &TableName) -> Option<Arc<TableEntry>> {
+    fn guess(&self, name: &TableName) -> Option<Arc<TableEntry>> {
         let settings = &self.variables.settings;
         let catalog =
             (!settings.uncommitted.is_empty()).then(|| self.engine.cluster().catalog())?;
