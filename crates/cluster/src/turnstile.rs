@@ -67,6 +67,12 @@ impl Turnstile {
         self.closed_until(table, author).is_some()
     }
 
+    /// Whether another connection has a hold on a table.
+    pub fn is_contested(&self, table: TableId, author: Author) -> bool {
+        let is_rival = |it: &Hold| it.author != author && it.tables.contains(&table);
+        self.state.lock().holds.iter().any(|it| is_rival(&it.0) && it.1 > Instant::now())
+    }
+
     fn closed_until(&self, table: TableId, author: Author) -> Option<Instant> {
         let holds = &mut self.state.lock().holds;
         holds.retain(|it| it.1 > Instant::now());

@@ -58,9 +58,9 @@ use trefoil_catalog::Redefinition;
 use trefoil_cluster::turnstile::{DRAIN_PATIENCE, Pass};
 use trefoil_cluster::{Cluster, Recency, Settings, Snapshot, require_on};
 use trefoil_model::{
-    Attempt, Author, Client, Collisions, Error, ErrorKind, Expectation, Gathered, MAX_PART_BYTES,
-    OnConflict, PART_BYTES, Privilege, Result, Rows, Saved, Scope, SearchPath, Stamp, Table,
-    TableId, TableKind,
+    Attempt, Client, Collisions, Error, ErrorKind, Expectation, Gathered, MAX_PART_BYTES,
+    OnConflict, PART_BYTES, Privilege, Result, Rows, Saved, Scope, SearchPath, Sender, Stamp,
+    Table, TableId, TableKind,
 };
 use trefoil_scalar::TimeStyle;
 use trefoil_sql::off_the_reactor;
@@ -114,10 +114,6 @@ impl Progress {
         for (effect, at) in std::mem::take(&mut self.in_doubt).into_iter().filter(|_| may_be_done) {
             self.effects.note(effect, at);
         }
-    }
-
-    pub fn is_loading(&self) -> bool {
-        self.unfinished.is_some()
     }
 
     /// Whether the load that has just failed was refused whole.
@@ -189,7 +185,7 @@ impl Numbering {
 pub(super) struct Load {
     cluster: Arc<dyn Cluster>,
     client: Arc<Client>,
-    author: Author,
+    sender: Sender,
     /// With when it was given.
     pass: Option<(Pass, Instant)>,
     snapshot: Snapshot,
@@ -209,6 +205,8 @@ pub(super) struct Load {
     /// What its rows do to those that exist.
     on_conflict: OnConflict,
     guard: Option<Arc<Guard>>,
+    /// If it has one, the keys of the rows that are held.
+    guarded_keys: Vec<u64>,
     memory: Reservation,
     /// The rows that are checked and not yet saved, and the time and the number of the oldest of them.
     held: Gathered,
@@ -254,7 +252,7 @@ impl Load {
         Ok(Self {
             cluster: session.engine.cluster().clone(),
             client: session.client.clone(),
-            author: session.author,
+            sender: session.sender.clone(),
             pass: Some((session.engine.cluster().turnstile().enter(id), snapshot_taken)),
             snapshot,
             snapshot_taken,
@@ -269,6 +267,7 @@ impl Load {
             attempt: None,
             on_conflict: OnConflict::Replace,
             guard: session.guard(),
+            guarded_keys: Vec::new(),
             memory: session.loads.reservation(),
             held: Gathered::default(),
             oldest: None,
@@ -308,7 +307,7 @@ impl Load {
 
     /// What it must wait for, if another transaction holds its table.
     pub fn next_turn(&self) -> Option<impl Future<Output = ()> + use<>> {
-        let (turnstile, id, author) = (self.cluster.turnstile(), self.id, self.author);
+        let (turnstile, id, author) = (self.cluster.turnstile(), self.id, self.sender.author);
         let is_closed = turnstile.is_closed(id, author);
         is_closed.then(|| Box::pin(async move { turnstile.until_open(id, author).await }))
     }
@@ -605,13 +604,18 @@ impl Load {
         Ok(())
     }
 
-    fn keep(&mut self, mut rows: Rows) -> Result<()> {
-        if let Some(rounds) = &mut self.rounds {
-            return rounds.push(rows);
-        }
+    fn keep(&mut self, rows: Rows) -> Result<()> {
         let guard = self.guard.as_ref().filter(|_| !self.is_keyless());
-        let own = guard.and_then(|it| it.protect(self.id, &mut rows));
-        [rows].iter().chain(&own).filter(|it| !it.is_empty()).try_for_each(|it| self.held.push(it))
+        if guard.is_some() && self.deferred.is_none() {
+            guard::list_keys(&mut self.guarded_keys, &rows);
+        }
+        match (&mut self.rounds, guard) {
+            (Some(rounds), _) => rounds.push(rows),
+            (None, Some(guard)) => {
+                guard.protect(self.id, rows).iter().try_for_each(|it| self.held.push(it))
+            }
+            (None, None) => self.held.push(&rows),
+        }
     }
 
     /// Saves a [round](Rounds), given its last rows. Says whether another must follow.
@@ -658,7 +662,7 @@ impl Load {
                 .map_err(trefoil_cluster::recency::for_unpinned)?;
         }
         (self.held.attempt, self.held.room) = (self.attempt, Some(self.memory.pin()));
-        (self.held.author, self.held.columns) = (Some(self.author), self.columns.clone());
+        (self.held.sender, self.held.columns) = (Some(self.sender.clone()), self.columns.clone());
         let rows = std::mem::take(&mut self.held);
         match self.deferred.clone() {
             _ if rows.rows() == 0 => Ok(()),
@@ -718,6 +722,13 @@ impl Load {
         self.skipped += count - collisions.count - rows;
         self.collisions.iter_mut().for_each(|all| all.merge(collisions.clone()));
         self.record(0);
+        let keys = std::mem::take(&mut self.guarded_keys);
+        // A row that `DO NOTHING` has passed over may be another's.
+        if let Some(guard) = self.guard.as_ref().filter(|_| rows == count && !keys.is_empty())
+            && let Ok(after) = self.cluster.snapshot(None).await
+        {
+            guard.note(self.id, keys, after.stamp);
+        }
         Ok(())
     }
 
