@@ -16,8 +16,8 @@ use tokio::sync::OwnedSemaphorePermit;
 use trefoil_catalog::{Change, TrashKey, table_was_dropped};
 use trefoil_cluster::{Cluster, Counted, Recency, Snapshot, recency};
 use trefoil_model::{
-    Author, Deletion, EncodedRows, Error, ErrorKind, Expectation, Gathered, OnConflict, PART_BYTES,
-    Result, Rows, Stamp, Table, TableId, TableKind, TimeRange,
+    Deletion, EncodedRows, Error, ErrorKind, Expectation, Gathered, OnConflict, PART_BYTES, Result,
+    Rows, Sender, Stamp, Table, TableId, TableKind, TimeRange,
 };
 use trefoil_sql::off_the_reactor;
 
@@ -73,7 +73,7 @@ pub(super) struct Added {
 /// One connection's changes that wait.
 pub(crate) struct Deferred {
     cluster: Arc<dyn Cluster>,
-    author: Author,
+    sender: Sender,
     progress: Arc<Mutex<Progress>>,
     recency: Recency,
     memory: Budget,
@@ -82,20 +82,22 @@ pub(crate) struct Deferred {
 
 impl Deferred {
     pub fn new(
-        (cluster, author): (Arc<dyn Cluster>, Author),
+        (cluster, sender): (Arc<dyn Cluster>, Sender),
         progress: Arc<Mutex<Progress>>,
         recency: Recency,
         memory: Budget,
     ) -> Self {
-        Self { cluster, author, progress, recency, memory, tables: Mutex::default() }
+        Self { cluster, sender, progress, recency, memory, tables: Mutex::default() }
     }
 
-    /// The tables that have any. They are in the order of their deletions, whose rows may have been copied to the tables before.
+    /// The tables that have any: one at most, since a write to another first saves them.
     pub fn tables(&self) -> Vec<TableId> {
-        let tables = self.tables.lock();
-        let mut ids = Vec::from_iter(tables.keys().copied());
-        ids.sort_by_key(|id| tables[id].last_deletion());
-        ids
+        self.tables.lock().keys().copied().collect()
+    }
+
+    /// Those of them that do not only lose rows.
+    pub fn tables_with_copies(&self) -> Vec<TableId> {
+        self.tables().into_iter().filter(|id| !self.tables.lock()[id].only_deletes()).collect()
     }
 
     pub fn has(&self, table: TableId) -> bool {
@@ -203,7 +205,7 @@ impl Deferred {
 
     /// A fresh snapshot that has been [checked](Self::check_at), once no other transaction holds a table.
     pub async fn check(&self, table: TableId) -> Result<Snapshot> {
-        self.cluster.turnstile().until_open(table, self.author).await;
+        self.cluster.turnstile().until_open(table, self.sender.author).await;
         let snapshot = self.cluster.snapshot(None).await?;
         self.check_at(&snapshot, Some(table)).map(|()| snapshot)
     }
@@ -229,17 +231,12 @@ impl Deferred {
         Ok(())
     }
 
-    /// Saves a table's changes before the commit. Rows that it loses may have been copied to others, which go first.
+    /// Saves a table's changes before the commit, if it has any.
     pub async fn save_early(&self, table: TableId) -> Result<()> {
-        let deleted = self.tables.lock().get(&table).and_then(Waiting::last_deletion);
-        let is_copy =
-            |step: &Step| !matches!(step.effect, Effect::Deleted(_)) && Some(step.at) < deleted;
-        let mut tables = self.tables();
-        tables.retain(|id| *id == table || self.tables.lock()[id].steps.iter().any(is_copy));
-        for table in tables {
-            Box::pin(async { self.save_at(table, self.check(table).await?).await }).await?;
+        match self.has(table) {
+            true => Box::pin(async { self.save_at(table, self.check(table).await?).await }).await,
+            false => Ok(()),
         }
-        Ok(())
     }
 
     /// Saves a table's changes, once they are checked. After a failure they still wait, so that no commit can pass over them.
@@ -258,7 +255,7 @@ impl Deferred {
             snapshot = self.cluster.snapshot_to_write().await?;
         }
         if rows.rows() > 0 {
-            rows.author = Some(self.author);
+            rows.sender = Some(self.sender.clone());
             let write = async {
                 match self.cluster.write(&snapshot, table, rows).await? {
                     saved if saved.collisions.count == 0 => Ok(()),
@@ -290,7 +287,7 @@ impl Deferred {
     /// Deletes whole series at once, for the statement of this moment.
     pub async fn delete(&self, (table, at): (TableId, Moment), counted: Counted) -> Result<()> {
         let effects = Vec::from_iter((counted.total() > 0).then_some((Effect::Deleted(table), at)));
-        let delete = self.cluster.delete(Counted { author: Some(self.author), ..counted });
+        let delete = self.cluster.delete(Counted { sender: Some(self.sender.clone()), ..counted });
         self.accounting_for(effects, delete).await
     }
 
@@ -337,11 +334,6 @@ impl Deferred {
 }
 
 impl Waiting {
-    fn last_deletion(&self) -> Option<Moment> {
-        let step = self.steps.iter().rfind(|it| matches!(it.effect, Effect::Deleted(_)));
-        step.map(|it| it.at).or(self.series.as_ref().map(|it| it.0))
-    }
-
     fn only_deletes(&self) -> bool {
         // No deletion follows a step of another kind.
         self.steps.last().is_none_or(|it| matches!(it.effect, Effect::Deleted(_)))
