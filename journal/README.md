@@ -187,6 +187,16 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [A restore came back without rows that its copies held](bug-restore-loses-rows-that-copies-hold.md)
 - [A restored table could not be queried after a `DELETE`](bug-restored-table-panicked-after-a-delete.md)
 - [A slow backup became the latest](bug-slow-backup-became-the-latest.md)
+- [A backup waited for one node whose disk hung](bug-backup-hung-node.md)
+- [Backups were confirmed and never existed](bug-backup-retired-from-birth.md)
+- [Commands named tables without their schemas](bug-commands-without-schemas.md)
+- [`migrate` overwrote newer values](bug-migrate-after-the-cut-over.md)
+- [`migrate` merged rows of different ranges](bug-migrate-merged-ranges.md)
+- [`migrate` opened rows that were closed](bug-migrate-opened-rows.md)
+- [`migrate` dropped keys and defaults without listing them](bug-migrate-unlisted.md)
+- [A nearly full cluster's backup fitted no cluster like it](bug-restore-at-82-percent.md)
+- [`restore --as scratch.t` made a table in `public`](bug-restore-into-a-schema.md)
+- [Another program's file had the trash purged](bug-trash-purged-for-nothing.md)
 
 ### Failing disks and damaged files
 
@@ -233,6 +243,10 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [A successor that died before it had a vote left its group short for ever](bug-successor-lost-before-its-vote.md)
 - [Rebooted survivors waited for a lost node, even after its replacement had come](bug-survivors-wait-for-a-lost-node.md)
 - [A process could crash when a thread with a large stack ended while it was being detached](bug-thread-ends-while-it-is-detached.md)
+- [A link that lost large packets stalled writes once the catalog changed](bug-choked-link-hides-behind-pings.md)
+- [A new window gave a long-lost node a vote](bug-long-lost-node-votes-in-a-new-window.md)
+- [Process 1 could miss a SIGTERM as it started over](bug-process-1-misses-a-signal.md)
+- [Status said that any node could go while two could not reach each other](bug-status-misses-a-cut-link.md)
 
 ### Memory and overload
 
@@ -266,6 +280,12 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [What connections kept was in no share, and a stalled one kept others out](bug-what-connections-keep.md)
 - [An acknowledged write destroyed its partition, or ended its nodes](bug-writes-larger-than-they-were-sent.md)
 - [Writes and connections took a small node past its budget](bug-writes-were-copied-outside-the-budget.md)
+- [Filling the gaps of a series took gigabytes to merge](bug-interleaved-merge.md)
+- [A table without a key would run out of room for series](bug-keyless-series.md)
+- [Salvaging a small file took a node past its memory](bug-salvage-memory.md)
+- [An empty table refused new keys for good](bug-series-were-never-forgotten.md)
+- [A cached plan's statistics stopped every client of the node](bug-statistics-in-a-cached-plan.md)
+- [A window over one long text took any amount of a node's memory](bug-window-over-a-long-text.md)
 
 ### Old disks and recoveries
 
@@ -308,6 +328,18 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [An earlier disk was deleted because it could not be read](bug-unread-disk-was-deleted.md)
 - [After a rolling drain, a restart of all nodes killed the catalog](bug-voter-took-memory-for-disk.md)
 - [A write could succeed after a recovery had given up some of its rows](bug-write-succeeded-across-a-recovery.md)
+- [A member gave up a floor that it knew to be committed](bug-committed-floor-given-up.md)
+- [A power cut with an emptied disk and an old copy lost saved rows](bug-copied-disk-beside-an-emptied-one.md)
+- [A demotion beside a full or hung disk stopped two sound nodes](bug-demotion-beside-a-full-disk.md)
+- [A drained node whose disk failed took its share again](bug-drained-node-fills-again.md)
+- [Drains counted lost nodes, and new windows had one replica](bug-drains-count-lost-nodes.md)
+- [A disk that was kept for its damage could not be read](bug-kept-disk-cannot-be-read.md)
+- [An old machine that booted again had the running node written off](bug-old-machine-takes-the-address.md)
+- [A node waited for holders that were drained and stopped](bug-receipt-waits-for-drained-holders.md)
+- [A recovered column of times came back as integers](bug-recovered-column-loses-its-type.md)
+- [A recovery deleted a spare that was the last copy](bug-recovery-deletes-a-spare.md)
+- [A recovery passed over a survivor that had yet to open its replica](bug-recovery-passes-over-a-survivor.md)
+- [A retired disk was deleted at once if its node got another number](bug-retired-disk-with-another-number.md)
 
 ### Queries
 
@@ -351,6 +383,23 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [Two rare numbers are spelled otherwise than in PostgreSQL](bug-two-numbers-spelled-otherwise.md)
 - [Five forms of valid query failed with an error other than 0A000](bug-valid-queries-failed.md)
 - [An abbreviation meant another zone than the connection's](bug-zone-abbreviations.md)
+- [A restored aggregate ignored a table with the same name and columns](bug-aggregate-ignores-new-table.md)
+- [One aggregate could stop all expiry](bug-aggregates-hold-up-expiry.md)
+- [A computed LIMIT of 0 panicked](bug-computed-limit-of-zero.md)
+- [Final buckets were wiped out, or stayed final for good](bug-final-buckets.md)
+- [A window that was opened just after a power cut waited for a lost node](bug-first-window-after-a-power-cut.md)
+- [Buckets that waited to be stored again were lost](bug-outdated-buckets.md)
+- [The percentiles of no values were an array of nulls](bug-percentiles-of-no-values.md)
+- [A prepared query gave values under the wrong names](bug-prepared-column-names.md)
+- [An aggregate and its table did not know each other after a restore](bug-restored-aggregates.md)
+- [One row of a final bucket tore a statement](bug-row-of-a-final-bucket.md)
+- [TABLESAMPLE always drew the same rows](bug-same-sample.md)
+- [pg_settings was empty in a view](bug-settings-in-views.md)
+- [Two shortcuts changed answers](bug-shortcuts-that-changed-answers.md)
+- [Subqueries found nothing for filled buckets](bug-subqueries-of-filled-buckets.md)
+- [The spellings of `time_bucket` disagreed](bug-two-time-buckets.md)
+- [unnest in a select list lost the order of its array](bug-unnest-order.md)
+- [DROP COLUMN took views that did not use the column](bug-view-used-columns.md)
 
 ### Security
 
@@ -367,12 +416,31 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [A restore let a thief back in after the password was replaced](bug-restore-let-a-thief-back-in.md)
 - [A store's keys reached the log, the disk and the shell's history](bug-stores-keys-reached-logs-and-history.md)
 - [Connections took a node's descriptors, and strangers its memory](bug-strangers-took-memory-and-descriptors.md)
+- [A new password left a thief logged in as an admin](bug-admin-old-password.md)
+- [Arrow answers carried bytes of hidden rows](bug-arrow-hidden-bytes.md)
+- [A user who may only append overwrote rows](bug-attempt-overwrites-rows.md)
+- [A DELETE's error quoted a row that a view hid](bug-delete-quotes-hidden-row.md)
+- [An error quoted a row that a view hides](bug-error-quotes-hidden-row.md)
+- [A grant opened earlier snapshots, and a cached plan undid a REVOKE](bug-grant-at-earlier-snapshot.md)
+- [Two large policies failed every query of their user](bug-large-policies.md)
+- [A line outside the policy got 503 for ever](bug-line-outside-policy.md)
+- [A definition's query had its password recorded](bug-password-in-definition.md)
+- [A new policy or role opened earlier snapshots](bug-policy-at-earlier-snapshot.md)
+- [A forced recovery brought back a dropped admin in silence](bug-recovered-users.md)
+- [A restored copy of a materialized view went by the live one's grants](bug-restored-copy-grants.md)
+- [A restored view mistook its own table, and a stranger](bug-restored-view-identity.md)
+- [A restored view read wrong columns, or a table that was never granted](bug-restored-view.md)
+- [A node that was cut off went by rights of the past](bug-rights-at-a-cut-off-node.md)
+- [row_security = off gave a part of a table](bug-row-security-off.md)
+- [A materialized view showed rows that a policy hid](bug-stored-view-origins.md)
 
 ### Faulty tests
 
 - [The demo's second question could go to the wrong layout](bug-demo-met-a-tie.md)
 - [Two tests failed on a busy host, because the harness did not wait](bug-harness-did-not-wait.md)
 - [Two more tests failed by chance](bug-tests-met-by-chance.md)
+- [The fault test excused tables that vanished](bug-checker-excused-vanished-tables.md)
+- [The demo's first question moved out of its history](bug-demo-asked-about-buffered-rows.md)
 
 ### Writes and clients
 
@@ -404,3 +472,83 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [A write is sent again after its statement was cancelled](bug-write-is-sent-again-after-a-cancel.md)
 - [An acknowledged upload landed in another table](bug-write-to-a-renamed-table.md)
 - [A write read a value otherwise than a query](bug-writes-read-values-otherwise.md)
+- [An ingest misread some of Arrow's values](bug-arrow-types-in-an-ingest.md)
+- [A chart with many statistics outlasted its time-out](bug-chart-outlasted-its-time-out.md)
+- [COPY read LATIN1 as WIN1252](bug-copy-latin1.md)
+- [COPY took a lone CR for data, and an escaped one for the end of a line](bug-copy-lone-cr.md)
+- [`--create` fell back to a type that lost something](bug-create-fallback-types.md)
+- [CREATE TABLE AS dropped lengths and scales](bug-create-table-as-modifiers.md)
+- [A DELETE of all but some keys stopped the queries of other tables](bug-delete-of-all-but-some.md)
+- [ROLLBACK did not undo DISCARD TEMP](bug-discard-temp.md)
+- [A dropped table kept readers from the metrics](bug-dropped-table-metrics.md)
+- [A duplicate key failed the good statements before it](bug-duplicate-key-in-a-batch.md)
+- [A duplicate key saved the rows of other shards](bug-duplicate-key-in-shards.md)
+- [An empty cell moved a reading by an hour](bug-empty-cell-repeated-hour.md)
+- [An hourly aggregate of 0.2.0 mixed two kinds of days](bug-even-grids-of-0-2-0.md)
+- [Exports did not come back the same](bug-export-round-trips.md)
+- [A failed DELETE and INSERT left the rows gone](bug-failed-reload.md)
+- [Fetched files stayed after a power cut that followed a restore](bug-fetched-files-outlive-a-power-cut.md)
+- [A prepared INSERT by Flight SQL outlasted its time-out](bug-flight-insert-time-out.md)
+- [JDBC by Flight SQL stored other numbers than were set](bug-flight-jdbc-numbers.md)
+- [Flight SQL rounded exact numerics](bug-flight-numerics.md)
+- [Milliseconds after a comma were nanoseconds](bug-fraction-as-nanoseconds.md)
+- [A large UPDATE was left half done](bug-half-done-update.md)
+- [Comments on a wide table took every node past its memory](bug-history-of-declarations.md)
+- [An idle cursor kept an emptied node from being rebuilt](bug-idle-cursor-stops-packets.md)
+- [`--ignore p` also dropped `P`](bug-ignore-other-case.md)
+- [An import gave a date or a timestamp UTC's clock](bug-import-clocks.md)
+- [An import waited for ever for a paused node](bug-import-paused-node.md)
+- [An import's retry duplicated rows](bug-import-retry-duplicated.md)
+- [Rows that a default gave one key were not counted](bug-import-uncounted-repeats.md)
+- [An import saved integers' bits as doubles](bug-import-wrong-type.md)
+- [`in-order` meant `earlier` outside the key](bug-in-order-outside-the-key.md)
+- [An ingest ignored search_path](bug-ingest-search-path.md)
+- [INSERT alone overwrote a reading](bug-insert-overwrites.md)
+- [JDBC stored a time of day a thousand times too small](bug-jdbc-time-of-day.md)
+- [A killed INSERT ... SELECT left holes](bug-killed-append.md)
+- [A pipeline's TRUNCATE removed a later row](bug-late-truncate.md)
+- [A write that was given up undid a later correction](bug-late-write.md)
+- [One line for a table that cannot be written cost all the others](bug-line-for-a-closed-table.md)
+- [A byte order mark made another table](bug-line-protocol-byte-order-mark.md)
+- [A retried DELETE reached the table that a lost temporary one had hidden](bug-lost-temporary-retried.md)
+- [A DELETE from a lost temporary table emptied the lasting one](bug-lost-temporary-table.md)
+- [now() moved within a transaction](bug-moving-now.md)
+- [Nodes that were named as lost deleted the last copies](bug-named-nodes-that-were-alive.md)
+- [Some spellings of a time merged two readings, or lost an offset](bug-nanoseconds-by-other-spellings.md)
+- [A new field rounded a long integer](bug-new-field-rounds-an-integer.md)
+- [A null parameter as the offset of lag counted as 1](bug-null-offset.md)
+- [A text column refused floats, times and booleans](bug-other-types-in-text.md)
+- [Another client's comment undid a transaction's own ALTER](bug-own-alter-in-repeatable-read.md)
+- [`--create` made a number of a Parquet text](bug-parquet-text-as-number.md)
+- [A damaged or miscounted Parquet file was imported](bug-parquet-unchecked.md)
+- [The place of pg_temp in search_path was ignored](bug-pg-temp-in-path.md)
+- [`if_not_exists => true` shortened a retention](bug-policy-arguments.md)
+- [A portal read the snapshot of its first fetch](bug-portal-snapshot.md)
+- [PURGE TRASH still destroyed another schema's table](bug-purge-of-a-live-name.md)
+- [PURGE TRASH destroyed another schema's table](bug-purge-search-path.md)
+- [A commit took what its statement never named](bug-racing-definitions.md)
+- [A refused line gave a new field its type](bug-refused-line-types-a-field.md)
+- [REPEATABLE READ lost updates](bug-repeatable-read-overwrites.md)
+- [Values went to a column or a table that had been replaced](bug-replaced-column.md)
+- [Last copies of lost writes were deleted without a comparison](bug-replicas-deleted-without-a-comparison.md)
+- [A second restore retired a disk, and left partitions without a majority](bug-restore-keeps-a-replica-that-was-given-up.md)
+- [A script's statements were sent together](bug-script-boundaries.md)
+- [SERIALIZABLE read two snapshots](bug-serializable-updates.md)
+- [A write of under 1 MB took any amount of a node's memory](bug-short-writes-that-grow.md)
+- [A transaction ended without word that its writes stay](bug-silent-rollback.md)
+- [`--skip-footer` dropped a reading](bug-skipped-empty-rows.md)
+- [A sleeping replica said for ever that its disk was full](bug-sleeping-replica-stays-full.md)
+- [A column named like the stored key sent a change to another row](bug-stored-column-name.md)
+- [Stored SQL was read under its reader's settings](bug-stored-literals.md)
+- [An INSERT went into the wrong table](bug-stray-batch.md)
+- [Points whose tag named a value column replaced one another](bug-tag-names-a-value-column.md)
+- [Tags that came in another order stopped a partition for minutes](bug-tags-in-falling-order.md)
+- [RESTORE TABLE brought back only some rows after a recovery](bug-trash-restored-in-part.md)
+- [A truncated table filled again](bug-truncate-and-trash.md)
+- [A TRUNCATE before set_config emptied another schema's table](bug-truncate-before-set-config.md)
+- [A parameter without a value got XX000](bug-unbound-parameter.md)
+- [An array was saved that could not be read](bug-unreadable-array.md)
+- [Rows that 0.2.0 saved out of range could not be found](bug-unreadable-rows.md)
+- [Refusals by grants and policies were not recorded](bug-unrecorded-refusals.md)
+- [One upsert made an entry that no replica could apply](bug-upsert-kept-its-own-text.md)
+- [A text that was often replaced made a merge that failed its replica](bug-versions-of-one-text.md)
