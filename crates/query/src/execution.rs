@@ -603,15 +603,11 @@ fn with_key_to_draws(plan: &LogicalPlan) -> Option<(LogicalPlan, Vec<usize>)> {
     Some((LogicalPlan::Projection(Projection::try_new(outputs, input.clone()).ok()?), key))
 }
 
-/// Whether operators may keep many states of the rows that are scanned. They finish those without a pause, in which
-/// their thread notices no time-out.
-fn groups_many_rows(attempt: &Attempt) -> bool {
-    let rows = attempt.routes.iter().map(|route| route.rows).fold(0, u64::saturating_add);
-    let has_many = |it: &AggregateExec| {
-        !it.group_expr().is_empty()
-            && rows.saturating_mul(it.aggr_expr().len() as u64) > FEW_GROUPS as u64
-    };
-    attempt.plan.exists(|node| Ok(node.downcast_ref().is_some_and(has_many))).unwrap_or(true)
+/// Whether an operator groups rows. It finishes its groups without a pause, in which its thread notices no time-out.
+/// The estimate of the rows is no bound, since a replica that quotes may be behind.
+fn groups_rows(attempt: &Attempt) -> bool {
+    let has_keys = |it: &AggregateExec| !it.group_expr().is_empty();
+    attempt.plan.exists(|node| Ok(node.downcast_ref().is_some_and(has_keys))).unwrap_or(true)
 }
 
 fn start(attempt: &Attempt, execution: &Execution, groups: usize) -> Batches {
@@ -620,7 +616,7 @@ fn start(attempt: &Attempt, execution: &Execution, groups: usize) -> Batches {
     let mut batches = batches.map_err(from_datafusion).boxed();
     if attempt.class == Class::Panel
         && groups <= FEW_GROUPS
-        && (groups > 0 || !groups_many_rows(attempt))
+        && (groups > 0 || !groups_rows(attempt))
     {
         return batches;
     }
