@@ -21,6 +21,10 @@ impl Default for Holding {
 }
 
 impl Holding {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_closed()
+    }
+
     pub fn set_busy(&self, is_busy: bool) {
         self.0.send_if_modified(|was| std::mem::replace(was, is_busy) != is_busy);
     }

@@ -6,10 +6,11 @@ use std::collections::BTreeSet;
 
 use trefoil_catalog::Redefinition;
 use trefoil_cluster::Snapshot;
-use trefoil_model::{ColumnEdit, Edit, Result, TableId, cut_name};
+use trefoil_model::{ColumnEdit, Edit, Result, TEMPORARY, TableId, cut_name};
+use trefoil_sql::lexer::{Lexer, Token};
 use trefoil_sql::statement::{Command, Definition, Statement};
 
-use super::definitions::Uncommitted;
+use super::definitions::{Uncommitted, find};
 use super::{Replacements, Session};
 
 impl Session {
@@ -40,6 +41,7 @@ impl Session {
     }
 
     /// Commits definitions, and then rows: a deletion must not outlive the failure of the table that its rows were copied to.
+    /// Nor may a drop outlive the failure of rows that were copied from it, so those then come first.
     pub(super) async fn commit_waiting(
         &mut self,
         definitions: Uncommitted,
@@ -48,12 +50,34 @@ impl Session {
         let (changes, deferred) = (definitions.list(), self.deferred.clone());
         let is_redefined = |table| changes.iter().any(|it| it.table() == Some(table));
         for table in deferred.tables() {
-            match changes.contains(&Redefinition::Drop(table)) {
-                true => deferred.forget(table),
-                false => drop(deferred.check(table).await?),
-            }
+            deferred.check(table).await?;
         }
         self.progress.lock().effects.forget(|table| definitions.creates(table));
+        let drops = |change: &Redefinition| match change {
+            Redefinition::Drop(table)
+            | Redefinition::Edit(table, Edit::Column(_, ColumnEdit::Drop)) => {
+                !definitions.creates(*table)
+            }
+            _ => false,
+        };
+        let copies = deferred.tables_with_copies();
+        if !copies.is_empty() && changes.iter().any(drops) {
+            // What would fail the definitions is found while nothing is saved.
+            let cluster = self.engine.cluster();
+            let Snapshot { stamp, catalog } = cluster.snapshot(None).await?;
+            catalog.with_uncommitted(&self.temporary.list(), stamp).redefine(stamp, &changes)?;
+            cluster
+                .check_unwritten(self.sender.author, &replacements.of(&changes, &catalog))
+                .await?;
+            for table in copies {
+                deferred.save_at(table, deferred.check(table).await?).await?;
+            }
+        }
+        for table in
+            deferred.tables().into_iter().filter(|&it| changes.contains(&Redefinition::Drop(it)))
+        {
+            deferred.forget(table);
+        }
         if !definitions.is_empty() {
             self.commit_definitions(definitions, Some(&replacements)).await?;
         }
@@ -72,7 +96,7 @@ impl Session {
         self.defers() && !self.open().is_some_and(|it| it.definitions.creates(table))
     }
 
-    /// Whether new rows for it should.
+    /// Whether any new rows for it should.
     pub(super) fn defers_rows(&self, table: TableId) -> bool {
         let changes_columns = |change: &Redefinition| matches!(change, Redefinition::Edit(id, Edit::Show(..) | Edit::Column(_, ColumnEdit::Drop)) if *id == table);
         self.deferred.has(table)
@@ -92,13 +116,12 @@ impl Session {
         tables.into_iter().filter_map(|id| Some((id, name(id)?))).collect()
     }
 
-    /// Saves the changes that a statement has to see.
+    /// Saves the changes that a statement has to see, or that must not be saved after its own.
     pub(super) async fn save_deferred_before(&mut self, statement: &Statement) -> Result<()> {
-        if self.guard().is_some() {
-            // Its snapshot lacks them, so the statement is refused if it needs them.
+        if self.batch.is_some() {
             return Ok(());
         }
-        if super::isolation::may_read(statement) {
+        if super::isolation::may_read(statement) || !statement.0.changed_tables().is_empty() {
             // Another node may have made a view, or replaced one of the tables, just now.
             self.deferred.check_at(&self.engine.cluster().snapshot(None).await?, None)?;
         }
@@ -109,13 +132,54 @@ impl Session {
                 }
                 Command::Define(it) if matches!(**it, Definition::Materialize { .. }) => true,
                 Command::Backup(_) | Command::Trash(_) => true,
-                _ => statement.has_name(|it| it == name),
+                _ => {
+                    statement.has_name(|it| it == name) && !self.names_only_others(statement, table)
+                }
             };
-            if is_read || self.names_a_view_of(statement, table) {
+            // A snapshot that has been read at lacks them, so a statement that needs them is refused.
+            let is_seen =
+                self.guard().is_none() && (is_read || self.names_a_view_of(statement, table));
+            if is_seen || self.writes_beside(&statement.0, table) {
                 self.deferred.save_early(table).await?;
             }
         }
         Ok(())
+    }
+
+    /// Whether a command writes to another table that outlasts a rollback. What is saved must be a prefix of the statements.
+    fn writes_beside(&self, command: &Command, table: TableId) -> bool {
+        use Command::{CopyIn, InsertQuery, InsertValues, Modify};
+        let (catalog, settings) = (self.engine.cluster().catalog(), &self.variables.settings);
+        let seen = settings.view(Snapshot { stamp: catalog.changed, catalog });
+        let target = |name| find(&seen, settings.conventions.search_path, name).ok();
+        let mut targets = command.changed_tables().iter().map(target);
+        matches!(command, InsertValues(..) | InsertQuery(..) | CopyIn(..) | Modify(_))
+            && targets.any(|it| it.is_some_and(|it| it.id != table && self.defers_deletions(it.id)))
+    }
+
+    /// Whether a statement has the name of a table only after that of another schema, or of an alias.
+    fn names_only_others(&self, statement: &Statement, table: TableId) -> bool {
+        let catalog = self.engine.cluster().catalog();
+        let seen = self.variables.settings.view(Snapshot { stamp: catalog.changed, catalog });
+        let table = seen.catalog.tables.get(&table).map(|it| &it.table);
+        let Some((query, table)) =
+            statement.query().zip(table.filter(|it| it.schema() != TEMPORARY))
+        else {
+            return false;
+        };
+        let (mut lexer, mut is_of_another) = (Lexer::new(&query.text), false);
+        while let Ok(token) = lexer.next() {
+            let name = token.name();
+            match name.as_deref().map(cut_name) {
+                None if token == Token::End => return true,
+                Some(name) if name == cut_name(table.own_name()) && !is_of_another => break,
+                name => {
+                    is_of_another =
+                        name.is_some_and(|it| it != table.schema()) && lexer.symbol(b'.')
+                }
+            }
+        }
+        false
     }
 
     /// Whether a statement may read a table through views.

@@ -15,9 +15,9 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use trefoil_catalog::{Partition, TableEntry};
 use trefoil_model::{
-    Attempt, Author, EncodedRows, Error, ErrorKind, Expectation, Gathered, MAX_ENCODED_BYTES,
-    MAX_KEPT_TEXT_BYTES, OnConflict, PART_BYTES, Parts, Result, Rows, Saved, Stamp, TableId,
-    WriteId, too_large_for_the_log,
+    Attempt, EncodedRows, Error, ErrorKind, Expectation, Gathered, MAX_ENCODED_BYTES,
+    MAX_KEPT_TEXT_BYTES, OnConflict, PART_BYTES, Parts, Result, Rows, Saved, Sender, Stamp,
+    TableId, WriteId, too_large_for_the_log,
 };
 use trefoil_resources::Share;
 use trefoil_store::Verdict;
@@ -71,11 +71,16 @@ impl Writer {
         abandoned: CancellationToken,
     ) -> Result<Saved> {
         let _room = rows.room.take();
-        let (author, columns) = (rows.author, std::mem::take(&mut rows.columns));
+        let (author, columns) =
+            (rows.sender.as_ref().map(|it| it.author), std::mem::take(&mut rows.columns));
         let premise = Premise { author, seen: stamp, columns, deadline: stamp };
         // Only a connection keeps its snapshot fresh.
-        let origin =
-            Origin { attempt: rows.attempt, premise, seen_at: author.map(|_| Instant::now()) };
+        let origin = Origin {
+            attempt: rows.attempt,
+            sender: rows.sender.take(),
+            premise,
+            seen_at: author.map(|_| Instant::now()),
+        };
         let now = self.catalog.copy.get().time.at(stamp);
         let (entry, rows) = self.opener.open_for(table, rows, (stamp, now)).await?;
 
@@ -93,7 +98,13 @@ impl Writer {
         }
         // Each is copied several times on its way, also by this node if it has a replica.
         let most = (Share::Log.bytes() / 2) as usize;
-        outcome_of_writes(self.save_all(writes, most, &origin, &abandoned).await, total)
+        // No partition only loses rows until the others have those that replace them.
+        let (first, last) = writes.into_iter().partition(|it| it.has_values);
+        let mut outcomes = self.save_all(first, most, &origin, &abandoned).await;
+        if outcomes.iter().all(|it| it.as_ref().is_ok_and(|it| it.collisions.count == 0)) {
+            outcomes.extend(self.save_all(last, most, &origin, &abandoned).await);
+        }
+        outcome_of_writes(outcomes, total)
     }
 
     /// Finds a duplicate key before any partition has saved its rows, unless another statement brings it meanwhile.
@@ -308,6 +319,11 @@ impl Writer {
             false => self.catalog.write_stamps(None, 1).await,
         };
         let now = now.map_err(|error| Unconfirmed { maybe_done: false, error })?;
+        // After the stamp, so that a write which a freeze has delayed either fails here or misses its deadline.
+        if origin.sender.as_ref().is_some_and(Sender::has_hung_up) {
+            let error = ErrorKind::Cancelled.error("the client hung up");
+            return Err(Unconfirmed { maybe_done: false, error });
+        }
         Ok(Some(origin.premise.sent_at(now, bytes)))
     }
 
@@ -317,11 +333,12 @@ impl Writer {
         partition: &Partition,
         rows: trefoil_model::Deletion,
         counted: (Stamp, trefoil_model::Content),
-        author: Option<Author>,
+        sender: Option<Sender>,
         abandoned: Option<&CancellationToken>,
     ) -> Result<(), Unconfirmed> {
+        let author = sender.as_ref().map(|it| it.author);
         let premise = Premise { author, seen: counted.0, ..Premise::default() };
-        let premise = self.premise_now(&Origin { premise, ..Origin::default() }, 0).await?;
+        let premise = self.premise_now(&Origin { premise, sender, ..Origin::default() }, 0).await?;
         let members = &GroupMembers::from(partition);
         let id = self.in_flight.lock().begin();
         let call = LogDelete(partition.id, trefoil_store::Delete { id, rows, counted });
@@ -360,6 +377,7 @@ fn is_long(rows: &Parts) -> bool {
 /// What the writes of one statement have in common.
 #[derive(Default)]
 struct Origin {
+    sender: Option<Sender>,
     attempt: Option<Attempt>,
     premise: Premise,
     /// When the premise's snapshot was fresh, if that is known.
@@ -370,6 +388,8 @@ struct Origin {
 struct Write {
     /// Whether a stored row with the key of one of its own has it refused.
     needs_new_keys: bool,
+    /// Whether it does more than delete.
+    has_values: bool,
     partition: Arc<Partition>,
     count: usize,
     rows: Parts,
@@ -403,6 +423,7 @@ impl Write {
             values,
             counts_new_rows,
             needs_new_keys: false,
+            has_values: false,
             may_be_refused,
             skips_collisions,
             expectation: None,
@@ -437,6 +458,7 @@ fn encode(entry: &TableEntry, rows: Gathered, now: i64) -> Result<Vec<Write>> {
             write.skips_collisions |= rows.rounded.skips_collisions;
             write.expectation = write.expectation.or(rows.on_conflict.expectation());
             write.needs_new_keys |= rows.on_conflict == OnConflict::Fail;
+            write.has_values |= !matches!(rows.on_conflict, OnConflict::DeleteAsRead(_));
             write.values = rows.values.len();
             write.counts_new_rows = rows.on_conflict == OnConflict::Nothing;
         }
@@ -525,13 +547,20 @@ mod tests {
 
     impl Leader {
         fn with_writer(reply: Result<(), LeaderError>) -> (Arc<Self>, Arc<Writer>) {
+            Self::with_writer_in(Catalog::default(), reply)
+        }
+
+        fn with_writer_in(
+            catalog: Catalog,
+            reply: Result<(), LeaderError>,
+        ) -> (Arc<Self>, Arc<Writer>) {
             let leader = Self { reply, calls: Default::default(), replies: Semaphore::new(0) };
             let (leader, mut handlers) = (Arc::new(leader), Handlers::default());
             handlers.serve(&leader, |leader, _: Save| async {
                 leader.answer().await.map(|()| Logged::default())
             });
             handlers.serve(&leader, |leader, _: LogDelete| leader.answer());
-            let copy = CatalogCopy::new(Catalog::default());
+            let copy = CatalogCopy::new(catalog);
             let peers = Peers::new(crate::Identity::of(ME), None, copy.watch(), Handle::current());
             let (leaders, supervisor) = (Leaders::new(peers.clone()), Supervisor::default());
             let catalog = CatalogClient::start(
@@ -608,6 +637,18 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn no_write_is_sent_whose_client_has_hung_up_unnoticed() {
+        let catalog = Catalog { format: trefoil_model::format::VERSION, ..Catalog::default() };
+        let (_, writer) = Leader::with_writer_in(catalog, Ok(()));
+        let sender = Sender::new(trefoil_model::Author(1));
+        sender.watch(|| true);
+        let origin =
+            Origin { sender: Some(sender), seen_at: Some(Instant::now()), ..Origin::default() };
+        let outcomes = writer.save_all(some_writes(1), 1, &origin, &CancellationToken::new()).await;
+        assert_eq!(outcome_of_writes(outcomes, 1).unwrap_err().kind, ErrorKind::Cancelled);
+    }
+
+    #[tokio::test]
     async fn a_write_that_is_turned_down_is_not_sent_again_once_its_statement_has_ended() {
         let catching_up = LeaderError::Refused(stores_are_catching_up());
         for (leader_error, calls) in
@@ -633,7 +674,7 @@ mod tests {
         let partitions = (0..LOGGED_AT_ONCE + 5).map(|it| (partition(it), Content::default()));
         let rows = Deletion::of_nothing().into();
         let counted =
-            Counted { rows, stamp: Stamp(0), partitions: partitions.collect(), author: None };
+            Counted { rows, stamp: Stamp(0), partitions: partitions.collect(), sender: None };
         tokio::select! {
             _ = crate::coordinator::delete::delete_rows(writer.clone(), counted) => unreachable!("none is answered"),
             () = leader.has_had(LOGGED_AT_ONCE) => {}
@@ -696,7 +737,7 @@ mod tests {
             };
             let one_row = |shard| (partition(shard), Content { rows: 1, ..Content::default() });
             let (rows, partitions) = (Deletion::of_nothing().into(), (0..2).map(one_row).collect());
-            let counted = Counted { rows, stamp: Stamp(0), partitions, author: None };
+            let counted = Counted { rows, stamp: Stamp(0), partitions, sender: None };
             let deleting = crate::coordinator::delete::delete_rows(writer.clone(), counted);
             let (outcome, ()) = tokio::join!(deleting, recover);
             assert_eq!(outcome.err().map(|error| error.kind), expected);
