@@ -552,3 +552,4 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [Refusals by grants and policies were not recorded](bug-unrecorded-refusals.md)
 - [One upsert made an entry that no replica could apply](bug-upsert-kept-its-own-text.md)
 - [A text that was often replaced made a merge that failed its replica](bug-versions-of-one-text.md)
+- [Fixes of values refused ordinary requests](bug-what-the-fixes-of-values-broke.md)

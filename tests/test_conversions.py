@@ -51,6 +51,8 @@ def test_flight_jdbc_stores_what_was_set_or_is_refused(node):
         ("numeric(20, 6)", "decimal", "12345678901.234567", "refused"),
         ("numeric(20, 6)", "decimal", "100000000000.000001", "refused"),
         ("numeric(20, 6)", "decimal", "123456789.234567", "123456789.234567"),
+        ("numeric(20, 6)", "long", "1000000000", "1000000000.000000"),
+        ("numeric(20, 0)", "long", "1772323200000001", "1772323200000001"),
         ("numeric(20, 0)", "long", "9007199254740993", "refused"),
         ("numeric(38, 18)", "decimal", "12.1", "12.100000000000000000"),
         ("numeric(6, 2)", "double", "0.3333333333333333", "0.33"),
@@ -82,6 +84,7 @@ def test_flight_jdbc_compares_with_what_was_set_or_is_refused(node):
         ("SELECT id FROM meters WHERE kwh = ?", "decimal", "12345678901.234567"): "refused",
         ("SELECT id FROM meters WHERE kwh = ?", "decimal", "0.1"): "1",
         ("SELECT id FROM meters WHERE kwh = ?::text::numeric", "text", "12345678901.234600"): "4464",
+        ("SELECT id FROM meters WHERE kwh::real = ?", "decimal", "0.1"): "1",
         ("SELECT left('turbine', ?)", "long", "3"): "tur",
         ("UPDATE meters SET kwh = ? WHERE id = 1", "double", "0.3333333333333333"): "saved 1",
     }
@@ -309,3 +312,10 @@ def test_a_flight_batch_with_a_bad_row_and_a_computed_default_saves_nothing(node
     with flight.connect(node) as connection, connection.cursor() as cursor, pytest.raises(adbc.Error):
         cursor.executemany("INSERT INTO seen (code) VALUES (?)", [(1,), (70000,)])
     assert node.sql("SELECT code FROM seen") == []
+
+
+def test_flight_reads_the_quotients_of_a_materialized_view(node):
+    node.sql("CREATE MATERIALIZED VIEW sevenths AS SELECT 1::numeric / 7 AS share")
+    with flight.connect(node) as connection, connection.cursor() as cursor:
+        cursor.execute("TABLE sevenths")
+        assert cursor.fetchall() == [(1 / 7,)]

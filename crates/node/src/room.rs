@@ -23,7 +23,7 @@ const MOST_REPLICAS: u64 = 65_536;
 /// By default the trash is given up while less than a twentieth of the disk is free, within these bounds. The
 /// lower one is above the point at which the log starts to refuse writes.
 const WANTED_FREE_BYTES: (u64, u64) = (128 << 20, 16 << 30);
-/// By default, a trash that is smaller than that by over this factor is kept, since its room would hardly help.
+/// A trash that is smaller than that by over this factor is kept, since its room would hardly help.
 const NEGLIGIBLE: u64 = 16;
 
 pub(crate) async fn keep_room(
@@ -94,7 +94,7 @@ async fn needs_room(
             let wanted = keep_free.unwrap_or((size / 20).clamp(least, most));
             let files = trash.iter().flat_map(|id| entries_named(&folder(id), ""));
             let sizes = files.filter_map(|it| Some(it.metadata().ok()?.len()));
-            available < wanted && (keep_free.is_some() || sizes.sum::<u64>() >= wanted / NEGLIGIBLE)
+            available < wanted && (wanted > size || sizes.sum::<u64>() >= wanted / NEGLIGIBLE)
         });
         is_low && !purged.iter().any(|id| folder(id).exists())
     })

@@ -70,6 +70,8 @@ struct Definitions {
     computed: HashMap<Column, Vec<Expr>>,
     /// The stored columns that have another type in SQL.
     stored: HashMap<Column, SqlType>,
+    /// Those of materialized views, which may hold quotients.
+    derived: HashSet<Column>,
 }
 
 impl Definitions {
@@ -109,6 +111,9 @@ impl Definitions {
                 }
             }
             LogicalPlan::TableScan(scan) if let Some(source) = UserTable::of(scan) => {
+                if source.entry.table.materialized().is_some() {
+                    self.derived.extend(columns.iter().cloned());
+                }
                 let declared =
                     |(at, column)| Some((column, source.entry.table.converted(at)?.clone()));
                 self.stored.extend(columns.into_iter().enumerate().filter_map(declared));
@@ -164,11 +169,12 @@ impl Definitions {
         while let Some(expr) = left.pop() {
             let is_inexact = |part: &Expr| {
                 left.extend(self.behind(part, &mut seen).unwrap_or_default());
-                Ok(INEXACT.contains(&match part {
-                    Expr::AggregateFunction(call) => call.func.name(),
-                    Expr::WindowFunction(call) => call.fun.name(),
-                    _ => called(part).map_or("", |it| it.0),
-                }))
+                Ok(part.try_as_col().is_some_and(|it| self.derived.contains(it))
+                    || INEXACT.contains(&match part {
+                        Expr::AggregateFunction(call) => call.func.name(),
+                        Expr::WindowFunction(call) => call.fun.name(),
+                        _ => called(part).map_or("", |it| it.0),
+                    }))
             };
             if expr.exists(is_inexact).unwrap_or(false) {
                 return true;

@@ -79,8 +79,10 @@ fn column(field: &Field, sent: &ArrayRef) -> Result<ArrayRef> {
         // What does not fit stays a double, which compares as it should, and which a column refuses.
         (Some(narrow @ (Type::Int2 | Type::Int4 | Type::Float4)), Some(_)) => {
             let ty = if list.is_some() { narrow.array() } else { narrow };
-            let is_exact = |it: &ArrayRef| cast(it, sent.data_type()).is_ok_and(|it| *it == **sent);
-            Ok(cast(sent, &ty.arrow(&"UTC".into())).ok().filter(is_exact).unwrap_or(sent.clone()))
+            let fits = |it: &ArrayRef| {
+                narrow == Type::Float4 || cast(it, sent.data_type()).is_ok_and(|it| *it == **sent)
+            };
+            Ok(cast(sent, &ty.arrow(&"UTC".into())).ok().filter(fits).unwrap_or(sent.clone()))
         }
         _ => Ok(sent.clone()),
     }
@@ -90,7 +92,7 @@ fn column(field: &Field, sent: &ArrayRef) -> Result<ArrayRef> {
 fn decimal(double: f64, scale: Option<i32>) -> Result<String> {
     let text = format!("{double:e}");
     let digits = text.bytes().take_while(|&it| it != b'e').filter(u8::is_ascii_digit).count();
-    let holds = |decimals: i32| double.abs() < 10f64.powi(DIGITS - decimals);
+    let holds = |decimals: i32| double.abs() * f64::EPSILON < 10f64.powi(-decimals);
     let is_sure = match scale {
         _ if !double.is_finite() => true,
         Some(scale) if holds(scale) => true,

@@ -211,7 +211,10 @@ impl Binder<'_> {
         let is_key =
             |column: &Column| keys.iter().any(|(_, key)| key.column_refs().contains(column));
         let plan = if level.sets.iter().any(|(column, _)| is_key(column)) {
-            self.expand_sets(plan, false)?.0
+            // Groups keep no order of their rows.
+            let (plan, _) = self.expand_sets(plan, true)?;
+            self.level().order.clear();
+            plan
         } else {
             plan
         };

@@ -107,7 +107,7 @@ impl Binder<'_> {
     pub(super) fn expand_sets(
         &mut self,
         plan: LogicalPlan,
-        is_one_row: bool,
+        needs_no_order: bool,
     ) -> Result<(LogicalPlan, Option<Column>)> {
         if self.level().sets.is_empty() {
             return Ok((plan, None));
@@ -115,7 +115,7 @@ impl Binder<'_> {
         let (mut columns, arrays): (Vec<_>, Vec<_>) = self.level().sets.iter().cloned().unzip();
         let mut plan = self.provide(plan, &arrays)?;
         self.level().sets.clear();
-        if !is_one_row && self.level().order.is_empty() {
+        if !needs_no_order && self.level().order.is_empty() {
             plan = self.order_rows(plan, &arrays)?;
         }
         let plan = extend(
