@@ -553,3 +553,4 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [One upsert made an entry that no replica could apply](bug-upsert-kept-its-own-text.md)
 - [A text that was often replaced made a merge that failed its replica](bug-versions-of-one-text.md)
 - [Fixes of values refused ordinary requests](bug-what-the-fixes-of-values-broke.md)
+- [Fixes of imports and migrations broke other files](bug-what-the-fixes-of-imports-broke.md)

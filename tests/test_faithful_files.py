@@ -153,6 +153,16 @@ def test_empty_rows_count_among_those_that_are_skipped(shared_cluster, imported,
     assert shared_cluster.sql(f"SELECT v FROM {table} ORDER BY 1") == [(1,), (2,)]
 
 
+@pytest.mark.parametrize("text, flags", [("x\n1\n2\n3\n\n", ["--skip-footer", 1]), ("x\r\r\n1\r\r\n2\r\r\n", [])])
+def test_a_lone_column_gains_no_row_from_the_ends_of_its_lines(shared_cluster, imported, text, flags):
+    table, _ = imported("x int", text, *flags)
+    assert shared_cluster.sql(f"TABLE {table} ORDER BY 1") == [(1,), (2,)]
+
+
+def test_create_puts_no_column_of_nulls_in_the_key(imported):
+    assert imported(None, {"time": [date(2026, 3, 1)], "note": pa.nulls(1, pa.string()), "kwh": [1.5]})[1] is None
+
+
 def test_ignore_spares_a_column_whose_name_differs_in_case(shared_cluster, imported):
     table, _ = imported('id int, "P" int', "id,p,P\n1,2,3\n", "--ignore", "p")
     assert shared_cluster.sql(f"TABLE {table}") == [(1, 3)]

@@ -33,8 +33,9 @@ impl<R: BufRead> Rows<R> {
     /// Appends the next row to `out`, without its line's end, and returns the line that it begins on. An empty line
     /// is a row.
     pub fn next(&mut self, out: &mut Vec<u8>) -> Result<Option<u64>> {
-        let (start, line, mut is_quoted) = (out.len(), self.lines + 1, false);
+        let (start, mut line, mut is_quoted) = (out.len(), self.lines + 1, false);
         loop {
+            let was_after_cr = self.is_after_cr;
             let mark = self.read_to_mark(out)?;
             ensure!(
                 out.len() - start <= MAX_ROW_BYTES,
@@ -44,6 +45,8 @@ impl<R: BufRead> Rows<R> {
             match mark {
                 None if is_quoted => bail!("line {line}: a quotation is never closed"),
                 Some(mark) if is_quoted || mark == b'"' => out.push(mark),
+                // CR CR LF is how Python on Windows may end a line.
+                Some(b'\r') if was_after_cr && out.len() == start => line = self.lines + 1,
                 // The LF of a CR LF.
                 Some(_) if self.lines < line => {}
                 Some(_) => return Ok(Some(line)),

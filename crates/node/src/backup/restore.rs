@@ -315,7 +315,7 @@ fn notes(snapshot: &Snapshot, backup: &Backup) -> Vec<String> {
 
 /// Leaves only one table in a backup, under a new name. That may begin with a schema of the backup, or one of those `here`.
 fn narrow(backup: &mut Backup, table: &str, name: String, here: &[&str]) -> Result<()> {
-    if name.is_empty() {
+    if name.is_empty() || name.ends_with('.') {
         return Err(ErrorKind::InvalidParameter.error("a table cannot have an empty name"));
     }
     trefoil_model::check_name(&name)?;

@@ -107,7 +107,9 @@ impl CreateOptions {
                 )
             })?;
             let leading = drafts.iter().take_while(|it| it.ty == ColumnType::Text || is_time(it));
-            let tags = leading.filter(|it| !is_time(it));
+            let tags = leading.filter(|it| {
+                !is_time(it) && it.sample.iter().any(|it| it.logical_null_count() < it.len())
+            });
             key.extend([time].into_iter().chain(tags).map(|it| it.name.clone()));
         }
         let given = flags.set.iter().map(|it| &it.0).chain(flags.unpivot.iter().map(|it| &it.0));

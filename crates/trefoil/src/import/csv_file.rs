@@ -100,7 +100,9 @@ pub fn open(
         false => Content::Delimiters,
     };
     // An empty line is how `COPY` and an export write a null, if there is only one column.
-    let takes_empty_lines = |columns| columns == 1 && table.is_some_and(|it| !it.has_key());
+    let is_plain = options.skip_footer == 0 && options.skip_after_header == 0;
+    let takes_empty_lines =
+        |columns| is_plain && columns == 1 && table.is_some_and(|it| !it.has_key());
     if options.no_header && takes_empty_lines(table.map_or(0, |it| it.columns.len())) {
         least = Content::Nothing;
     }

@@ -74,7 +74,7 @@ impl NumberOptions {
         let mut groups = whole.unwrap_or(text).split(is_mark);
         let mut number = groups.next()?.to_owned();
         let mut lead = number.trim_start_matches(['-', '+', '−']).len();
-        let is_fraction = number.trim_start_matches(['-', '+', '−']).starts_with('0');
+        let is_fraction = number.trim_start_matches(['-', '+', '−']) == "0";
         for group in groups {
             (!is_fraction && (1..=3).contains(&lead) && group.len() == 3).then_some(())?;
             (number, lead) = (number + group, 3);

@@ -69,10 +69,11 @@ impl Column {
     }
 
     /// An array, an interval and a key's time can have no length or precision.
-    fn new_type(&self) -> String {
+    fn new_type(&self, key: &[String]) -> String {
         match &*self.short_type {
             _ if !self.is_known() => "text".into(),
-            "interval" | "timestamptz" => self.short_type.clone(),
+            "interval" => self.short_type.clone(),
+            "timestamptz" if key.contains(&self.name) => self.short_type.clone(),
             short => short.strip_prefix('_').map_or(self.full_type.clone(), |it| format!("{it}[]")),
         }
     }
@@ -288,7 +289,7 @@ impl Table {
     ) -> Result<()> {
         let declared = columns.iter().map(|it| {
             let rule = if it.not_null { " NOT NULL" } else { "" };
-            format!("{} {}{rule}", quoted_name(&it.name), it.new_type())
+            format!("{} {}{rule}", quoted_name(&it.name), it.new_type(key))
         });
         let (table, declared) = (self.quoted(), Vec::from_iter(declared).join(", "));
         let rest = self.key_and_options(columns, key, source).await?;
