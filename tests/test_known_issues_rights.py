@@ -18,14 +18,6 @@ def outcome(user, statement):
         return error.sqlstate
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a user's condition can run before the view's")
-def test_a_row_that_a_view_hides_fails_no_query(secure):
-    user = new_user(secure, node=1)
-    secure.sql(f"""CREATE TABLE t (k text PRIMARY KEY, firm text); INSERT INTO t VALUES ('1', 'acme'), ('x', 'other');
-        CREATE VIEW v AS SELECT * FROM t WHERE firm = 'acme'; GRANT SELECT ON v TO {user.name}""")
-    assert outcome(user, "SELECT k FROM v WHERE k::int > 0") == [("1",)]
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it follows the renames of a table that is not its own")
 def test_a_restored_view_reads_no_renamed_column_of_a_new_table(secure):
     make = "CREATE TABLE t AS SELECT 1 AS a, 2 AS b"

@@ -101,9 +101,10 @@ def test_a_node_that_is_cut_off_goes_by_no_rights_of_the_past(unstarted):
             ann.execute("SET trefoil.max_staleness = '5min'")
             first = ann.execute("SELECT trefoil_snapshot() FROM t").fetchone()
             wait_until(lambda: ann.execute("SELECT trefoil_snapshot() FROM t").fetchone() > first, "the node has taken a cut")
+            ann.execute("DECLARE held CURSOR WITH HOLD FOR TABLE t")
             relays.cut.add(3)
             for change in ["GRANT SELECT ON t TO bob", "REVOKE reader FROM ann"]:
                 eventually(lambda change=change: cluster.node(1).sql(change))
-            for connection in ann, bob:
+            for connection, statement in (ann, "TABLE t"), (bob, "TABLE t"), (ann, "FETCH held"):
                 with pytest.raises(psycopg.errors.CannotConnectNow):
-                    connection.execute("TABLE t")
+                    connection.execute(statement)

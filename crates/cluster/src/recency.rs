@@ -37,6 +37,8 @@ struct Floor {
     /// When its last write ended. Any stamp that is asked for later is above all that it has saved.
     written: Option<Instant>,
     last_fresh: Option<StaleSnapshot>,
+    /// When it last asked for a stamp that it got, and with it the catalog.
+    confirmed: Option<Instant>,
     /// The time of its last snapshot.
     last_time: Option<i64>,
     /// When the statement that is running had arrived by.
@@ -119,10 +121,24 @@ async fn confirm_rights(
     let own = settings.recency.0.lock().last_fresh.as_ref().map(|it| it.asked);
     let has_lapsed =
         own.max(stale.map(|it| it.asked)).is_some_and(|it| it.elapsed() >= Change::RIGHTS_LEASE);
-    if has_lapsed && settings.client.as_ref().is_some_and(|it| it.user != FIRST_USER) {
+    if has_lapsed && can_lose_rights(settings) {
         cluster.snapshot(None).await?;
     }
     Ok(())
+}
+
+/// The same before a cursor gives more rows. The stamp serves the connection's next fetches too.
+pub async fn confirm_rights_to_fetch(cluster: &dyn Cluster, settings: &Settings) -> Result<()> {
+    let (asked, last) = (Instant::now(), settings.recency.0.lock().confirmed);
+    if last.is_none_or(|it| it.elapsed() >= Change::RIGHTS_LEASE) && can_lose_rights(settings) {
+        cluster.snapshot(None).await?;
+        settings.recency.0.lock().confirmed = Some(asked);
+    }
+    Ok(())
+}
+
+fn can_lose_rights(settings: &Settings) -> bool {
+    settings.client.as_ref().is_some_and(|it| it.user != FIRST_USER)
 }
 
 fn predates_role(cluster: &dyn Cluster, settings: &Settings, stamp: Stamp) -> bool {
@@ -157,6 +173,7 @@ pub async fn current_snapshot(cluster: &dyn Cluster, settings: &Settings) -> Res
     floor.read = floor.read.max(snapshot.stamp);
     floor.last_time = Some(snapshot.now());
     if settings.snapshot.is_none() {
+        floor.confirmed = Some(asked);
         floor.last_fresh = Some(StaleSnapshot { snapshot: snapshot.clone(), asked });
     }
     Ok(snapshot)
@@ -205,6 +222,7 @@ mod tests {
             (9, None, 500, false),
         ] {
             let floor = Floor {
+                confirmed: None,
                 last_time: None,
                 read: Stamp(7),
                 written: written.map(at),

@@ -246,6 +246,7 @@ impl Execution {
     }
 
     async fn open_optimized(self, plan: LogicalPlan) -> Result<Cursor> {
+        let plan = trefoil_dialect::without_barriers(plan).map_err(from_datafusion)?;
         let mut cursor = self.cursor(plan).await?;
         cursor.narrow_to_top_n().await?;
         Ok(cursor)

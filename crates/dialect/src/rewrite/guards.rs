@@ -17,13 +17,15 @@ use datafusion::optimizer::single_distinct_to_groupby::SingleDistinctToGroupBy;
 use super::lists::simplify_with_nulls;
 use super::rule::{Rewritten, Rule};
 use super::sides::push_down_comparisons;
+use super::view_barriers::around_barriers;
 use super::volatile::around_volatile;
 
 /// Limits the rules that could change an answer to the nodes where they cannot.
 pub fn guard(rules: &mut [Arc<dyn OptimizerRule + Send + Sync>]) {
     let push_down = Rule::around(PushDownFilter::new(), push_down_comparisons);
+    let push_down = guarded(Rule::around(push_down, around_volatile), filters_no_grand_total);
     let all = [
-        guarded(Rule::around(push_down, around_volatile), filters_no_grand_total),
+        Rule::around(push_down, around_barriers),
         Rule::around(SimplifyExpressions::new(), simplify_with_nulls),
         guarded(PushDownLimit::new(), counts_within_a_bigint),
         guarded(CommonSubexprEliminate::new(), |plan| {

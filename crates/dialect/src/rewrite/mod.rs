@@ -22,6 +22,7 @@ mod quantified;
 mod rule;
 mod sides;
 mod sorts;
+mod view_barriers;
 mod volatile;
 mod window_keys;
 mod windows;
@@ -42,6 +43,7 @@ pub use guards::{guard, keep_group_keys};
 pub use null_safe_joins::null_safe_joins;
 pub use rule::{Rewritten, Rule};
 pub use sorts::series_column;
+pub use view_barriers::{with_barriers, without_barriers};
 pub use {aggregates::ORDERED, windows::COUNTERS, windows::IsTableTime, windows::RANKS};
 
 #[derive(Debug)]

@@ -321,7 +321,7 @@ impl<'a> Connection<'a> {
         let mut cursor =
             match (std::mem::replace(&mut portal.stage, Stage::Spent), &prepared.statement) {
                 (Stage::Reading(mut cursor), _) => {
-                    self.session.check_fetch()?;
+                    self.session.check_fetch().await?;
                     cursor.show_in(self.session.zone())?;
                     self.save_batch().await?;
                     cursor

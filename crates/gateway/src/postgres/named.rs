@@ -119,7 +119,7 @@ impl Connection<'_> {
         direction: Direction,
         formats: Option<&Formats>,
     ) -> Result<()> {
-        self.session.check_fetch()?;
+        self.session.check_fetch().await?;
         let portal = self.portals.get(name)?;
         if let Stage::Reading(cursor) = &mut portal.stage {
             cursor.show_in(self.session.zone())?;

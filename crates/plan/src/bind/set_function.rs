@@ -153,15 +153,23 @@ impl Binder<'_> {
                 .collect();
         }
         let mut hashes = Vec::new();
-        for mut key in keys {
-            if self.type_of(&key.clone().into())?.is_nested() {
-                let array = self.embed(key.into());
-                let hash = self.expression(&call("md5", [call("concat", [array])]))?;
-                let (column, definition) = self.define("key", hash)?;
-                key = column;
+        for key in keys {
+            // What may be long is not copied for each element.
+            let (ty, value) = (self.type_of(&key.clone().into())?, self.embed(key.clone().into()));
+            let short = if ty.is_nested() {
+                vec![call("md5", [call("concat", [value])])]
+            } else if ty.is_string() {
+                vec![call("left", [value.clone(), self.embed(lit(32))]), call("md5", [value])]
+            } else {
+                self.level().order.push(Expr::from(key).sort(true, false));
+                continue;
+            };
+            for part in short {
+                let part = self.expression(&part)?;
+                let (column, definition) = self.define("key", part)?;
                 hashes.push(definition);
+                self.level().order.push(Expr::from(column).sort(true, false));
             }
-            self.level().order.push(Expr::from(key).sort(true, false));
         }
         extend(plan, hashes)
     }

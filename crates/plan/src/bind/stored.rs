@@ -12,6 +12,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, cast};
 use datafusion::sql::sqlparser::ast;
 use trefoil_catalog::TableEntry;
 use trefoil_dialect::typing::Typed;
+use trefoil_dialect::with_barriers;
 use trefoil_model::{ColumnType, ErrorKind, Table, View, ViewSource, stored_name};
 use trefoil_scalar::{TimeStyle, Type, Zone};
 use trefoil_sql::failure::into_datafusion;
@@ -20,6 +21,7 @@ use trefoil_sql::statement::{parse_query, with_cut_names};
 use super::scope::Named;
 use super::{Binder, Relation, error, extend, foreign, has_column, replace};
 use crate::statement;
+use crate::table::{UserTable, scans_of};
 
 /// How deeply views may be nested.
 const MAX_DEPTH: usize = 32;
@@ -188,7 +190,16 @@ impl Binder<'_> {
         let relation = self.query(query);
         self.views.pop();
         ((self.ctes, self.levels), self.typer.literal_style) = (around, style);
-        relation
+        let mut relation = relation?;
+        if self.views.is_empty() && self.reads_ungranted(&relation.plan) {
+            relation.plan = with_barriers(relation.plan)?;
+        }
+        Ok(relation)
+    }
+
+    fn reads_ungranted(&self, plan: &LogicalPlan) -> bool {
+        let is_granted = |it: &UserTable| self.planner.clearance.is_granted(it.entry.id);
+        !scans_of(plan).iter().filter_map(UserTable::of).all(is_granted)
     }
 }
 

@@ -78,7 +78,7 @@ impl Fragment {
     pub fn of(plan: LogicalPlan) -> Option<Self> {
         let (mut scans, mut placeholders, mut nodes, mut bytes) = (Vec::new(), Vec::new(), 0, 0);
         let mut constants = 0;
-        let plan = plan.transform_up(|node| {
+        let plan = trefoil_dialect::without_barriers(plan).ok()?.transform_up(|node| {
             nodes += 1;
             bytes += NODE_BYTES + PART_BYTES * node.schema().fields().len() as u64;
             node.apply_expressions(|expr| {

@@ -1,0 +1,90 @@
+//! Keeps a condition that can fail from the rows that a view hides, since its failure would tell of them.
+//!
+//! A *barrier* is a filter whose condition is a variable, which no query can name and no rule folds. Only conditions
+//! that cannot fail are moved below one. Barriers are taken out once a plan has been optimised for the last time.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{Column, ExprSchema, Result};
+use datafusion::logical_expr::utils::{conjunction, split_conjunction};
+use datafusion::logical_expr::{Expr, Filter, LogicalPlan};
+
+use super::rule::{Inner, Rewritten};
+use crate::{CANONICAL, POSITION, RANK};
+
+/// The barrier around a whole view, which stops the reader's own calls.
+const OUTER: &str = "view";
+/// One above each of its filters and joins, which stops the calls that compute its columns.
+const INNER: &str = "rows of a view";
+
+/// A view's plan, with barriers if it may leave out rows.
+pub fn with_barriers(view: LogicalPlan) -> Result<LogicalPlan> {
+    let behind = |plan, name: &str| {
+        let field = Field::new(name, DataType::Boolean, false);
+        filtered(plan, vec![Expr::ScalarVariable(field.into(), vec![name.into()])])
+    };
+    let view = view.transform_up(|node| match node {
+        LogicalPlan::Filter(_) | LogicalPlan::Join(_) => behind(node, INNER).map(Transformed::yes),
+        _ => Ok(Transformed::no(node)),
+    })?;
+    if view.transformed { behind(view.data, OUTER) } else { Ok(view.data) }
+}
+
+/// An optimised plan as it can be run.
+pub fn without_barriers(plan: LogicalPlan) -> Result<LogicalPlan> {
+    plan.transform_up_with_subqueries(|node| match node {
+        LogicalPlan::Filter(Filter { predicate: Expr::ScalarVariable(..), input, .. }) => {
+            Ok(Transformed::yes(Arc::unwrap_or_clone(input)))
+        }
+        _ => Ok(Transformed::no(node)),
+    })
+    .data()
+}
+
+/// The rule that moves filters down, which takes adjacent ones in one step.
+pub(super) fn around_barriers(plan: LogicalPlan, push_down: Inner) -> Rewritten {
+    let (mut conditions, mut below) = (Vec::new(), &plan);
+    while let LogicalPlan::Filter(Filter { predicate, input, .. }) = below {
+        let Expr::ScalarVariable(barrier, _) = predicate else {
+            conditions.splice(..0, split_conjunction(predicate));
+            below = input;
+            continue;
+        };
+        // A condition on a view's own buckets must still choose the partitions.
+        let is_time = |column: &Column| matches!(input.schema().data_type(column), Ok(DataType::Timestamp(..)));
+        let may_pass = |it: &&_| {
+            !can_fail(it) || barrier.name() == INNER && Expr::column_refs(it).iter().all(|it| is_time(it))
+        };
+        let (passing, held): (Vec<&Expr>, _) = conditions.into_iter().partition(may_pass);
+        if passing.is_empty() {
+            return Ok(Transformed::no(plan));
+        }
+        let layers = [passing, vec![predicate], held].map(|it| it.into_iter().cloned().collect());
+        return layers.into_iter().try_fold((**input).clone(), filtered).map(Transformed::yes);
+    }
+    push_down(plan)
+}
+
+fn filtered(plan: LogicalPlan, conditions: Vec<Expr>) -> Result<LogicalPlan> {
+    match conjunction(conditions) {
+        Some(all) => Filter::try_new(all, Arc::new(plan)).map(LogicalPlan::Filter),
+        None => Ok(plan),
+    }
+}
+
+/// Arithmetic and casts that can fail are calls too.
+fn can_fail(condition: &Expr) -> bool {
+    let is_unsafe = |expr: &Expr| match expr {
+        Expr::ScalarFunction(call) => {
+            ![&CANONICAL, &RANK, &POSITION].iter().any(|it| it.name() == call.name())
+                && (expr.any_column_refs() || expr.is_volatile())
+        }
+        Expr::Like(like) => like.pattern.any_column_refs(),
+        // A branch can fail for just the rows that take it, even if it reads no column.
+        Expr::Case(_) => expr.any_column_refs(),
+        _ => false,
+    };
+    condition.exists(|it| Ok(is_unsafe(it))).unwrap_or(true)
+}
