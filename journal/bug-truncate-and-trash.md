@@ -6,6 +6,6 @@
 
 **Cause.** A deletion passes over windows in the trash.
 
-**Fix.** One that covers a window whole purges it as it is saved. One of some series still passes over it: windows in the trash take no writes, and purging would lose the other series.
+**Fix.** One that covers a window whole purges it as it is saved. [Others](bug-deletions-in-the-trash.md) are logged in it.
 
 **Test.** `tests/test_expired_deletions.py`.

@@ -1,11 +1,17 @@
 """Rows that a deletion covers do not come back from the trash."""
 
+import psycopg
 import pytest
 
 from harness import wait_until
 from test_identities import rows
 
-OF_A_PART = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a window in the trash takes no writes")
+ALL = {(days, tag) for days in (0, 10, 20) for tag in "ab"} | {(20, "old")}
+
+
+@pytest.fixture
+def cluster(up):
+    return up(keep_free="0")
 
 
 @pytest.fixture
@@ -14,22 +20,85 @@ def db(up):
         yield connection
 
 
+def fill(db):
+    db.execute("CREATE TABLE t (time timestamptz, tag text, days int, PRIMARY KEY (time, tag)) WITH (time_window = '1 day', shards = 2)")
+    for days, tag in ALL:
+        db.execute(f"INSERT INTO t VALUES (now() - interval '{days} days', '{tag}', {days})")
+
+
+def expire(db):
+    db.execute("ALTER TABLE t SET (retention = '3 days')")
+    wait_until(lambda: rows(db, "SELECT count(*) FROM t") == [(2,)], "two windows have expired")
+
+
+def left(db):
+    db.execute("ALTER TABLE t SET (retention = '1 year')")
+    return set(rows(db, "SELECT days, tag FROM t"))
+
+
 @pytest.mark.parametrize(
-    ("statements", "left"),
+    ("statements", "is_deleted"),
     [
-        ("TRUNCATE t", 0),
-        ("BEGIN; TRUNCATE t; COMMIT", 0),
-        ("BEGIN; TRUNCATE t; ROLLBACK", 3),
-        ("BEGIN; DELETE FROM t WHERE time < now() - interval '15 days'; COMMIT", 2),
-        ("DELETE FROM t WHERE tag = 'other'", 3),
-        pytest.param("DELETE FROM t WHERE tag = 'a'", 0, marks=OF_A_PART),
+        ("TRUNCATE t", lambda *_: True),
+        ("BEGIN; TRUNCATE t; COMMIT", lambda *_: True),
+        ("BEGIN; TRUNCATE t; ROLLBACK", lambda *_: False),
+        ("BEGIN; DELETE FROM t WHERE time < now() - interval '15 days'; COMMIT", lambda days, _: days == 20),
+        ("DELETE FROM t WHERE tag = 'other'", lambda *_: False),
+        ("BEGIN; DELETE FROM t WHERE tag = 'other'; SELECT * FROM t; ROLLBACK", lambda *_: False),
+        ("BEGIN; DELETE FROM t WHERE tag = 'a'; DELETE FROM t WHERE days = 10; ROLLBACK", lambda *_: False),
+        ("DELETE FROM t WHERE tag = 'a'; DELETE FROM t WHERE days = 10", lambda days, tag: tag == "a" or days == 10),
+        ("DELETE FROM t WHERE days >= 0; INSERT INTO t VALUES (now(), 'a', 0)", lambda *row: row != (0, "a")),
+        ("BEGIN ISOLATION LEVEL REPEATABLE READ; DELETE FROM t WHERE tag = 'a'; COMMIT", lambda _, tag: tag == "a"),
     ],
 )
-def test_a_longer_retention_brings_back_no_deleted_row(db, statements, left):
-    db.execute("CREATE TABLE t (time timestamptz, tag text, PRIMARY KEY (time, tag)) WITH (time_window = '1 day', shards = 1)")
-    db.execute("INSERT INTO t SELECT now() - days * interval '1 day', 'a' FROM generate_series(0, 20, 10) days")
-    db.execute("ALTER TABLE t SET (retention = '3 days')")
-    wait_until(lambda: rows(db, "SELECT count(*) FROM t") == [(1,)], "two windows have expired")
+def test_a_longer_retention_brings_back_no_deleted_row(db, statements, is_deleted):
+    fill(db)
+    expire(db)
     db.execute(statements)
-    db.execute("ALTER TABLE t SET (retention = '1 year')")
-    assert rows(db, "SELECT count(*) FROM t") == [(left,)]
+    assert left(db) == {row for row in ALL if not is_deleted(*row)}
+
+
+@pytest.mark.parametrize(
+    ("condition", "is_deleted"),
+    [
+        ("tag = 'a'", lambda _, tag: tag == "a"),
+        ("length(tag) = 3 OR upper(tag) = 'A'", lambda _, tag: tag != "b"),
+        ("days <= 10 -- stale", lambda days, _: days <= 10),
+        ("(time, tag) NOT IN (SELECT max(time), tag FROM t GROUP BY tag)", lambda days, tag: days and tag != "old"),
+    ],
+)
+def test_a_deletion_reaches_the_trash_and_counts_only_the_rows_that_were_seen(cluster, condition, is_deleted):
+    with cluster.connect() as db:
+        fill(db)
+        expire(db)
+        deleted = {row for row in ALL if is_deleted(*row)}
+        assert db.execute(f"DELETE FROM t WHERE {condition}").rowcount == sum(days == 0 for days, _ in deleted)
+        assert left(db) == ALL - deleted
+    cluster.verify()
+
+
+def test_the_trash_is_reached_with_parameters_from_any_time_zone(db):
+    db.execute("SET TimeZone = 'Pacific/Kiritimati'")
+    fill(db)
+    expire(db)
+    db.execute("DELETE FROM t WHERE days > %s", [0])
+    assert left(db) == {(0, "a"), (0, "b")}
+
+
+def test_a_condition_that_fails_only_for_expired_rows_says_that_the_others_are_deleted(db):
+    fill(db)
+    expire(db)
+    with pytest.raises(psycopg.errors.StatementCompletionUnknown, match="the rows are deleted, but expired ones"):
+        db.execute("DELETE FROM t WHERE 10 / (10 - days) = 1")
+    assert rows(db, "SELECT count(*) FROM t") == [(0,)]
+
+
+def test_final_buckets_follow_a_deletion_only_once_their_rows_are_back(db):
+    fill(db)
+    db.execute("""CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS
+        SELECT time_bucket('1 day', time) AS day, tag, max(days) AS days FROM t GROUP BY 1, 2""")
+    expire(db)
+    db.execute("DELETE FROM t WHERE tag = 'old'")
+    db.execute("DELETE FROM t WHERE days = 10")
+    assert set(rows(db, "SELECT days, tag FROM daily")) == ALL
+    assert left(db) == set(rows(db, "SELECT days, tag FROM daily")) == {(days, tag) for days in (0, 20) for tag in "ab"}

@@ -1,8 +1,8 @@
 //! The trash, where expired windows and dropped tables wait for a grace period before they are purged.
 //!
-//! Something in the trash takes no writes, and new snapshots do not see it. In every other way its
+//! Something in the trash takes no rows, and new snapshots do not see it. In every other way its
 //! partitions are like the rest: they stay on their nodes, and are sealed, repaired and moved. So
-//! restoring one changes only the catalog.
+//! restoring one changes only the catalog. An expired window still takes deletions.
 //!
 //! A snapshot must keep its answer whatever is trashed or restored after it. So a table remembers
 //! between which stamps it, or one of its windows, was absent, until the horizon has passed them.
@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use trefoil_model::{ErrorKind, Result, Stamp, Table, TableId};
+use trefoil_model::{ErrorKind, Result, Stamp, Table, TableId, TimeSet};
 
 use crate::retention::has_expired;
 use crate::{Catalog, Partition, TableEntry, Window};
@@ -114,6 +114,16 @@ impl Catalog {
         }
         items.sort_by_key(|item| item.trashed);
         items
+    }
+
+    /// The same, as if a table had just the windows that are in its trash.
+    pub fn with_only_expired(&self, table: TableId) -> Self {
+        let mut catalog = self.clone();
+        if let Some(entry) = catalog.tables.get_mut(&table).map(Arc::make_mut) {
+            let expired = std::mem::take(&mut entry.trash).windows.into_iter();
+            entry.windows = expired.map(|(first, it)| (first, it.window)).collect();
+        }
+        catalog
     }
 
     pub(crate) fn purge(&mut self, key: &TrashKey) {
@@ -265,6 +275,17 @@ impl TableEntry {
             }
         }
         then
+    }
+
+    /// The table as if none of the windows in its trash had expired.
+    pub fn with_expired(&self) -> Arc<Self> {
+        let windows = self.all_windows().map(|it| (it.time.first, it.clone())).collect();
+        Arc::new(Self { windows, ..self.clone() })
+    }
+
+    /// The times of its windows that are in the trash.
+    pub fn trashed_times(&self) -> TimeSet {
+        self.trash.expiries().map(|it| it.0).collect()
     }
 
     /// Fails if a snapshot at `stamp` would see rows that have been purged.

@@ -48,6 +48,8 @@ pub struct Settings {
     pub uncommitted: Vec<Redefinition>,
     /// In the server's own queries, what the first use of this continuous aggregate stands for.
     pub aggregate_part: Option<(trefoil_model::TableId, trefoil_model::AggregatePart)>,
+    /// In the server's own queries, a table whose windows in the trash are read too.
+    pub with_expired: Option<trefoil_model::TableId>,
     /// Who is asking. Every session has a client. Without one, it is the node itself, which sees all.
     pub client: Option<Arc<Client>>,
     /// What that client may read.
@@ -128,6 +130,7 @@ impl Default for Settings {
             inventory: Vec::new(),
             uncommitted: Vec::new(),
             aggregate_part: None,
+            with_expired: None,
             client: None,
             clearance: Clearance::default(),
             cleared_at: Default::default(),

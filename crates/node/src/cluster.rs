@@ -246,7 +246,10 @@ impl Cluster for ClusterHandle {
             let mut work: BTreeMap<NodeId, Vec<_>> = BTreeMap::new();
             let fences = fence_all(&self.leaders, &partitions, Firmness::Confirmed).await;
             for (partition, fence) in partitions.iter().zip(fences) {
-                let Ok(fence) = fence else { continue };
+                if self.catalog().partition(partition.key()).is_none() {
+                    continue;
+                }
+                let fence = fence?;
                 for node in partition.nodes() {
                     work.entry(node).or_default().push((partition.id, fence));
                 }

@@ -148,6 +148,12 @@ impl Host for Statement {
                 .map(|it| narrowed(&entry.table, filter, it, catalog.has_format_17()))
                 .transpose()?;
             let filter = shown.as_ref().unwrap_or(filter);
+            let whole = self.settings.with_expired.filter(|&id| id == entry.id);
+            let whole = whole.and_then(|id| Some(catalog.tables.get(&id)?.with_expired()));
+            let whole = whole.map(|it| {
+                Arc::new(TableEntry { windows: it.windows.clone(), ..TableEntry::clone(entry) })
+            });
+            let entry = whole.as_ref().unwrap_or(entry);
             let route = self
                 .engine
                 .dispatcher

@@ -9,14 +9,17 @@
 //!
 //! It is one entry of `system.queries` throughout, and can be cancelled until it is handed to the logs.
 
+pub(crate) mod expired;
+
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type};
 use datafusion::common::ScalarValue;
 use futures::TryStreamExt;
-use trefoil_cluster::{Counted, Phase, Settings};
+use trefoil_cluster::{Counted, Phase, Settings, Snapshot};
 use trefoil_model::{
-    AggregatePart, Deletion, ErrorKind, Privilege, Result, Table, TableId, Tag, stored_name,
+    AggregatePart, Deletion, ErrorKind, Privilege, Result, Table, TableId, Tag, TimeSet,
+    stored_name,
 };
 use trefoil_query::Running;
 use trefoil_scalar::Type;
@@ -41,22 +44,22 @@ impl Session {
     ) -> Result<Outcome> {
         self.check_writable()?;
         let is_update = !statement.assignments.is_empty();
-        let settings = &Box::pin(self.settings_to_modify(statement, &parameters)).await?;
+        let (settings, before) = &Box::pin(self.settings_to_modify(statement, &parameters)).await?;
         let outcome = |rows| match statement.is_truncate {
             true => Outcome::Done("TRUNCATE TABLE"),
             false => Outcome::Counted(if is_update { "UPDATE" } else { "DELETE" }, rows),
         };
         // One that reads its transaction's snapshot must delete no row that came later.
-        if !is_update
-            && self.guard().is_none()
-            && let Some(rows) = self.delete_series(statement, &parameters, settings).await?
-        {
-            self.progress.lock().effects.advance();
-            return Ok(outcome(rows));
-        }
+        let (mut rows, has_reached_trash) = match !is_update && self.guard().is_none() {
+            true => self.delete_series(statement, &parameters, settings).await?,
+            false => (None, false),
+        };
         let mut tries = 1;
-        loop {
-            match Box::pin(self.modify_rows(statement, parameters.clone(), settings)).await {
+        let rows = loop {
+            if let Some(rows) = rows {
+                break rows;
+            }
+            match Box::pin(self.modify_rows(statement, parameters.clone(), settings, None)).await {
                 // It then takes into account what came meanwhile.
                 Err(error)
                     if error.kind == ErrorKind::Conflict
@@ -65,26 +68,31 @@ impl Session {
                 {
                     tries += 1
                 }
-                rows => return Ok(outcome(rows? as u64)),
+                count => rows = Some(count? as u64),
             }
+        };
+        if !is_update && !has_reached_trash {
+            Box::pin(self.delete_expired_rows(statement, &parameters, settings, before)).await?;
         }
+        Ok(outcome(rows))
     }
 
-    /// The settings for a statement's queries. In a continuous aggregate, it may delete only buckets that would not be computed again.
+    /// The settings for a statement's queries, and its table as it begins. In a continuous aggregate, it may delete only buckets that would not be computed again.
     async fn settings_to_modify(
         &mut self,
         statement: &Modification,
         parameters: &[ScalarValue],
-    ) -> Result<Settings> {
+    ) -> Result<(Settings, (TableId, Snapshot))> {
         let (settings, snapshot) = (self.variables.settings.clone(), self.fresh_snapshot().await?);
         let entry = self.find_as(&snapshot, &statement.table, None)?;
+        let before = (entry.id, snapshot.clone());
         self.engine.cluster().turnstile().until_open(entry.id, self.sender.author).await;
         if statement.assignments.is_empty() && self.defers_deletions(entry.id) {
             self.require_on(&entry.table, privilege_for(statement))?;
             self.take_turn_to_delete(entry.id).await;
         }
         if entry.table.continuous().is_none() || !statement.assignments.is_empty() {
-            return check_not_materialized(&entry.table).map(|()| settings);
+            return check_not_materialized(&entry.table).map(|()| (settings, before));
         }
         self.require_on(&entry.table, privilege_for(statement))?;
         if let Some(raw) = snapshot.catalog.raw_table_of(&entry.table, snapshot.stamp)
@@ -107,7 +115,7 @@ impl Session {
                 .error(format!("cannot delete buckets of \"{name}\" whose raw rows are still kept"))
                 .with_hint("Delete those rows from the table first. system.continuous_aggregates says which buckets are final."));
         }
-        Ok(of(AggregatePart::Deletable))
+        Ok((of(AggregatePart::Deletable), before))
     }
 
     fn may_read_again(&self) -> bool {
@@ -119,27 +127,35 @@ impl Session {
         statement: &Modification,
         parameters: Vec<ScalarValue>,
         settings: &Settings,
+        expired: Option<TimeSet>,
     ) -> Result<usize> {
         let load = self.load_in_turn(&statement.table, privilege_for(statement)).await?;
-        let (query, columns) = new_rows(statement, load.table())?;
-        let load = load.of_stored_rows(&columns, statement.assignments.is_empty());
+        let (mut query, columns) = new_rows(statement, load.table())?;
+        let mut load = load.of_stored_rows(&columns, statement.assignments.is_empty());
+        if let Some(times) = expired {
+            query = expired::not_beyond(&query, &times);
+            load = load.of_expired(times);
+        }
         let settings = &self.at_held_snapshot(std::borrow::Cow::Borrowed(settings));
         let load = load.deferring_in(self);
         insert::of_stored_rows(load, &self.engine, settings, columns, &query, parameters).await
     }
 
     /// Returns the number of rows. Does nothing, unless the statement is about whole series in one range of time.
+    /// Also says whether it has seen to the expired rows, as it can if it needed no query to tell which series.
     async fn delete_series(
         &mut self,
         delete: &Modification,
         parameters: &[ScalarValue],
         settings: &Settings,
-    ) -> Result<Option<u64>> {
+    ) -> Result<(Option<u64>, bool)> {
         let running =
             self.engine.queries().begin(&delete.text().into(), &self.variables.settings.client);
         let (turnstile, mut pass) = (self.engine.cluster().turnstile(), None);
+        let mut is_exact = false;
         let count = async {
-            let (table, counted) = loop {
+            let (table, counted);
+            (table, counted, is_exact) = loop {
                 let found = self.count(&running, delete, parameters.into(), settings).await?;
                 pass.replace(turnstile.enter(found.0));
                 if !turnstile.is_closed(found.0, self.sender.author) {
@@ -172,11 +188,14 @@ impl Session {
             }
             Err(error) => Err(error),
         };
-        if let (Ok(_), Some((table, rows, waits))) = (&outcome, covered) {
-            outcome = self.deferred.purge_within(table, &rows, waits).await.and(outcome);
+        if let (Ok(_), Some((table, rows, waits)), true) = (&outcome, covered, is_exact) {
+            outcome = self.deferred.delete_expired(table, rows, waits).await.and(outcome);
         }
         running.finish(outcome.as_ref().err());
-        outcome
+        if let Ok(Some(_)) = outcome {
+            self.progress.lock().effects.advance();
+        }
+        Ok((outcome?, is_exact))
     }
 
     /// Whether a deletion that waits should go by its rows' keys, which makes it one write with the rows that follow it.
@@ -194,14 +213,14 @@ impl Session {
                 && may(Privilege::Delete)
     }
 
-    /// Finds the rows, and changes nothing.
+    /// Finds the rows, and changes nothing. Says too whether the condition alone told their series.
     async fn count(
         &self,
         running: &Running,
         delete: &Modification,
         parameters: Vec<ScalarValue>,
         settings: &Settings,
-    ) -> Result<(TableId, Counted)> {
+    ) -> Result<(TableId, Counted, bool)> {
         let cluster = self.engine.cluster();
         let snapshot = self.fresh_snapshot().await?;
         self.require(Access::Write, || {
@@ -228,7 +247,7 @@ impl Session {
                 .await?;
         }
         running.enter(Phase::Running);
-        Ok((id, cluster.count_to_delete(&snapshot, id, rows).await?))
+        Ok((id, cluster.count_to_delete(&snapshot, id, rows).await?, is_exact))
     }
 
     async fn list_combinations(

@@ -12,10 +12,6 @@ impl TableEntry {
     fn all_times(&self) -> TimeSet {
         self.all_windows().map(|it| it.time).collect()
     }
-
-    pub(super) fn trashed_times(&self) -> TimeSet {
-        self.trash.expiries().map(|it| it.0).collect()
-    }
 }
 
 impl Catalog {

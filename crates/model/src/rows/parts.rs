@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{EncodedRows, Rows};
-use crate::{Attempt, Error, ErrorKind, Result, Sender, TimeRange};
+use crate::{Attempt, Error, ErrorKind, OnConflict, Result, Sender, TimeRange};
 
 /// The most that a write's parts may take as they are encoded. A `COPY` of 64 MiB comes to less.
 pub const MAX_ENCODED_BYTES: usize = 128 << 20;
@@ -38,6 +38,11 @@ impl Parts {
             }
         }
         Ok(smaller)
+    }
+
+    /// For each part, whether it deletes rows.
+    pub fn deletions(&self) -> impl Iterator<Item = bool> {
+        self.iter().map(|it| matches!(it.times_and_rule(), Some((_, OnConflict::DeleteAsRead(_)))))
     }
 
     /// Their encoded size in bytes.
@@ -143,6 +148,12 @@ impl Gathered {
             last: times().max().unwrap_or(-1),
         });
         Ok(())
+    }
+
+    /// Whether any of the rows is a deletion.
+    pub fn deletes(&self) -> bool {
+        self.last.iter().any(|it| matches!(it.on_conflict, OnConflict::DeleteAsRead(_)))
+            || self.earlier.deletions().any(|it| it)
     }
 
     /// Whether one more part might be refused.

@@ -129,7 +129,7 @@ pub(crate) async fn keep_moving_horizons(
         }
         let Ok(now) = client.stamp().await else { continue };
         for (_, partition) in waiting.into_iter().filter(|&(due, _)| due < now) {
-            // It is refused if the partition is in the trash, and otherwise tried again in the next round.
+            // It is refused if the table is in the trash, and otherwise tried again in the next round.
             let nothing = (Deletion::of_nothing(), (now, Content::default()));
             let _ = writer.log_delete(&partition, nothing.0, nothing.1, None, None).await;
         }

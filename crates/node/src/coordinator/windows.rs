@@ -42,13 +42,17 @@ impl Opener {
             move || rows.windows(|time| known.window_of(time)).map(|windows| (windows, rows));
         let (windows, rows) = if is_large { blocking(find).await? } else { find()? };
 
+        let lacks_some = windows.iter().any(|&it| first_gap(&entry, it).is_some());
+        let reaches_trash = lacks_some && !entry.trashed_times().is_empty() && rows.deletes();
+        let reached = |it: Arc<TableEntry>| if reaches_trash { it.with_expired() } else { it };
+        entry = reached(entry);
         let missing =
             Vec::from_iter(windows.iter().copied().filter(|&it| first_gap(&entry, it).is_some()));
         if !missing.is_empty() {
             let weight = rows.rows() + rows.tag_bytes() / TAG_BYTES_PER_ROW;
             let spanned: f64 = windows.iter().map(|&it| entry.in_time_windows(it).min(1.0)).sum();
             let new = Box::pin(self.choose(&entry, &missing, weight as f64 / spanned, now)).await;
-            entry = Box::pin(self.open(table, &missing, &new, stamp)).await?;
+            entry = reached(Box::pin(self.open(table, &missing, &new, stamp)).await?);
             // One that was there at first may have expired meanwhile.
             if windows.iter().any(|&window| first_gap(&entry, window).is_some()) {
                 return Err(window_has_expired());

@@ -87,12 +87,16 @@ impl Writer {
         let catalog = self.catalog.copy.get();
         origin.premise.check_table(&catalog, table, catalog.changed)?;
 
-        let total = rows.rows();
+        let (total, trashed) = (rows.rows(), entry.trashed_times());
         let writes = if total < ENCODE_IN_PLACE_BELOW && rows.earlier.is_empty() {
             encode(&entry, rows, now)?
         } else {
             blocking(move || encode(&entry, rows, now)).await?
         };
+        let has_expired = |it: &Write| trashed.iter().any(|time| time.overlaps(it.partition.time));
+        if writes.iter().any(|it| (it.has_values || !catalog.has_format_17()) && has_expired(it)) {
+            return Err(trefoil_catalog::window_has_expired());
+        }
         if writes.len() > 1 && catalog.has_format_17() {
             self.check_new_keys(&writes, &abandoned).await?;
         }

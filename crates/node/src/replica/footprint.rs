@@ -42,14 +42,14 @@ impl CatalogClient {
 }
 
 fn of_rows(parts: &Parts) -> Option<Footprint> {
-    let mut all = Footprint::default();
+    let mut all = Footprint { deletes: true, ..Footprint::default() };
     for part in parts.iter() {
         let (mut times, rule) = part.times_and_rule()?;
         times.dedup();
         let times = times.into_iter().map(|time| TimeRange { first: time, last: time });
         all.times =
             TimeSet::from_iter(all.times.iter().chain(times)).coarsened(MAX_RANGES, |_| true);
-        all.deletes = matches!(rule, OnConflict::DeleteAsRead(_));
+        all.deletes &= matches!(rule, OnConflict::DeleteAsRead(_));
         if let Some(Expectation::AsRead(stamp)) = rule.expectation() {
             all.read = Some(stamp);
         }

@@ -270,6 +270,15 @@ impl Payload {
         })
     }
 
+    /// Whether a window in the trash takes it.
+    fn only_deletes(&self) -> bool {
+        match self {
+            Self::Rows(_, parts) => !parts.is_empty() && parts.deletions().all(|it| it),
+            Self::Delete(_) => true,
+            Self::Install(_) => false,
+        }
+    }
+
     fn stamps(&self) -> u32 {
         match self {
             Self::Rows(_, parts) => parts.len().max(1) as u32,
@@ -508,6 +517,11 @@ impl Replica {
                 taken += i64::from(payload.stamps());
                 let checked = stamped.clone().and_then(|(term, first)| {
                     payload.check(catalog)?;
+                    let now = catalog.copy.get();
+                    let takes_it = |it: &Arc<_>| !now.is_in_trash(it) || payload.only_deletes();
+                    if !now.partition(partition.key()).is_some_and(takes_it) {
+                        return Err(LeaderError::Refused(window_has_expired()));
+                    }
                     if let Some(premise) = &premise {
                         let holds = premise.check(&catalog.copy.get(), partition.table, first);
                         holds.map_err(LeaderError::Refused)?;
@@ -560,9 +574,10 @@ impl Replica {
             if catalog.tables.get(&table).is_none_or(|table| table.dropped.is_some()) {
                 return Err(LeaderError::Refused(table_was_dropped()));
             }
-            let partition = catalog.partition(key).filter(|it| !catalog.is_in_trash(it));
-            let partition =
-                partition.ok_or_else(window_has_expired).map_err(LeaderError::Refused)?;
+            let partition = catalog
+                .partition(key)
+                .ok_or_else(window_has_expired)
+                .map_err(LeaderError::Refused)?;
             if partition.was_open_at(first) {
                 let Some(closed) = catalog.to_reopen(table, times, first) else {
                     return Ok((term, first));

@@ -53,8 +53,12 @@ pub(super) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
 async fn tidy(local: Arc<LocalReplicas>, partition: PartitionId, fence: Fence) -> Result<()> {
     // A replica that is out of service has nothing to tidy.
     let Ok(replica) = local.replica(partition).await else { return Ok(()) };
-    if replica.view(Some(fence), CATCH_UP_PATIENCE).await.is_err() {
-        return Ok(());
+    if let Err(error) = replica.view(Some(fence), CATCH_UP_PATIENCE).await {
+        let serves = local
+            .replica(partition)
+            .await
+            .is_ok_and(|it| Arc::ptr_eq(&it, &replica) && it.progress.borrow().setback.is_none());
+        return if serves { Err(error) } else { Ok(()) };
     }
     replica.flush(&local.context.flushes).await?;
     replica.come_to_rest().await;

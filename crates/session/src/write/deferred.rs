@@ -13,16 +13,17 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
-use trefoil_catalog::{Change, TrashKey, table_was_dropped};
+use trefoil_catalog::table_was_dropped;
 use trefoil_cluster::{Cluster, Counted, Recency, Snapshot, recency};
 use trefoil_model::{
     Deletion, EncodedRows, Error, ErrorKind, Expectation, Gathered, OnConflict, PART_BYTES, Result,
-    Rows, Sender, Stamp, Table, TableId, TableKind, TimeRange,
+    Rows, Sender, Stamp, Table, TableId, TableKind,
 };
 use trefoil_sql::off_the_reactor;
 
 use super::{Budget, Progress, collisions};
 use crate::effects::{Effect, Moment};
+use crate::modification::expired;
 
 /// With one more batch, a table's changes must still fit in one write.
 const MOST_BYTES: usize = 48 << 20;
@@ -48,8 +49,8 @@ struct Waiting {
     /// A deletion of too many rows to list their keys. It comes before the steps, and is a write of its own.
     series: Option<(Moment, Counted)>,
     steps: Vec<Step>,
-    /// Expired windows that a deletion covers.
-    trash: Vec<(Moment, TrashKey)>,
+    /// The deletions of whole series that have yet to reach its expired windows.
+    trash: Vec<(Moment, Arc<Deletion>)>,
     bytes: usize,
     deleted: HashMap<KeyHash, Moment>,
     /// Only if the table refuses a key that it has.
@@ -151,36 +152,38 @@ impl Deferred {
         })
     }
 
-    /// Purges the expired windows that a deletion covers, now or once it is saved. A longer retention would bring them back.
-    pub async fn purge_within(
+    /// Has a deletion of whole series reach the table's expired windows, now or once it is saved.
+    pub async fn delete_expired(
         &self,
         (table, seen): (TableId, Stamp),
-        rows: &Deletion,
+        rows: Arc<Deletion>,
         waits: bool,
     ) -> Result<()> {
-        let covers = |it: TimeRange| rows.time.contains(it.first) && rows.time.contains(it.last);
-        let mut trash = self.cluster.catalog().trash();
-        trash.retain(|it| it.entry.id == table && it.window.iter().any(|it| covers(it.time)));
-        let keys = trash.iter().map(|it| it.key());
-        match waits {
-            _ if trash.is_empty() || !rows.tags.is_empty() || !rows.listed.is_empty() => Ok(()),
-            true => self.change((table, seen), |waiting, now| {
-                waiting.trash.extend(keys.map(|it| (now, it)));
-                Ok(())
-            }),
-            false => {
-                let keys = Vec::from_iter(keys);
-                self.purge(keys).await
-            }
+        let trashed = expired::times(&self.cluster.catalog(), table);
+        if trashed.intersect(&rows.time.into()).is_empty() {
+            return Ok(());
+        } else if !waits {
+            let deleted = expired::delete_series(&*self.cluster, table, &rows);
+            return self.in_doubt_during(table, None, deleted).await;
         }
+        self.change((table, seen), |waiting, now| {
+            waiting.trash.push((now, rows));
+            Ok(())
+        })
     }
 
-    async fn purge(&self, keys: Vec<TrashKey>) -> Result<()> {
-        self.cluster.change(Change::Purge(keys)).await.map_err(|error| {
-            let message =
-                format!("{error}; the rows are deleted, but expired ones may be in the trash");
-            ErrorKind::OutcomeUnknown.error(message).with_hint("Run PURGE TRASH OF the table.")
-        })
+    /// Runs the last step of a deletion, which says whether it found rows. If it is cancelled, the others are gone already.
+    pub async fn in_doubt_during(
+        &self,
+        table: TableId,
+        at: Option<Moment>,
+        step: impl Future<Output = Result<bool>>,
+    ) -> Result<()> {
+        let at = at.unwrap_or_else(|| self.progress.lock().effects.now);
+        self.progress.lock().in_doubt = vec![(Effect::Deleted(table), at)];
+        let outcome = step.await;
+        self.progress.lock().end_doubt(outcome != Ok(false));
+        outcome.map(drop)
     }
 
     /// Keeps a batch of a statement whose snapshot is `seen`.
@@ -280,8 +283,11 @@ impl Deferred {
             })?;
         }
         let saved = self.tables.lock().remove(&table);
-        let trash = Vec::from_iter(saved.into_iter().flat_map(|it| it.trash).map(|it| it.1));
-        if trash.is_empty() { Ok(()) } else { self.purge(trash).await }
+        for (at, rows) in saved.map(|it| it.trash).unwrap_or_default() {
+            let deleted = expired::delete_series(&*self.cluster, table, &rows);
+            self.in_doubt_during(table, Some(at), deleted).await?;
+        }
+        Ok(())
     }
 
     /// Deletes whole series at once, for the statement of this moment.
