@@ -48,7 +48,7 @@ pub struct Difference {
 
 impl FormerDeclaration {
     pub(crate) fn whole(declaration: &Declaration) -> Self {
-        let Declaration { schema, kind, materialized, columns, comment, rights } =
+        let Declaration { schema, kind, materialized, columns, comment, rights, key_name: _ } =
             declaration.clone();
         let whole = Whole { kind, materialized, columns, comment, rights };
         match schema {
@@ -113,7 +113,15 @@ impl FormerDeclaration {
             }
         };
         let Whole { kind, materialized, columns, comment, rights } = whole;
-        Declaration { schema, kind, materialized, columns, comment, rights }
+        Declaration {
+            schema,
+            kind,
+            materialized,
+            columns,
+            comment,
+            rights,
+            key_name: next.key_name,
+        }
     }
 }
 

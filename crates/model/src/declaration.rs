@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::declaration_format::StoredDeclaration;
 use crate::table::MAX_WINDOW;
 use crate::{
     Column, ColumnType, DateOrder, ErrorKind, Result, Table, TableDefinition, cut_name, find_named,
@@ -25,6 +26,7 @@ const WRITER: &str = "trefoil_writer";
 
 /// The default declares nothing: the table is in `public`, and is just what is stored.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredDeclaration", into = "StoredDeclaration")]
 pub struct Declaration {
     /// Its schema, unless that is `public`. The table's name then begins with this and a dot.
     pub schema: Option<String>,
@@ -38,6 +40,8 @@ pub struct Declaration {
     pub comment: Option<String>,
     /// Its grants and row policies.
     pub rights: Arc<crate::Rights>,
+    /// What `CONSTRAINT` called its primary key. It never changes. Since format 17.
+    pub key_name: Option<String>,
 }
 
 /// What tells a table's rows apart.

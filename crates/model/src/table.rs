@@ -323,6 +323,9 @@ impl Table {
     /// The name that SQL knows its primary key by.
     pub fn key_name(&self) -> String {
         const SUFFIX: &str = "_pkey";
+        if let Some(given) = &self.declaration.key_name {
+            return given.clone();
+        }
         let name = self.own_name();
         [&name[..name.floor_char_boundary(crate::NAME_BYTES - SUFFIX.len())], SUFFIX].concat()
     }

@@ -104,7 +104,7 @@ pub(crate) enum Body {
     LenientBatch(BatchBody),
     /// Stands for the signature that takes these types instead.
     Widened(&'static [Type]),
-    /// A comparison, which the query engine does by itself.
+    /// A comparison or an aggregate, which the query engine does by itself.
     Comparison,
 }
 

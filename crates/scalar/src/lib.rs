@@ -19,7 +19,9 @@ mod value;
 pub use column::{Argument, convert, key, numerics_as_doubles, to_array};
 pub use evaluator::Evaluator;
 pub use function::{Function, Parameter};
-pub use functions::{all, assign, cast, cast_target, is_in_postgres, named, quote_name};
+pub use functions::{
+    aggregates, all, assign, cast, cast_target, is_in_postgres, named, quote_name,
+};
 pub use number::{Numeric, Rounding};
 pub use resolve::{Call, common_type, resolve};
 pub use time::{Interval, TimeStyle, Zone};

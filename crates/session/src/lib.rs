@@ -384,7 +384,8 @@ impl Session {
                 (engine.prepare(query, declared, settings).await?.parameters, None)
             }
             Command::Define(it) if let Some(query) = it.query() => {
-                (engine.prepare(query, declared, settings).await?.parameters, None)
+                let schema = it.function().map(|it| definitions::policy_answer(it).schema);
+                (engine.prepare(query, declared, settings).await?.parameters, schema)
             }
             Command::Define(it) if let Some(function) = it.function() => {
                 (as_declared(), Some(definitions::policy_answer(function).schema))

@@ -53,9 +53,12 @@ pub(super) fn around_barriers(plan: LogicalPlan, push_down: Inner) -> Rewritten 
             continue;
         };
         // A condition on a view's own buckets must still choose the partitions.
-        let is_time = |column: &Column| matches!(input.schema().data_type(column), Ok(DataType::Timestamp(..)));
+        let is_time = |column: &Column| {
+            matches!(input.schema().data_type(column), Ok(DataType::Timestamp(..)))
+        };
         let may_pass = |it: &&_| {
-            !can_fail(it) || barrier.name() == INNER && Expr::column_refs(it).iter().all(|it| is_time(it))
+            !can_fail(it)
+                || barrier.name() == INNER && Expr::column_refs(it).iter().all(|it| is_time(it))
         };
         let (passing, held): (Vec<&Expr>, _) = conditions.into_iter().partition(may_pass);
         if passing.is_empty() {

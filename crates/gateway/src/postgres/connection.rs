@@ -174,6 +174,7 @@ impl<'a> Connection<'a> {
             }
             Request::Bind(bind) => {
                 let (name, prepared) = (bind.portal, self.statements.get(bind.statement)?.clone());
+                let prepared = prepared.fitting(&self.session, &bind).await;
                 self.portals
                     .insert(name, Portal::new(prepared, bind, self.session.time_style())?)?;
                 if !name.is_empty() {

@@ -83,6 +83,31 @@ impl Prepared {
         })
     }
 
+    /// The statement to bind some values to. An untyped argument of `time_bucket` is taken for an origin, and only its
+    /// value can show it to be a zone, as that of a literal does. Where only a time will do, that still fails.
+    pub async fn fitting(self: Arc<Self>, session: &Session, bind: &Bind<'_>) -> Arc<Self> {
+        let is_zone = |&at: &usize| {
+            let text = || str::from_utf8((*bind.parameters.get(at)?)?).ok();
+            self.parameters[at] == Type::TIMESTAMPTZ
+                && self.given.get(at).is_none_or(Option::is_none)
+                && !self.is_for_a_column(at)
+                && text().is_some_and(|it| {
+                    !it.starts_with(char::is_numeric) && trefoil_scalar::Zone::named(it).is_ok()
+                })
+        };
+        let zones = Vec::from_iter((0..self.parameters.len()).filter(is_zone));
+        let Some(statement) = self.statement.as_ref().filter(|_| !zones.is_empty()) else {
+            return self;
+        };
+        let mut given = self.given.clone();
+        given.resize(self.parameters.len(), None);
+        zones.into_iter().for_each(|at| given[at] = Some(Type::TEXT));
+        match Box::pin(Self::of(session, statement.clone(), given, Origin::default())).await {
+            Ok(other) if other.signature.schema == self.signature.schema => other.into(),
+            _ => self,
+        }
+    }
+
     /// The type that an argument of `EXECUTE` is converted to, and whether that is just a column's.
     pub fn target(&self, at: usize) -> (trefoil_scalar::Type, bool) {
         let ty = types::arrow(&self.parameters[at]).as_ref().and_then(trefoil_scalar::Type::of);

@@ -2,6 +2,7 @@
 
 mod descriptions;
 mod information_schema;
+mod operators;
 pub(crate) mod procedures;
 mod relations;
 mod rights;
@@ -70,6 +71,9 @@ pub(crate) fn rows(relation: &Relation, catalog: &Catalog) -> Vec<Row> {
         "pg_depend" => descriptions::pg_depend,
         "pg_stat_activity" => descriptions::pg_stat_activity,
         "pg_proc" => procedures::pg_proc,
+        "pg_operator" => operators::pg_operator,
+        "pg_cast" => operators::pg_cast,
+        "pg_aggregate" => procedures::pg_aggregate,
         "pg_type" => server::pg_type,
         "pg_namespace" => server::pg_namespace,
         "pg_database" => server::pg_database,

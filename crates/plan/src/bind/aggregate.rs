@@ -14,62 +14,10 @@ use trefoil_model::{ErrorKind, WHOLE_NUMBER};
 use super::expression::{Call, positional, without_brackets};
 use super::{Binder, error, is_constant, refusal};
 
-/// Every aggregate that a query can call, by its number of arguments, with those of `WITHIN GROUP`.
-const AGGREGATES: [&[&str]; 2] = [
-    &[
-        "any_value",
-        "approx_distinct",
-        "approx_median",
-        "array_agg",
-        "avg",
-        "bit_and",
-        "bit_or",
-        "bit_xor",
-        "bool_and",
-        "bool_or",
-        "count",
-        "every",
-        "first_value",
-        "last_value",
-        "max",
-        "median",
-        "min",
-        "mode",
-        "stddev",
-        "stddev_pop",
-        "stddev_samp",
-        "sum",
-        "var_pop",
-        "var_samp",
-        "variance",
-    ],
-    &[
-        "approx_percentile_cont",
-        "corr",
-        "covar_pop",
-        "covar_samp",
-        "first",
-        "last",
-        "nth_value",
-        "percentile_cont",
-        "percentile_disc",
-        "regr_avgx",
-        "regr_avgy",
-        "regr_count",
-        "regr_intercept",
-        "regr_r2",
-        "regr_slope",
-        "regr_sxx",
-        "regr_sxy",
-        "regr_syy",
-        "string_agg",
-    ],
-];
-
 const PERCENTILES: [&str; 3] = ["percentile_cont", "percentile_disc", "approx_percentile_cont"];
 
 fn arity(name: &str) -> Option<usize> {
-    AGGREGATES.iter().position(|names| names.contains(&name)).map(|at| at + 1)
+    trefoil_scalar::aggregates().find(|it| it.name == name).map(|it| it.parameters.len())
 }
 
 pub(super) fn is_aggregate(name: &str) -> bool {

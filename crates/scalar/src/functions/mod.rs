@@ -3,6 +3,7 @@
 //! A signature is written with the types' short names. `T`, `T[]` and `any` are explained at
 //! [`Parameter`](crate::Parameter).
 
+mod aggregates;
 mod arithmetic;
 mod arrays;
 mod casts;
@@ -15,6 +16,7 @@ mod times;
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
+pub use aggregates::aggregates;
 pub use casts::{assign, cast, cast_target};
 pub use strings::quote_name;
 

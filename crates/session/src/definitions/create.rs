@@ -61,8 +61,17 @@ impl Session {
 
     pub(crate) async fn create_table(&mut self, name: &TableName, table: &Table) -> Result<()> {
         self.check_writable()?;
-        let name = self.free_name(&self.fresh_snapshot().await?, name)?;
+        let snapshot @ Snapshot { catalog, stamp } = &self.fresh_snapshot().await?;
+        let name = self.free_name(snapshot, name)?;
         let mut table = table.moved(schema_of(&name), &name);
+        // Clients find a key by its name, so one that is taken gives way to the usual one.
+        let is_taken = |key: &str| {
+            let all = catalog.tables_at(*stamp).map(|it| &it.table);
+            let mut beside = all.filter(|it| it.schema() == schema_of(&name));
+            key == &*name || beside.any(|it| it.own_name() == key || it.key_name() == key)
+        };
+        let key_name = &mut std::sync::Arc::make_mut(&mut table.declaration).key_name;
+        key_name.take_if(|it| !catalog.has_format_17() || is_taken(it));
         for (at, column) in table.declared().into_iter().filter(|it| it.1.default.is_some()) {
             let default = self.fixed_default(&column).await?;
             table = table.edited(&Edit::Column(at, ColumnEdit::Default(default)))?;

@@ -79,10 +79,16 @@ impl Session {
                 Filler::new(&self.engine, &self.loads, id).fill_now(time).await?;
             }
             Materialization::Policy { function, retention, if_not_exists } => {
+                let mut keeps = false;
+                if let Some(query) = if_not_exists {
+                    let answer =
+                        self.engine.run(query, parameters, &self.variables.settings).await?;
+                    keeps = rows_of(answer).await? == [[ScalarValue::from(true)]];
+                }
                 match *retention {
                     None => _ = aggregate(self)?,
-                    _ if *if_not_exists
-                        && self.find_as(snapshot, name, None)?.table.retention.is_some() => {}
+                    _ if keeps && self.find_as(snapshot, name, None)?.table.retention.is_some() => {
+                    }
                     retention => {
                         let id = self.find_as(snapshot, name, None)?.id;
                         let options = TableChanges { retention, ..TableChanges::default() };

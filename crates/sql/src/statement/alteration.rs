@@ -53,9 +53,10 @@ pub(super) fn parse(lexer: &mut Lexer) -> Result<Alteration> {
 
 /// The rows that exist are not rewritten, so they have null in it.
 fn added_column(lexer: &mut Lexer) -> Result<Declared> {
-    let (mut columns, mut key) = Default::default();
-    definition::element(lexer, &mut columns, &mut key)?;
-    let is_plain = |it: &Declared| key.is_empty() && !it.not_null && it.default.is_none();
+    let (mut columns, mut table) = Default::default();
+    definition::element(lexer, &mut columns, &mut table)?;
+    let is_plain =
+        |it: &Declared| table.primary_key.is_empty() && !it.not_null && it.default.is_none();
     columns.pop().filter(is_plain).ok_or_else(|| {
         unsupported("adding a column with a default, NOT NULL or PRIMARY KEY")
             .with_hint("Add it without. Then ALTER COLUMN ... SET DEFAULT, and UPDATE the rows.")

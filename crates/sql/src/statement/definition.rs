@@ -20,7 +20,7 @@ const MAX_DEFAULT_BYTES: usize = 1024;
 pub(super) fn table(lexer: &mut Lexer, name: &str) -> Result<Table> {
     let mut definition = TableDefinition { name: cut_name(name).into(), ..Default::default() };
     let mut columns = Vec::new();
-    lexer.group(|lexer| element(lexer, &mut columns, &mut definition.primary_key))?;
+    lexer.group(|lexer| element(lexer, &mut columns, &mut definition))?;
     options(lexer, &mut definition)?;
     let table = Table::new(definition.with_declared(columns)?)?;
     match table.converted(table.time) {
@@ -72,19 +72,19 @@ pub(super) fn shards(value: &str) -> Result<u32> {
 pub(super) fn element(
     lexer: &mut Lexer,
     columns: &mut Vec<Declared>,
-    key: &mut Vec<String>,
+    table: &mut TableDefinition,
 ) -> Result<()> {
-    constraint_name(lexer)?;
+    let constraint = constraint_name(lexer)?;
     if lexer.keywords("primary key") {
-        return primary_key(key, lexer.group(Lexer::name)?);
+        return primary_key(table, constraint, lexer.group(Lexer::name)?);
     }
 
     let name = lexer.name()?;
     let column = columns.push_mut(Declared::new(cut_name(&name), column_type(lexer, &name)?));
     loop {
-        constraint_name(lexer)?;
+        let constraint = constraint_name(lexer)?;
         match lexer.any_of(CONSTRAINTS) {
-            Some("primary key") => primary_key(key, vec![name.clone()])?,
+            Some("primary key") => primary_key(table, constraint, vec![name.clone()])?,
             Some("not null") => column.not_null = true,
             Some("default") => column.default = default(lexer)?,
             Some(_) => {}
@@ -127,21 +127,26 @@ pub(super) fn default(lexer: &mut Lexer) -> Result<Option<String>> {
     }
 }
 
-/// Reads past `CONSTRAINT name`, and fails if the constraint after it is not supported.
-fn constraint_name(lexer: &mut Lexer) -> Result<()> {
-    if lexer.keywords("constraint") {
-        lexer.name()?;
+/// Reads any `CONSTRAINT name`, and fails if the constraint after it is not supported.
+fn constraint_name(lexer: &mut Lexer) -> Result<Option<String>> {
+    let name = lexer.keywords("constraint").then(|| lexer.name()).transpose()?;
+    match lexer.any_of(UNSUPPORTED_CONSTRAINTS) {
+        Some(constraint) => Err(unsupported(&constraint.to_uppercase())),
+        None => Ok(name.map(|it| cut_name(&it).into())),
     }
-    lexer.any_of(UNSUPPORTED_CONSTRAINTS).map_or(Ok(()), |it| Err(unsupported(&it.to_uppercase())))
 }
 
-fn primary_key(key: &mut Vec<String>, names: Vec<String>) -> Result<()> {
-    if !key.is_empty() {
+fn primary_key(
+    table: &mut TableDefinition,
+    name: Option<String>,
+    columns: Vec<String>,
+) -> Result<()> {
+    if !table.primary_key.is_empty() {
         return Err(ErrorKind::InvalidTableDefinition
             .error("a table has only one primary key")
             .with_hint("List its columns together: PRIMARY KEY (time, ...)."));
     }
-    *key = names;
+    (table.primary_key, table.declaration.key_name) = (columns, name);
     Ok(())
 }
 

@@ -49,8 +49,8 @@ pub enum Materialization {
         function: &'static str,
         /// The retention that it sets, if it is about that.
         retention: Option<Option<Duration>>,
-        /// Whether it leaves alone a retention that the table has.
-        if_not_exists: bool,
+        /// A query for whether it leaves alone a retention that the table has.
+        if_not_exists: Option<Query>,
     },
 }
 
@@ -92,7 +92,7 @@ pub(super) fn parse(
             let query = format!("SELECT {} AS first, {} AS last", time(start), time(end));
             (relation(name)?, Materialization::Store(allowance.parse(&query)?))
         }
-        "select" if let Some(function) = policy(lexer) => policy_call(function, lexer)?,
+        "select" if let Some(function) = policy(lexer) => policy_call(function, lexer, allowance)?,
         "alter" => return moot_alteration(lexer),
         _ => return Ok(None),
     };
@@ -173,24 +173,29 @@ fn policy(lexer: &mut Lexer) -> Option<&'static str> {
 }
 
 /// Reads the arguments of such a function. Those that are passed over only say when TimescaleDB runs its job.
-fn policy_call(function: &'static str, lexer: &mut Lexer) -> Result<(TableName, Materialization)> {
+fn policy_call(
+    function: &'static str,
+    lexer: &mut Lexer,
+    allowance: &mut Allowance,
+) -> Result<(TableName, Materialization)> {
     let (name, retention, if_not_exists) = match function {
         "add_retention_policy" => {
             let optional = ["if_not_exists", "schedule_interval", "initial_start", "timezone"];
             let ([name, after], [keeps, ..]) =
                 arguments(lexer, ["relation", "drop_after"], optional)?;
             let retention = literal::duration(&constant(after, "interval")?, "s")?;
-            (name, Some(Some(retention)), keeps.map_or(Ok(false), truth)?)
+            let keeps = keeps.map(|it| allowance.parse(&format!("SELECT CAST(({it}) AS boolean)")));
+            (name, Some(Some(retention)), keeps.transpose()?)
         }
         "remove_retention_policy" => {
-            (arguments(lexer, ["relation"], ["if_exists"])?.0[0], Some(None), false)
+            (arguments(lexer, ["relation"], ["if_exists"])?.0[0], Some(None), None)
         }
         "add_continuous_aggregate_policy" => {
-            (arguments(lexer, ["continuous_aggregate"], OF_REFRESHES)?.0[0], None, false)
+            (arguments(lexer, ["continuous_aggregate"], OF_REFRESHES)?.0[0], None, None)
         }
         _ => {
             let optional = ["if_not_exists", "if_exists"];
-            (arguments(lexer, ["continuous_aggregate"], optional)?.0[0], None, false)
+            (arguments(lexer, ["continuous_aggregate"], optional)?.0[0], None, None)
         }
     };
     Ok((relation(name)?, Materialization::Policy { function, retention, if_not_exists }))
@@ -222,20 +227,6 @@ fn arguments<'a, const N: usize, const M: usize>(
         return Err(ErrorKind::UndefinedFunction.error(format!("argument {name} is missing")));
     }
     Ok((from_fn(|at| texts[at].unwrap_or_default()), from_fn(|at| texts[N + at])))
-}
-
-/// `true` or `false`, perhaps in quotes.
-fn truth(argument: &str) -> Result<bool> {
-    let lexer = &mut Lexer::new(argument);
-    let truth = match lexer.any_of(&["true", "false"]) {
-        Some(word) => word == "true",
-        None if matches!(lexer.peek()?, Token::Text(_)) => literal::boolean(&lexer.value()?)?,
-        None => return Err(lexer.expected("true or false")),
-    };
-    if lexer.operator(&[("::", ())]).is_some() {
-        lexer.any_of(&["boolean", "bool"]);
-    }
-    lexer.expect_end().map(|()| truth)
 }
 
 /// The text of a literal, which may be marked as of a type.

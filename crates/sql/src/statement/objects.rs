@@ -103,7 +103,12 @@ impl Definition {
     pub fn query(&self) -> Option<&Query> {
         match self {
             Self::CreateTableAs { query, .. }
-            | Self::Materialize { action: Materialization::Store(query), .. } => Some(query),
+            | Self::Materialize {
+                action:
+                    Materialization::Store(query)
+                    | Materialization::Policy { if_not_exists: Some(query), .. },
+                ..
+            } => Some(query),
             _ => None,
         }
     }
@@ -122,7 +127,12 @@ impl Definition {
     pub(super) fn with_query(&self, other: Query) -> Self {
         let mut changed = self.clone();
         if let Self::CreateTableAs { query, .. }
-        | Self::Materialize { action: Materialization::Store(query), .. } = &mut changed
+        | Self::Materialize {
+            action:
+                Materialization::Store(query)
+                | Materialization::Policy { if_not_exists: Some(query), .. },
+            ..
+        } = &mut changed
         {
             *query = other;
         }

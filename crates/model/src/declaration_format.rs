@@ -1,0 +1,56 @@
+//! How declarations are stored. What format 17 has added is in variants that format 15 lacks, and never gets.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Declaration, Declared, Materialized, Rights, TableKind, View};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StoredDeclaration {
+    schema: Option<String>,
+    kind: Kind,
+    materialized: Option<Materialized>,
+    columns: BTreeMap<usize, Option<Declared>>,
+    comment: Option<String>,
+    rights: Arc<Rights>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Kind {
+    Readings,
+    Keyed,
+    Keyless,
+    View(View),
+    ReadingsWithKeyName(String),
+    KeyedWithKeyName(String),
+}
+
+impl From<Declaration> for StoredDeclaration {
+    fn from(whole: Declaration) -> Self {
+        let Declaration { schema, kind, materialized, columns, comment, rights, key_name } = whole;
+        let kind = match kind {
+            TableKind::Readings => key_name.map_or(Kind::Readings, Kind::ReadingsWithKeyName),
+            TableKind::Keyed => key_name.map_or(Kind::Keyed, Kind::KeyedWithKeyName),
+            TableKind::Keyless => Kind::Keyless,
+            TableKind::View(view) => Kind::View(view),
+        };
+        Self { schema, kind, materialized, columns, comment, rights }
+    }
+}
+
+impl From<StoredDeclaration> for Declaration {
+    fn from(stored: StoredDeclaration) -> Self {
+        let StoredDeclaration { schema, kind, materialized, columns, comment, rights } = stored;
+        let (kind, key_name) = match kind {
+            Kind::Readings => (TableKind::Readings, None),
+            Kind::Keyed => (TableKind::Keyed, None),
+            Kind::Keyless => (TableKind::Keyless, None),
+            Kind::View(view) => (TableKind::View(view), None),
+            Kind::ReadingsWithKeyName(name) => (TableKind::Readings, Some(name)),
+            Kind::KeyedWithKeyName(name) => (TableKind::Keyed, Some(name)),
+        };
+        Self { schema, kind, materialized, columns, comment, rights, key_name }
+    }
+}
