@@ -122,6 +122,10 @@ pub enum Change {
     Redefine(Vec<crate::Redefinition>),
     /// Changes which buckets a continuous aggregate holds.
     Upkeep(crate::Upkeep),
+    /// Makes a change that [counts on](crate::Filling) these writes. Since format 17.
+    Filled(crate::LastWrites, Box<Change>),
+    /// Gives up what a restore has left these partitions short of. Since format 17.
+    GiveUpFillings(Vec<PartitionId>),
 }
 
 /// A node that asks to be in the cluster.
@@ -215,6 +219,11 @@ impl Catalog {
             Change::Audit(events) => events.iter().for_each(|it| self.audit.record(it.clone())),
             Change::Expire => self.expire(stamp),
             Change::Upkeep(step) => self.keep_up(stamp, step),
+            Change::Filled(writes, change) => {
+                self.make(stamp, change)?;
+                self.note_fillings(stamp, writes);
+            }
+            Change::GiveUpFillings(partitions) => self.give_up_fillings(partitions),
             Change::Recover => self.note_recovery(stamp),
             Change::Restore(request, step) => {
                 self.if_it_fits(|catalog| catalog.restore(stamp, *request, step))?;

@@ -15,6 +15,7 @@ mod epoch;
 #[cfg(test)]
 mod example;
 mod expectation;
+mod fillings;
 mod fork;
 mod former;
 mod layouts;
@@ -50,6 +51,7 @@ pub use cluster_id::ClusterId;
 pub use coverage::Coverage;
 pub use epoch::{Basis, Epoch};
 pub use expectation::Expected;
+pub use fillings::{Filling, LastWrites};
 pub use former::FormerDeclaration;
 pub use lineage::Lineage;
 pub use placement::{DiskReport, Health, REPLICAS, ShardPlan, check_zone, place};

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use trefoil_model::{Stamp, TableId, View};
 
 use crate::aggregates::Restored;
+use crate::fillings::Fillings;
 use crate::reunion::by_name;
 use crate::{Catalog, Redefinition, TableEntry};
 
@@ -26,6 +27,8 @@ pub struct Lineage {
     pub(crate) ties: BTreeMap<usize, TableId>,
     /// If it has come from a backup, which any table may. Since format 17.
     pub(crate) restored: Option<Restored>,
+    /// The rows that it was filled with, which any table may have.
+    pub(crate) fillings: Fillings,
 }
 
 /// The first two are an `Option`, as format 15 has it.
@@ -34,6 +37,7 @@ enum Stored {
     First,
     CopyOf(TableId),
     Traced(Option<TableId>, BTreeSet<TableId>, BTreeMap<usize, TableId>, Option<Restored>),
+    Filled(Fillings, Box<Stored>),
 }
 
 impl From<Stored> for Lineage {
@@ -42,18 +46,20 @@ impl From<Stored> for Lineage {
             Stored::First => Self::default(),
             Stored::CopyOf(first) => Self { copy_of: Some(first), ..Self::default() },
             Stored::Traced(copy_of, origins, ties, restored) => {
-                Self { copy_of, origins, ties, restored }
+                Self { copy_of, origins, ties, restored, ..Self::default() }
             }
+            Stored::Filled(fillings, rest) => Self { fillings, ..Self::from(*rest) },
         }
     }
 }
 
 impl From<Lineage> for Stored {
-    fn from(Lineage { copy_of, origins, ties, restored }: Lineage) -> Self {
-        match origins.is_empty() && ties.is_empty() && restored.is_none() {
+    fn from(Lineage { copy_of, origins, ties, restored, fillings }: Lineage) -> Self {
+        let rest = match origins.is_empty() && ties.is_empty() && restored.is_none() {
             true => copy_of.map_or(Self::First, Self::CopyOf),
             false => Self::Traced(copy_of, origins, ties, restored),
-        }
+        };
+        if fillings == Fillings::default() { rest } else { Self::Filled(fillings, rest.into()) }
     }
 }
 

@@ -30,7 +30,7 @@ impl Change {
     /// Whether it can give a table a name, or begins the record of what names lead to.
     pub(crate) fn may_name(&self) -> bool {
         match self {
-            Self::Once(_, change) => change.may_name(),
+            Self::Once(_, change) | Self::Filled(_, change) => change.may_name(),
             Self::Together(changes) => changes.iter().any(Self::may_name),
             Self::CreateTable { .. } | Self::Redefine(_) | Self::RestoreTable { .. } => true,
             Self::SetFormat { .. } => true,

@@ -212,6 +212,16 @@ mod tests {
         }
     }
 
+    /// A known issue: the copy cannot know how far the ids have leapt since.
+    #[test]
+    #[should_panic(expected = "the ids have fallen")]
+    fn ids_rise_through_a_restore_of_a_copy_from_before_power_cuts() {
+        let copy = of_three_voters();
+        let last = (0..40).fold(copy.clone(), |it, reboot| lapsed(&it, 1500, &[1, 2], reboot));
+        let after = restored(&copy, 0, 1900).snapshot_id(at(2000));
+        assert!(after > last.snapshot_id(at(1600)), "the ids have fallen");
+    }
+
     #[test]
     fn one_power_cut_raises_the_barrier_once_and_a_later_reboot_again() {
         let first = lapsed(&of_three_voters(), 1500, &[1, 2, 3], 7);

@@ -214,6 +214,7 @@ impl Catalog {
         for entry in outline.tables.values_mut().map(Arc::make_mut) {
             entry.windows.clear();
             entry.trash.windows.clear();
+            entry.lineage.fillings = Default::default();
         }
         outline
     }

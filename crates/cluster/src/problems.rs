@@ -37,6 +37,7 @@ fn problems(catalog: &Catalog, reports: &[(NodeId, Result<NodeReport>)]) -> Vec<
         problems.push(Severity::Warning.problem("upgrade_unfinished", unfinished.to_owned()));
     }
     problems.extend(catalog.aggregate_problems());
+    problems.extend(catalog.filling_problems());
     problems.extend(catalog.usage().problem());
     problems.sort_by_key(|problem| problem.severity);
     problems

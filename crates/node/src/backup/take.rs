@@ -156,7 +156,9 @@ impl Job<'_> {
         };
         let Snapshot { stamp, catalog } = &snapshot;
         let entries: Vec<_> = catalog.tables_at(*stamp).map(|entry| entry.as_of(*stamp)).collect();
-        entries.iter().try_for_each(|entry| entry.check_readable(*stamp))?;
+        entries
+            .iter()
+            .try_for_each(|entry| entry.check_readable(*stamp).and(entry.check_whole()))?;
         let mut wanted = Vec::new();
         for entry in &entries {
             wanted.extend(self.wanted(entry, *stamp, (&start, &earlier), full));

@@ -55,12 +55,13 @@ impl Command {
 
 /// The change in an entry, if somebody asked for it and the cluster would not make it again by itself.
 pub(crate) fn requested_change(entry: &Entry) -> Option<Change> {
-    let (Command::Change(_, Change::Once(request, change))
-    | Command::Change12(_, Change::Once(request, change))) =
+    let (Command::Change(_, change) | Command::Change12(_, change)) =
         postcard::from_bytes(&entry.data).ok()?
     else {
         return None;
     };
+    let change = if let Change::Filled(_, change) = change { *change } else { change };
+    let Change::Once(request, change) = change else { return None };
     let has_subject = request.subjects != Default::default()
         || matches!(*change, Change::CreateTable { .. } | Change::Together(_));
     has_subject.then_some(*change)

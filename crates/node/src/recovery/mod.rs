@@ -15,6 +15,7 @@
 //! that is cut short is taken up again. Restarting leaves no cache, connection or request from before.
 
 mod adopt;
+mod fillings;
 mod partitions;
 mod party;
 mod permit;
@@ -23,6 +24,7 @@ mod sides;
 mod survey;
 mod waiting;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,9 +32,9 @@ use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Mutex, watch};
 use tokio::time::timeout;
-use trefoil_catalog::{Applicant, Basis, Catalog};
+use trefoil_catalog::{Applicant, Basis, Catalog, Change};
 use trefoil_log::Log;
-use trefoil_model::{Error, ErrorKind, MemberId, NodeId, PartitionId, Result};
+use trefoil_model::{Error, ErrorKind, MemberId, NodeId, PartitionId, Result, Stamp};
 
 pub(crate) use self::adopt::prepare;
 use self::party::{Losses, Party};
@@ -97,6 +99,16 @@ impl Call for Survey {
     type Reply = Result<Holdings>;
     const NAME: &'static str = "survey-disk";
     const TIMEOUT: Duration = Duration::from_secs(300);
+}
+
+/// The same, and asks for each replica's last write too. Since format 17.
+#[derive(Serialize, Deserialize)]
+struct SurveyWithWrites(Addressee);
+
+impl Call for SurveyWithWrites {
+    type Reply = Result<(BTreeMap<PartitionId, Stamp>, Holdings)>;
+    const NAME: &'static str = "survey-disk-with-writes";
+    const TIMEOUT: Duration = Survey::TIMEOUT;
 }
 
 /// Gives a node the plan.
@@ -171,6 +183,10 @@ impl Recovery {
             finish(tokio::spawn(it.coordinate(to, party)))
         });
         handlers.serve(&recovery, |it, Survey(to)| finish(tokio::spawn(it.survey(to))));
+        handlers.serve(&recovery, |it, SurveyWithWrites(to)| async move {
+            let holdings = finish(tokio::spawn(it.survey(to))).await?;
+            Ok((holdings.last_writes.clone(), holdings))
+        });
         handlers.serve(&recovery, |it, Adopt(plan)| finish(tokio::spawn(it.accept(plan))));
         handlers.serve(&recovery, |it, FetchCatalog| async move { it.parts.client.copy.get() });
         handlers.serve(&recovery, |it, FetchPlan(ticket)| async move {
@@ -226,9 +242,12 @@ impl Recovery {
         let has_leader =
             async || timeout(ELECTION_PATIENCE, client.stamp()).await.is_ok_and(|it| it.is_ok());
         if !party.nodes.iter().any(|node| node.is_suspended) && has_leader().await {
-            let (done, stuck) =
+            let (mut done, stuck) =
                 partitions::recover(client, &discovery.peers, &party, is_enough.is_ok()).await?;
-            let Some(stuck) = stuck.first() else { return Ok(done) };
+            let Some(stuck) = stuck.first() else {
+                done.extend(self.give_up_fillings(emptied).await?);
+                return Ok(done);
+            };
             if let Err(error) = is_enough {
                 let (stuck, done) = (stuck.describe(), done.len());
                 return Err(error
@@ -238,6 +257,21 @@ impl Recovery {
             is_enough.map_err(|error| self.explain(error))?;
         }
         self.carry_out(party, &search.catalog).await
+    }
+
+    /// Gives up what an earlier restore has left any of these partitions short of, and says so.
+    async fn give_up_fillings(&self, named: &[PartitionId]) -> Result<Vec<String>> {
+        let catalog = self.parts.client.copy.get();
+        let mut short =
+            Vec::from_iter(catalog.tables.values().flat_map(|it| it.short_partitions()));
+        short.retain(|id| named.contains(id));
+        if !short.is_empty() {
+            self.parts.client.change(Change::GiveUpFillings(short.clone())).await?;
+        }
+        Ok(short
+            .iter()
+            .map(|id| format!("partition {id} answers with the rows that it has"))
+            .collect())
     }
 
     async fn carry_out(&self, party: Party, catalog: &Catalog) -> Result<Vec<String>> {
@@ -271,7 +305,14 @@ impl Recovery {
         if let Stage::Restarting(Some(plan)) = &*self.stage.borrow() {
             return Ok(plan.summary.clone());
         }
-        let survey = async |node: &Introduction| self.ask(node, &Survey(node.into())).await?;
+        let has_format_17 = self.parts.client.copy.get().has_format_17();
+        let survey = async |node: &Introduction| {
+            if !has_format_17 {
+                return self.ask(node, &Survey(node.into())).await?;
+            }
+            let (last_writes, holdings) = self.ask(node, &SurveyWithWrites(node.into())).await??;
+            Ok(Holdings { last_writes, ..holdings })
+        };
         let holdings = try_join_all(party.nodes.iter().map(survey)).await?;
         party.check_is_enough_for(plan::latest_catalog(&holdings))?;
         let id = rand::random();

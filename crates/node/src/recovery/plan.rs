@@ -24,8 +24,8 @@ use trefoil_model::{
 };
 
 use super::party::Losses;
-use super::sides;
 use super::survey::{Holding, Holdings};
+use super::{fillings, sides};
 use crate::replica::holding::Fitness;
 
 /// Several times the catalog's voters, without most of whom an old cluster cannot serve.
@@ -117,6 +117,8 @@ impl Plan {
         }));
         losses.check_has(&catalog, lacking, &details)?;
         let left_out = &left_out((&catalog, &known), all, &holders) | &estranged;
+        catalog.give_up_fillings(&losses.partitions);
+        fillings::check(&mut catalog, all, &holders);
         let basis = all.iter().map(|it| it.basis).max().unwrap_or_default();
         leave_addresses(&mut catalog, basis);
         let written_off = seat(&mut catalog, all, ceiling);
@@ -144,6 +146,7 @@ impl Plan {
             last => format!("partition {id} carries on from node {}, at entry {last}", it.source),
         }));
         summary.extend(recalled);
+        summary.extend(catalog.filling_problems().map(|it| it.message));
         summary.extend(left_out.iter().map(|(node, id)| {
             format!("node {node} sets aside a replica of partition {id}, which may have more rows")
         }));
@@ -194,9 +197,9 @@ fn seat(catalog: &mut Catalog, all: &[Holdings], stamp: Stamp) -> Vec<NodeId> {
     absent.iter().map(|member| member.node).collect()
 }
 
-type Holder<'a> = (NodeId, &'a Holding);
+pub(super) type Holder<'a> = (NodeId, &'a Holding);
 
-type Holders<'a> = BTreeMap<PartitionId, Vec<Holder<'a>>>;
+pub(super) type Holders<'a> = BTreeMap<PartitionId, Vec<Holder<'a>>>;
 
 /// Who holds each of the catalog's partitions, and the tables that have more columns there than the catalog
 /// knows of.
@@ -289,11 +292,11 @@ impl Holding {
     }
 
     /// The end of its log, in the order in which logs are more advanced.
-    fn end(&self) -> (Term, LogIndex) {
+    pub(super) fn end(&self) -> (Term, LogIndex) {
         (self.log.last().term, self.log.last().index)
     }
 
-    fn has_entries(&self) -> bool {
+    pub(super) fn has_entries(&self) -> bool {
         self.log.last().index > LogIndex::default()
     }
 }
@@ -458,6 +461,7 @@ mod tests {
             catalog_log: Outline::default(),
             clock: 0,
             replicas: BTreeMap::new(),
+            last_writes: BTreeMap::new(),
         }
     }
 

@@ -38,6 +38,9 @@ pub(super) struct Holdings {
     /// What its wall clock says.
     pub clock: i64,
     pub replicas: BTreeMap<PartitionId, Holding>,
+    /// The stamp of the last write in each one's store or log. Format 15 does not send these.
+    #[serde(skip)]
+    pub last_writes: BTreeMap<PartitionId, Stamp>,
 }
 
 /// What a node holds of one partition.
@@ -75,6 +78,7 @@ pub(super) async fn take(parts: &Parts, suspension: Suspension) -> Result<Holdin
         catalog_log: Outline::default(),
         clock: voter.times().0,
         replicas: BTreeMap::new(),
+        last_writes: BTreeMap::new(),
     };
     let (log, disk) = (log.clone(), parts.disk.clone());
     blocking(move || {
@@ -131,6 +135,7 @@ impl Holdings {
             }
         }
         self.ceiling = self.ceiling.max(reach.last_write.unwrap_or_default());
+        self.last_writes.extend(reach.last_write.map(|stamp| (id, stamp)));
         let holding = Holding { log: outline, fitness, reaches, rests_on, values: reach.values };
         self.replicas.insert(id, holding);
         Ok(())

@@ -1,0 +1,201 @@
+//! The rows that the catalog counts on: those that a table has as it takes its name, and an aggregate's stored buckets.
+//!
+//! A restore from copies may have a later catalog than it has rows for. So the leader notes each partition's last
+//! write with such a change, and the restore compares. Buckets that it lacks are computed again from the trash. A
+//! table that it cannot make whole answers no query, until an operator gives up the rest.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use trefoil_model::{ErrorKind, PartitionId, Problem, Result, Severity, Stamp, TableId, TimeSet};
+
+use crate::{Catalog, Change, Partition, Phase, TableEntry, Window};
+
+/// What the catalog counts on in one partition.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Filling {
+    /// The stamp of the change since which it does.
+    pub noted: Stamp,
+    /// No write that came before that is stamped above this.
+    pub last_write: Stamp,
+}
+
+/// What it counts on in one table. Since format 17.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Fillings {
+    partitions: Arc<BTreeMap<PartitionId, Filling>>,
+    /// The partitions that a restore has brought back without some of that.
+    short: BTreeSet<PartitionId>,
+}
+
+/// The last write of some partitions of each table.
+pub type LastWrites = BTreeMap<TableId, Vec<(PartitionId, Stamp)>>;
+
+impl Catalog {
+    /// Adds to the `change` that has turned `before` into this the last writes that it counts on.
+    pub fn with_fillings(
+        &self,
+        before: &Self,
+        change: Change,
+        last_write: impl Fn(PartitionId) -> Stamp,
+    ) -> Change {
+        let mut writes = LastWrites::new();
+        for new in self.tables.values().filter(|_| before.has_format_17()) {
+            let Some(old) = before.tables.get(&new.id).filter(|old| !Arc::ptr_eq(old, new)) else {
+                continue;
+            };
+            let times = new.times_counted_on_since(old, self.changed);
+            for partition in new.partitions().filter(|it| overlaps(&times, it)) {
+                let last = last_write(partition.id);
+                let is_unwritten = partition.reopenings == 0
+                    && matches!(partition.phase, Phase::Open { since } if last <= since);
+                if !is_unwritten {
+                    writes.entry(new.id).or_default().push((partition.id, last));
+                }
+            }
+        }
+        if writes.is_empty() { change } else { Change::Filled(writes, change.into()) }
+    }
+
+    pub(crate) fn note_fillings(&mut self, noted: Stamp, writes: &LastWrites) {
+        for (id, writes) in writes {
+            let Some(entry) = self.tables.get_mut(id).map(Arc::make_mut) else { continue };
+            let left = BTreeSet::from_iter(entry.all_partitions().map(|it| it.id));
+            let all = Arc::make_mut(&mut entry.lineage.fillings.partitions);
+            all.retain(|id, _| left.contains(id));
+            all.extend(writes.iter().map(|&(id, last_write)| (id, Filling { noted, last_write })));
+        }
+    }
+
+    /// Deals with the partitions that a restore has found `short` of their fillings, given the catalog of its
+    /// `oldest` copy and the partitions whose rows it has `lost` altogether.
+    pub fn do_without_fillings(
+        &mut self,
+        short: &BTreeSet<PartitionId>,
+        oldest: &Self,
+        lost: &BTreeSet<PartitionId>,
+    ) {
+        for entry in Vec::from_iter(self.tables.values().cloned()) {
+            let mut own =
+                Vec::from_iter(entry.all_partitions().filter(|it| short.contains(&it.id)));
+            if own.is_empty() {
+                continue;
+            }
+            let then = oldest.tables.get(&entry.id);
+            if let Some(aggregate) = entry.table.continuous() {
+                let holdings = &aggregate.holdings;
+                let finals_in =
+                    |windows: TimeSet| holdings.stored_in(&windows).intersect(&holdings.finals());
+                let finals = finals_in(own.iter().map(|it| it.time).collect());
+                // Buckets that were final in the oldest copy are on the disks.
+                let earlier = then.and_then(|it| Some(it.table.continuous()?.holdings.finals()));
+                let mut after = holdings.clone();
+                let raw = aggregate.source.filter(|_| aggregate.is_following);
+                if let Some(raw) = raw.and_then(|id| self.tables.get_mut(&id)).map(Arc::make_mut) {
+                    let back = raw.take_back_windows(oldest.changed, |window| {
+                        window
+                            .partitions
+                            .iter()
+                            .all(|it| overlaps(&finals, it) && !lost.contains(&it.id))
+                    });
+                    after.thaw(self.changed, &holdings.returned(raw.id, &back));
+                }
+                let wrong = after.finals().without(&earlier.unwrap_or_default());
+                own.retain(|it| !finals_in(it.time.into()).intersect(&wrong).is_empty());
+            } else if then.is_some_and(|it| it.restoring.is_none())
+                && self.has_replaced_none(&entry, oldest)
+            {
+                // It has only lost its last writes, as any table may.
+                continue;
+            }
+            if let Some(entry) = self.tables.get_mut(&entry.id).map(Arc::make_mut) {
+                entry.lineage.fillings.short.extend(own.iter().map(|it| it.id));
+            }
+        }
+    }
+
+    fn has_replaced_none(&self, entry: &TableEntry, earlier: &Self) -> bool {
+        let mut all = self.tables.values().chain(earlier.tables.values());
+        all.all(|it| it.id == entry.id || it.table.name != entry.table.name)
+    }
+
+    /// Lets their tables answer with what these partitions have.
+    pub fn give_up_fillings(&mut self, partitions: &[PartitionId]) {
+        for entry in self.tables.values_mut() {
+            if partitions.iter().any(|&id| entry.filling(id).is_some()) {
+                let fillings = &mut Arc::make_mut(entry).lineage.fillings;
+                fillings.short.retain(|id| !partitions.contains(id));
+                Arc::make_mut(&mut fillings.partitions).retain(|id, _| !partitions.contains(id));
+            }
+        }
+    }
+
+    /// A warning for each table that [is not whole](TableEntry::check_whole).
+    pub fn filling_problems(&self) -> impl Iterator<Item = Problem> {
+        self.tables_at(self.changed).filter_map(|it| it.check_whole().err()).map(|error| {
+            let message = format!("{}. {}", error.message, error.hint.unwrap_or_default());
+            Severity::Warning.problem("table_incomplete", message)
+        })
+    }
+}
+
+fn overlaps(times: &TimeSet, partition: &Partition) -> bool {
+    times.iter().any(|it| it.overlaps(partition.time))
+}
+
+impl TableEntry {
+    fn all_partitions(&self) -> impl Iterator<Item = &Arc<Partition>> {
+        self.all_windows().flat_map(|it| &it.partitions)
+    }
+
+    /// What the catalog counts on in one of its partitions.
+    pub fn filling(&self, partition: PartitionId) -> Option<Filling> {
+        self.lineage.fillings.partitions.get(&partition).copied()
+    }
+
+    /// Those of its partitions that a restore has left short of that.
+    pub fn short_partitions(&self) -> Vec<PartitionId> {
+        let short = &self.lineage.fillings.short;
+        let live = self.partitions().take_while(|_| !short.is_empty());
+        live.map(|it| it.id).filter(|id| short.contains(id)).collect()
+    }
+
+    /// Fails if it has any.
+    pub fn check_whole(&self) -> Result<()> {
+        let ids = Vec::from_iter(self.short_partitions().iter().map(ToString::to_string)).join(",");
+        if ids.is_empty() {
+            return Ok(());
+        }
+        let (noun, name) = (self.table.noun(), &self.table.name);
+        Err(ErrorKind::NotPopulated
+            .error(format!(
+                "{noun} \"{name}\" was filled while the disks were being copied, and the copies lack some of that"
+            ))
+            .with_hint(format!(
+                "Make it anew, or drop it and restore an earlier one from the trash. To read what is left, \
+                 give up the rest with `trefoil recover --lost-partitions {ids}`."
+            )))
+    }
+
+    /// The times of the rows that the change at `stamp` has begun to count on.
+    fn times_counted_on_since(&self, old: &Self, stamp: Stamp) -> TimeSet {
+        match (self.table.continuous(), old.table.continuous(), self.name_at(stamp)) {
+            (.., name @ Some(_)) if name != old.name_at(stamp) => TimeSet::all(),
+            (Some(new), Some(old), _) => new.holdings.held().without(&old.holdings.held()),
+            _ => TimeSet::default(),
+        }
+    }
+
+    /// Undoes the expiry of some windows that came after a stamp, for a recovery, which no snapshot outlives.
+    fn take_back_windows(&mut self, after: Stamp, is_wanted: impl Fn(&Window) -> bool) -> TimeSet {
+        let recent = self.trash.expiries().filter(|it| it.1 > after).map(|it| it.0.first);
+        let recent = BTreeSet::from_iter(recent);
+        let back = (self.trash.windows)
+            .extract_if(.., |first, it| recent.contains(first) && is_wanted(&it.window));
+        let back = Vec::from_iter(back.map(|(first, it)| (first, it.window)));
+        let times = back.iter().map(|it| it.1.time).collect();
+        self.windows.extend(back);
+        times
+    }
+}

@@ -1,0 +1,130 @@
+"""A restore from copies shows no part of what was filled between them as if it were the whole."""
+
+import re
+import shutil
+
+import psycopg
+import pytest
+
+from harness import eventually, trefoil, wait_until
+from test_recovery import back_up, restore_all, until_whole
+
+CREATE = "CREATE TABLE next (k int PRIMARY KEY) WITH (shards = {})"
+FILL = "INSERT INTO next SELECT * FROM generate_series(1, 1000)"
+SWAP = "DROP TABLE t; ALTER TABLE next RENAME TO t"
+READINGS = "INSERT INTO r SELECT timestamptz '2020-01-01Z', t, 1 FROM generate_series({}, {}) AS x(t)"
+
+
+def copy_disks(cluster, nodes):
+    for node in nodes:
+        back_up(node)
+        until_whole(cluster)
+
+
+def holders_and_others(cluster, table):
+    cluster.settle()
+    numbers = {replica.node for replica in cluster.replicas(table)}
+    return [[node for node in cluster.nodes if (node.number in numbers) == holds] for holds in (True, False)]
+
+
+def restored(cluster, query):
+    restore_all(cluster)
+    until_whole(cluster)
+    return eventually(lambda: cluster.value(query))
+
+
+def warnings(cluster):
+    return cluster.sql("SELECT message FROM system.problems WHERE kind = 'table_incomplete'")
+
+
+def test_a_swapped_table_that_the_copies_lack_is_refused_and_the_old_one_can_be_restored(up):
+    cluster = up(nodes=4)
+    cluster.sql(f"CREATE TABLE t AS SELECT 1 AS k; {CREATE.format(1)}; INSERT INTO next VALUES (0)")
+    early, late = holders_and_others(cluster, "next")
+    copy_disks(cluster, early)
+    late[0].sql(FILL)
+    late[0].sql(SWAP)
+    copy_disks(cluster, late)
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
+        restored(cluster, "SELECT count(*) FROM t")
+    assert warnings(cluster)
+    cluster.sql("ALTER TABLE t RENAME TO part")
+    cluster.sql("RESTORE TABLE t")
+    assert cluster.value("SELECT count(*) FROM t") == 1
+
+    partitions = re.search(r"--lost-partitions ([\d,]+)", warnings(cluster)[0].message)[1]
+    trefoil("recover", "--lost-partitions", partitions, "--url", cluster.url)
+    assert cluster.value("SELECT count(*) FROM part") == 1 and not warnings(cluster)
+
+
+@pytest.mark.parametrize("nodes", [3, 4])
+def test_a_table_that_was_swapped_between_the_copies_comes_back_whole_if_the_last_has_it(up, nodes):
+    cluster = up(nodes=nodes)
+    cluster.sql("CREATE TABLE t AS SELECT 1 AS k")
+    *early, late = cluster.nodes
+    copy_disks(cluster, early)
+    late.sql(f"{CREATE.format(16)}; {FILL}; {SWAP}")
+    cluster.settle()
+    back_up(late)
+    try:
+        assert restored(cluster, "SELECT count(*) FROM t") == 1000
+    except psycopg.errors.ObjectNotInPrerequisiteState:
+        assert nodes == 4
+
+
+def test_a_table_that_was_only_renamed_between_the_copies_just_loses_its_last_writes(up):
+    cluster = up(nodes=4)
+    cluster.sql(f"{CREATE.format(1)}; INSERT INTO next VALUES (0)")
+    early, late = holders_and_others(cluster, "next")
+    copy_disks(cluster, early)
+    late[0].sql(FILL)
+    late[0].sql("ALTER TABLE next RENAME TO t")
+    copy_disks(cluster, late)
+    assert restored(cluster, "SELECT min(k) FROM t") == 0
+
+
+def test_a_materialized_view_that_the_copies_lack_is_refused_until_it_is_refreshed(up):
+    cluster = up(nodes=4)
+    cluster.sql("CREATE TABLE t AS SELECT 7 AS k; CREATE MATERIALIZED VIEW v AS SELECT k FROM t")
+    copy_disks(cluster, cluster.nodes)
+    cluster.sql("REFRESH MATERIALIZED VIEW v")
+    _, (late,) = holders_and_others(cluster, "v")
+    late.sql("TABLE v")
+    shutil.rmtree(late.dir / "copy")
+    back_up(late)
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
+        restored(cluster, "TABLE v")
+    cluster.sql("REFRESH MATERIALIZED VIEW v")
+    assert cluster.value("TABLE v") == 7 and not warnings(cluster)
+
+
+@pytest.mark.parametrize(("nodes", "is_purged"), [(4, False), (4, True), (3, True)])
+def test_a_bucket_that_became_final_between_the_copies_never_has_too_few_rows(up, nodes, is_purged):
+    cluster = up(nodes=nodes, keep_free="0")
+    for statement in [
+        "CREATE TABLE r (time timestamptz, turbine int, kw float8, PRIMARY KEY (time, turbine)) WITH (shards = 1)",
+        READINGS.format(1, 10),
+        """CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS
+            SELECT time_bucket('1 day', time) AS day, count(*) AS n FROM r GROUP BY 1""",
+        "CALL refresh_continuous_aggregate('daily', NULL, NULL)",
+    ]:
+        cluster.sql(statement)
+    holders, others = holders_and_others(cluster, "daily")
+    *early, late = holders + others
+    copy_disks(cluster, early)
+    late.sql(READINGS.format(11, 100))
+    raw, _ = holders_and_others(cluster, "r")
+    late.sql("ALTER TABLE r SET (retention = '90 days')")
+    wait_until(lambda: late.value("SELECT count(*) FROM r") == 0, "the day has expired")
+    if is_purged:
+        late.sql("PURGE TRASH OF r")
+    cluster.settle()
+    back_up(late)
+    if is_purged and others:
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
+            restored(cluster, "SELECT n FROM daily")
+        return
+    expected = 100 if late in raw else 10
+    assert restored(cluster, "SELECT n FROM daily") == expected
+    wait_until(lambda: cluster.value("SELECT count(*) FROM r") == 0, "the day has expired again")
+    assert cluster.value("SELECT n FROM daily") == expected
