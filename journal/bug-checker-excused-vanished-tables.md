@@ -11,4 +11,4 @@ snapshot, and count at least the rows that any earlier snapshot saw added to it.
 
 `no_recovery_lets_a_counter_or_a_swapped_table_vanish`, `a_recovery_excuses_the_refusal_of_no_later_pin` and `a_bucket_may_lose_nothing_unless_a_recovery_may_have_lost_it` plant each lie.
 
-What the excuses hid is still a bug of the product: `test_a_table_that_was_swapped_between_the_copies_comes_back_whole` is expected to fail.
+What the excuses hid was [a bug of the product](bug-filled-between-copies.md).

@@ -16,7 +16,10 @@ READINGS = "INSERT INTO r SELECT timestamptz '2020-01-01Z', t, 1 FROM generate_s
 
 
 def copy_disks(cluster, nodes):
+    mark = f"mark_{nodes[0].number}_{len(nodes)}"
+    cluster.sql(f"CREATE SCHEMA {mark}")
     for node in nodes:
+        wait_until(lambda: mark.encode() in (node.data / "catalog").read_bytes(), "the catalog is saved")
         back_up(node)
         until_whole(cluster)
 
@@ -65,7 +68,7 @@ def test_a_table_that_was_swapped_between_the_copies_comes_back_whole_if_the_las
     copy_disks(cluster, early)
     late.sql(f"{CREATE.format(16)}; {FILL}; {SWAP}")
     cluster.settle()
-    back_up(late)
+    copy_disks(cluster, [late])
     try:
         assert restored(cluster, "SELECT count(*) FROM t") == 1000
     except psycopg.errors.ObjectNotInPrerequisiteState:
@@ -89,9 +92,8 @@ def test_a_materialized_view_that_the_copies_lack_is_refused_until_it_is_refresh
     copy_disks(cluster, cluster.nodes)
     cluster.sql("REFRESH MATERIALIZED VIEW v")
     _, (late,) = holders_and_others(cluster, "v")
-    late.sql("TABLE v")
     shutil.rmtree(late.dir / "copy")
-    back_up(late)
+    copy_disks(cluster, [late])
     with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
         restored(cluster, "TABLE v")
     cluster.sql("REFRESH MATERIALIZED VIEW v")
@@ -119,7 +121,7 @@ def test_a_bucket_that_became_final_between_the_copies_never_has_too_few_rows(up
     if is_purged:
         late.sql("PURGE TRASH OF r")
     cluster.settle()
-    back_up(late)
+    copy_disks(cluster, [late])
     if is_purged and others:
         with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
             restored(cluster, "SELECT n FROM daily")
