@@ -238,14 +238,22 @@ def test_an_aggregates_windows_that_expired_before_the_upgrade_come_back_with_th
         assert rows(db) == refreshed(db) == before
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a backup of 0.2.0 does not say which windows it saw")
-def test_an_aggregate_from_a_backup_of_the_previous_release_follows_later_corrections(old, tmp_path):
+UNTOLD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a backup of 0.2.0 does not say which windows it saw")
+
+
+@pytest.mark.parametrize("expires", [False, pytest.param(True, marks=UNTOLD)])
+def test_an_aggregate_from_a_backup_of_the_previous_release_follows_later_corrections(old, tmp_path, expires):
     with old.connect() as db:
         create(db)
+        db.execute("INSERT INTO r VALUES (now() - interval '20 days', 'T1', 1)")
+        refreshed(db)
     with releases.previous():
         trefoil("backup", tmp_path / "backups", "--url", old.url)
     upgrade(old)
     with old.connect() as db:
+        if expires:
+            expire(db)
+            db.execute("ALTER TABLE r RESET (retention)")
         run(db, "DROP MATERIALIZED VIEW daily", "UPDATE r SET kw = 0")
         trefoil("restore", tmp_path / "backups", "--url", old.url, "--table", "daily")
         assert refreshed(db) == rows(db, QUERY.format("'1 day', time"))

@@ -21,6 +21,11 @@ impl Owner {
         Self { founding: xxh3_64(drawn) as u32, id }
     }
 
+    /// Whether the backup of this name was taken of it.
+    pub fn took(self, name: &str) -> bool {
+        BackupName::parse(name).is_some_and(|it| it.cluster == Some(self))
+    }
+
     fn parse(digits: &str) -> Option<Self> {
         let (founding, id) = digits.split_at_checked(8)?;
         let founding = u32::from_str_radix(founding, 16).ok()?;

@@ -29,7 +29,7 @@ pub struct Trash {
     /// Windows that were restored although they are too old, and until when they do not expire.
     pub(crate) spared: BTreeMap<i64, Stamp>,
     /// When a window last expired or was restored. Later snapshots see just the live ones.
-    changed: Stamp,
+    pub(crate) changed: Stamp,
     /// Snapshots below this would see something that has been purged.
     readable_from: Option<Stamp>,
     /// The stamps that forced recoveries have leapt over. They are no running time.

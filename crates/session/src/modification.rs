@@ -87,6 +87,10 @@ impl Session {
         let entry = self.find_as(&snapshot, &statement.table, None)?;
         let before = (entry.id, snapshot.clone());
         self.engine.cluster().turnstile().until_open(entry.id, self.sender.author).await;
+        if statement.assignments.is_empty() && snapshot.catalog.watches_writes(entry.id) {
+            self.require_on(&entry.table, privilege_for(statement))?;
+            self.finish_comparing(&snapshot.catalog, entry.id).await;
+        }
         if statement.assignments.is_empty() && self.defers_deletions(entry.id) {
             self.require_on(&entry.table, privilege_for(statement))?;
             self.take_turn_to_delete(entry.id).await;

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trefoil_model::{Continuous, TableId, TimeRange, TimeSet};
+use trefoil_model::{Continuous, SnapshotId, Stamp, Table, TableId, TimeRange, TimeSet};
 
 use crate::{Catalog, TableEntry};
 
@@ -54,6 +54,19 @@ impl Catalog {
         let first =
             raw.lineage.restored.and_then(|it| it.original).map_or(raw.identity(), |it| it.first);
         Some(Original { table: raw.identity(), first, last_id: self.last_id })
+    }
+
+    /// The same for an aggregate in a backup that 0.2.0 took of this cluster, as far as that can still be told.
+    pub fn original_then(&self, aggregate: &Table, backup: SnapshotId) -> Option<Original> {
+        let is_earlier = |stamp| self.snapshot_id(stamp).0 <= backup.0;
+        let raw = self.tables.get(&aggregate.continuous()?.source?);
+        let raw = raw.filter(|it| is_earlier(it.created))?;
+        // Only if a window has expired since can another have taken its place.
+        let last_id = match raw.trash.changed == Stamp::default() || is_earlier(raw.trash.changed) {
+            true => self.last_id,
+            false => self.tables.values().rfind(|it| is_earlier(it.created))?.id.0,
+        };
+        Some(Original { table: raw.identity(), first: raw.identity(), last_id })
     }
 
     pub(crate) fn note_originals(&mut self, request: u64, time: i64, all: &[Option<Original>]) {

@@ -79,7 +79,7 @@ impl Catalog {
         let left = last.map(|it| it.live_times()).unwrap_or_default();
         let windows = raw.map(|it| it.live_times()).unwrap_or_default();
         let former = source.unwrap_or(entry.id);
-        holdings.lose_windows(stamp, former, &left, &expired.unwrap_or_default(), &windows);
+        holdings.lose_windows(stamp, former, &left, &expired.unwrap_or_default());
         // A table that has been purged whole opens no other windows, and a backup may have its own.
         holdings.forget_purged(stamp, |id| {
             let table = self.tables.get(&id).filter(|it| !it.is_purged() && id != entry.id);

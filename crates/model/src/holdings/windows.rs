@@ -30,14 +30,13 @@ impl Holdings {
 
     /// Takes note that only these windows of a table are `left` to compute from. The others' buckets become final
     /// if they are stored. So do those that have `expired`, or they would be computed from a part of their rows.
-    /// An outdated one keeps what it has, unless this table or the `next` has a window to compute it from.
+    /// An outdated one keeps what it has, unless this table has a window to compute it from.
     pub fn lose_windows(
         &mut self,
         stamp: Stamp,
         table: TableId,
         left: &TimeSet,
         expired: &TimeSet,
-        next: &TimeSet,
     ) {
         let lost = self.raw_times(Raw::Kept).without(left);
         if lost.is_empty() {
@@ -45,8 +44,7 @@ impl Holdings {
         }
         let buckets = self.buckets_of(&lost);
         let outdated = self.buckets.times_where(|it| it.0 == Bucket::Outdated);
-        let computable = self.buckets_of(&left.iter().chain(next.iter()).collect());
-        let outdated = outdated.intersect(&buckets).without(&computable);
+        let outdated = outdated.intersect(&buckets).without(&self.buckets_of(left));
         if !outdated.is_empty() {
             self.keep_former(stamp);
             self.step(stamp, &outdated, |_| true, Bucket::Held);

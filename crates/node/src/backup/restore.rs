@@ -83,6 +83,11 @@ impl Job<'_> {
             narrow(&mut backup, &table, new_name, &Vec::from_iter(catalog.schemas_at(stamp)))?;
         }
         self.check_present(&backup.tables).await?;
+        if self.owner().took(&name) {
+            for it in backup.tables.iter_mut().filter(|it| it.original.is_none()) {
+                it.original = self.cluster.catalog().original_then(&it.table, backup.snapshot);
+            }
+        }
         let mut report = report(name, backup.snapshot.0, &backup.tables);
         report.notes.extend(note);
         self.note(0, report.bytes);

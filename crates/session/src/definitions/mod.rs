@@ -165,6 +165,7 @@ impl Session {
         // A replica turns away queries of a column that its node has yet to hear of.
         let must_spread = list.iter().any(|it| matches!(it, Redefinition::Edit(..)));
         let replaced = waited.map_or(Vec::new(), |it| it.of(&list, &cluster.catalog()));
+        let parted = crate::upkeep::parted_by(&cluster.catalog(), &list);
         let commit = async {
             cluster.replace(Change::Redefine(list), self.sender.author, replaced).await?;
             changes.keep();
@@ -174,7 +175,10 @@ impl Session {
             Ok(())
         };
         let outcome = match self.require(Access::Admin, || summary.clone()) {
-            Ok(()) => self.change_catalog(commit).await,
+            Ok(()) => {
+                Box::pin(self.renew_buckets(parted)).await;
+                self.change_catalog(commit).await
+            }
             refusal => refusal,
         };
         match entry {

@@ -5,6 +5,7 @@
 //! One of the catalog's voters does it. If two believe that they should, the catalog keeps them apart.
 
 mod filler;
+mod parting;
 mod revival;
 
 use std::collections::BTreeMap;
@@ -14,11 +15,12 @@ use std::time::Duration;
 
 use trefoil_catalog::Catalog;
 use trefoil_cluster::{Cluster, Snapshot};
-use trefoil_model::{Table, TimeRange, TimeSet};
+use trefoil_model::{Table, TableId, TimeRange, TimeSet};
 use trefoil_query::Engine;
 use trefoil_sql::failure::contain;
 
 pub(crate) use self::filler::{Filler, rows_of, sql_name};
+pub(crate) use self::parting::parted_by;
 use self::revival::Candidates;
 use crate::{Budget, Session};
 
@@ -35,14 +37,12 @@ const TURN: Duration = Duration::from_secs(30);
 /// Runs for as long as its node does.
 pub async fn keep_aggregates(engine: Arc<Engine>, loads: Budget) -> Infallible {
     let cluster = engine.cluster();
-    // Final buckets take no rows, so those that could not be revived need no second try.
-    let mut tried = BTreeMap::new();
     // What is left of a pass in which a job has failed, so that one bad row does not hold up all later ones.
     let mut rests = BTreeMap::new();
     loop {
         tokio::time::sleep(ROUND).await;
         let catalog = cluster.catalog();
-        tried.retain(|id, _| catalog.tables.contains_key(id));
+        revival::forget_dropped(&catalog);
         rests.retain(|id, _| catalog.tables.contains_key(id));
         for (&id, entry) in &catalog.tables {
             let Some(aggregate) = entry.table.continuous() else { continue };
@@ -50,14 +50,8 @@ pub async fn keep_aggregates(engine: Arc<Engine>, loads: Budget) -> Infallible {
                 continue;
             }
             let (filler, name) = (Filler::new(&engine, &loads, id), &entry.table.name);
-            let replaced = Candidates::of(&catalog, id);
-            if tried.get(&id) != Some(&replaced) {
-                match contain(filler.revive()).await {
-                    Ok(()) => _ = tried.insert(id, replaced),
-                    Err(error) => {
-                        tracing::warn!("cannot compare \"{name}\" with its table: {error}")
-                    }
-                }
+            if let Err(error) = contain(filler.revive_once()).await {
+                tracing::warn!("cannot compare \"{name}\" with its table: {error}");
             }
             let mut left = rests.remove(&id).unwrap_or_default();
             if let Err(error) = contain(filler.fill(due, TURN, &mut left)).await {
@@ -76,7 +70,19 @@ impl Session {
             if Candidates::of(&catalog, id).is_some_and(|it| Some(it) != Candidates::of(before, id))
             {
                 // The change has been made all the same, and the background tries again and reports.
-                let _ = Box::pin(Filler::new(&self.engine, &self.loads, id).revive()).await;
+                let _ = Box::pin(Filler::new(&self.engine, &self.loads, id).revive_once()).await;
+            }
+        }
+    }
+
+    /// Must come before rows are deleted from a table, or they would seem never to have been loaded into it.
+    pub(crate) async fn finish_comparing(&self, catalog: &Catalog, raw: TableId) {
+        for (&id, entry) in &catalog.tables {
+            if entry.table.continuous().is_some_and(|it| it.source == Some(raw))
+                && Candidates::of(catalog, id).is_some_and(|it| it.may_have_rows())
+            {
+                // The deletion may be of the very row that fails the aggregate's query.
+                let _ = Box::pin(Filler::new(&self.engine, &self.loads, id).revive_once()).await;
             }
         }
     }

@@ -3,7 +3,10 @@
 //! That is so when a table has been made anew and loaded with the old one's rows. The catalog cannot tell it from a
 //! table that has one stray row there. So the buckets are computed, and must give every row that is stored for them.
 
+use std::collections::BTreeMap;
+
 use datafusion::common::ScalarValue;
+use parking_lot::Mutex;
 use trefoil_catalog::{Catalog, Change, Upkeep};
 use trefoil_cluster::Settings;
 use trefoil_model::{AggregatePart, Result, Stamp, TableId, TimeRange, TimeSet};
@@ -31,9 +34,30 @@ impl Candidates {
         let windows = buckets.intersect(&windows.collect());
         Some(Self { switched: aggregate.switched, buckets, windows })
     }
+
+    pub fn may_have_rows(&self) -> bool {
+        !self.windows.is_empty()
+    }
+}
+
+/// Those of each aggregate that this node has last compared.
+static TRIED: Mutex<BTreeMap<TableId, Candidates>> = Mutex::new(BTreeMap::new());
+
+pub(super) fn forget_dropped(catalog: &Catalog) {
+    TRIED.lock().retain(|id, _| catalog.tables.contains_key(id));
 }
 
 impl Filler {
+    /// [Revives](Self::revive) buckets, unless this node has tried just the same.
+    pub(super) async fn revive_once(&self) -> Result<()> {
+        let candidates = Candidates::of(&self.engine.cluster().catalog(), self.id);
+        if let Some(new) = candidates.filter(|it| TRIED.lock().get(&self.id) != Some(it)) {
+            self.revive().await?;
+            TRIED.lock().insert(self.id, new);
+        }
+        Ok(())
+    }
+
     /// Tries all the buckets that [may be revived](trefoil_catalog::Catalog::replaced_buckets), a window at a time.
     pub async fn revive(&self) -> Result<()> {
         let mut left = TimeRange::default();
@@ -54,7 +78,7 @@ impl Filler {
     }
 
     /// The buckets of some time that have a stored row which the raw rows do not give.
-    async fn irreplaceable(&self, look: &Look, time: TimeRange) -> Result<TimeSet> {
+    pub(super) async fn irreplaceable(&self, look: &Look, time: TimeRange) -> Result<TimeSet> {
         let table = &look.aggregate;
         let (name, start) = (sql_name(table), column_name(table, table.time));
         let (mut texts, mut keys) = (String::new(), String::new());

@@ -15,49 +15,91 @@ use trefoil_model::{Attempt, Keys, Privilege, Rows, Stamp, TableId, Tag, TagColu
 use super::Load;
 
 /// The time from one row to the next. Replicas cut their segments by time, and one window has room for 3e11 rows.
-const STEP_MICROS: i64 = 1000;
+const STEP_MICROS: u64 = 1000;
 const MOST_ROWS: u64 = 300_000_000_000;
-/// A name is not used after such a pause, so that a machine which is resumed from an old image repeats no key.
+/// After a longer one, the machine may have been resumed from an old image.
 const LONGEST_PAUSE: Duration = Duration::from_secs(10);
-/// Nor for more rows, so that they spread over the shards, and no name sees its numbers start over. Each name is a series.
+/// A paced name's clock is so many times slower than the stamps.
+const SLOWNESS: u64 = 100;
+/// How far its times may lead that clock. That is half a second of stamps, in which no machine takes another's place.
+const MOST_AHEAD: u64 = 5000;
+const PACED_FOR: Duration = Duration::from_secs(8 * 3600);
+/// A name is used for no more rows, so that they spread over the shards, and no name sees its numbers start over. Each name is a series.
 const NAME_ROWS: u64 = 1_000_000;
 const MAX_TABLES: usize = 10_000;
 
-/// This process, as the writer of one table.
-struct Writer {
+/// Where the keys of some rows begin.
+#[derive(Clone, Copy)]
+pub(super) struct Numbers {
     name: u64,
+    time: u64,
+    step: u64,
+}
+
+impl Numbers {
+    /// Those from a row that its client has numbered.
+    pub fn of_client(name: u64, row: u64) -> Self {
+        Self { name, time: row % MOST_ROWS * STEP_MICROS, step: STEP_MICROS }
+    }
+}
+
+/// This process, as the writer of one table.
+///
+/// A machine that is resumed from an old image has an old copy of this, and must repeat no key. All that it can see is a
+/// pause. So a name outlasts one only if it is *paced*: its times never get far ahead of a slow clock that goes
+/// by the stamps, and after a pause they go on from that clock.
+struct Writer {
+    next: Numbers,
     last_write: Stamp,
-    /// The number of the first row under that name.
-    first: u64,
     rows: u64,
+    /// If it is paced, the stamp and the time with which the name began.
+    pace: Option<(Stamp, u64)>,
 }
 
 static WRITERS: LazyLock<Mutex<HashMap<TableId, Writer>>> = LazyLock::new(Mutex::default);
 
-/// The writer's name, and the number of the first of so many rows that are written at about `now`.
-pub(super) fn reserve(table: TableId, rows: usize, now: Stamp) -> (u64, u64) {
+/// The keys for so many rows that are written at about `now`.
+pub(super) fn reserve(table: TableId, rows: usize, now: Stamp) -> Numbers {
     let mut writers = WRITERS.lock();
     if writers.len() > MAX_TABLES {
         writers.clear();
     }
-    let fresh = |rows| Writer {
-        name: rand::random::<u64>() ^ now.0 as u64,
-        last_write: now,
-        first: rows,
-        rows,
-    };
-    let writer = writers.entry(table).or_insert_with(|| fresh(0));
-    if writer.last_write.plus(LONGEST_PAUSE) < now || writer.rows - writer.first >= NAME_ROWS {
-        *writer = fresh(writer.rows);
+    writers.entry(table).or_insert_with(|| Writer::new(0, now, false)).reserve(rows as u64, now)
+}
+
+impl Writer {
+    fn new(time: u64, now: Stamp, is_paced: bool) -> Self {
+        let (name, step) =
+            (rand::random::<u64>() ^ now.0 as u64, if is_paced { 1 } else { STEP_MICROS });
+        let next = Numbers { name, time: time.next_multiple_of(step), step };
+        Self { next, last_write: now, rows: 0, pace: is_paced.then_some((now, time)) }
     }
-    writer.last_write = writer.last_write.max(now);
-    writer.rows += rows as u64;
-    (writer.name, writer.rows - rows as u64)
+
+    fn reserve(&mut self, rows: u64, now: Stamp) -> Numbers {
+        let now = now.max(self.last_write);
+        let has_paused = self.last_write.plus(LONGEST_PAUSE) < now;
+        let mut goes_on = !has_paused;
+        if let Some((began, first)) = self.pace {
+            let clock = first + now.0.abs_diff(began.0) / SLOWNESS;
+            goes_on = now < began.plus(PACED_FOR);
+            if has_paused && goes_on {
+                self.next.time = self.next.time.max(clock);
+            }
+            goes_on &= self.next.time + rows <= clock + MOST_AHEAD;
+        }
+        if !goes_on || self.rows >= NAME_ROWS {
+            *self = Self::new(self.next.time, now, has_paused && rows <= MOST_AHEAD);
+        }
+        let numbers = self.next;
+        self.next.time += rows * numbers.step;
+        (self.last_write, self.rows) = (now, self.rows + rows);
+        numbers
+    }
 }
 
 /// Gives rows their keys.
-pub(super) fn number(rows: &mut Rows, (writer, first): (u64, u64)) {
-    let time = |row| (first.wrapping_add(row) % MOST_ROWS) as i64 * STEP_MICROS;
+pub(super) fn number(rows: &mut Rows, Numbers { name: writer, time, step }: Numbers) {
+    let time = |row| ((time + row * step) % (MOST_ROWS * STEP_MICROS)) as i64;
     let name =
         TagColumn { dictionary: vec![Tag::Integer(writer as i64)], codes: vec![0; rows.len()] };
     rows.keys = Keys::new(&Vec::from_iter((0..rows.len() as u64).map(time)), vec![name]);
@@ -98,7 +140,8 @@ mod tests {
 
     /// How many names a thousand writes take.
     fn names(table: u64, rows: usize, seconds_apart: i64) -> usize {
-        let write = |nth| reserve(TableId(table), rows, Stamp(nth * seconds_apart * 1_000_000)).0;
+        let write =
+            |nth| reserve(TableId(table), rows, Stamp(nth * seconds_apart * 1_000_000)).name;
         BTreeSet::from_iter((0..1000).map(write)).len()
     }
 
@@ -108,8 +151,27 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "a series for each write")]
-    fn so_does_one_that_writes_once_a_minute() {
-        assert!(names(u64::MAX - 2, 1, 60) < 1000, "a series for each write");
+    fn one_that_writes_once_a_minute_takes_three_a_day() {
+        assert_eq!([names(u64::MAX - 2, 1, 60), names(u64::MAX - 3, 1000, 60)], [4, 4]);
+    }
+
+    #[test]
+    fn a_machine_that_is_resumed_from_an_image_repeats_no_key() {
+        use rand::prelude::*;
+        let rng = &mut SmallRng::seed_from_u64(0);
+        let (mut now, mut ends) = (Stamp(0), HashMap::default());
+        let (mut writer, mut image) = (Writer::new(0, now, false), None::<Writer>);
+        for _ in 0..100_000 {
+            now.0 += [1, 1000, 1_000_000, 60_000_000].choose(rng).unwrap();
+            if rng.random_bool(0.1) {
+                match image.take().filter(|it| it.last_write.plus(LONGEST_PAUSE) < now) {
+                    Some(image) => (writer, now) = (image, Stamp(now.0 + 500_000)),
+                    None => image = Some(Writer { ..writer }),
+                }
+            }
+            let rows = *[1, 1, 100, 2000, 5000, 9000].choose(rng).unwrap();
+            let Numbers { name, time, step } = writer.reserve(rows, now);
+            assert!(ends.insert(name, time + rows * step).is_none_or(|end| end <= time));
+        }
     }
 }

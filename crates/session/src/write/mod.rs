@@ -525,7 +525,7 @@ impl Load {
             let own = || keyless::reserve(self.id, rows.len(), self.snapshot.stamp);
             let clients = self.attempt.and_then(|it| Some((it.client, it.first_row?)));
             let first = clients.map_or_else(own, |(name, first)| {
-                (name, first.wrapping_add(self.next_row() as u64))
+                keyless::Numbers::of_client(name, first.wrapping_add(self.next_row() as u64))
             });
             keyless::number(rows, first);
         }

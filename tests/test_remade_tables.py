@@ -1,0 +1,58 @@
+"""An aggregate comes through the making anew of its table, whatever was deleted just before or is just after."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from test_final_buckets import LATE, QUERY, READINGS, create, db, node, refreshed, rows, run
+
+RAW = QUERY.format("'1 day', time")
+SWAP = ["DROP TABLE r CASCADE", "ALTER TABLE r2 RENAME TO r", "RESTORE TABLE daily"]
+
+
+def copy(db, window="1 day", condition="true"):
+    new = READINGS.replace("TABLE r", "TABLE r2")
+    run(db, f"{new} WITH (time_window = '{window}')", f"INSERT INTO r2 SELECT * FROM r WHERE {condition}")
+
+
+@pytest.mark.parametrize("outdate", [["DELETE FROM r WHERE turbine = 'T2'"], ["DROP MATERIALIZED VIEW daily", "RESTORE TABLE daily"]])
+def test_outdated_buckets_outlive_a_table_with_fewer_rows(db, outdate):
+    create(db)
+    run(db, *outdate)
+    before = rows(db)
+    copy(db, "3650 days", "time > now() - interval '2 days'")
+    run(db, *SWAP)
+    assert rows(db) == refreshed(db) == before
+
+
+def test_deleted_readings_do_not_come_back_as_final_buckets(db):
+    create(db)
+    db.execute("DELETE FROM r WHERE time < now() - interval '4 days'")
+    copy(db)
+    run(db, *SWAP)
+    assert rows(db) == rows(db, RAW)
+    db.execute(LATE)
+    assert refreshed(db) == rows(db, RAW)
+
+
+def test_a_table_is_dropped_and_its_buckets_kept_although_they_cannot_be_computed(db):
+    run(db, READINGS, LATE)
+    db.execute(f"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS {RAW.replace('sum(kw)', 'sum(1 / kw)')}")
+    before = refreshed(db)
+    run(db, "UPDATE r SET kw = 0", "DROP TABLE r CASCADE", "RESTORE TABLE daily")
+    assert rows(db) == before
+
+
+def test_a_deletion_shows_although_it_comes_while_the_new_table_is_being_compared(node, db):
+    create(db, window="6 hours")
+    db.execute("INSERT INTO r SELECT now() - d * interval '1 day', 'T1', d FROM generate_series(10, 40) d")
+    refreshed(db)
+    copy(db)
+    run(db, *SWAP[:2])
+    with ThreadPoolExecutor(1) as thread:
+        restoring = thread.submit(node.sql, SWAP[2])
+        while not (restoring.done() or rows(db, "SELECT 1 FROM pg_class WHERE relname = 'daily'")):
+            pass
+        db.execute("DELETE FROM r WHERE turbine = 'T2'")
+        restoring.result()
+    assert rows(db) == refreshed(db) == rows(db, RAW)
