@@ -140,7 +140,6 @@ def test_a_computed_limit_may_be_zero(up):
         assert cluster.sql("SELECT id FROM scores ORDER BY score DESC LIMIT (SELECT count(*) / 100 FROM scores)") == []
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.OutOfMemory, reason="each share keeps all its batches' texts")
 def test_a_join_that_carries_long_texts_is_divided_until_it_fits(up):
     cluster = up(1, query_memory="64MiB")
     cluster.sql("CREATE TABLE alarms AS SELECT id, repeat(md5(id::text), 8) AS note FROM generate_series(1, 300000) id")

@@ -112,8 +112,10 @@ def test_a_deleted_bucket_takes_rows_though_the_new_table_has_no_window_for_it(d
 
 @pytest.mark.parametrize("way", ["trash", "backup"])
 def test_an_aggregate_without_its_table_has_the_buckets_that_were_about_to_be_stored_again(db, tool, way):
-    before = create(db)
+    stored = create(db)
     db.execute(LATE)
+    # A drop stores them again first.
+    before = rows(db) if way == "trash" else stored
     tool("backup")
     db.execute("DROP TABLE r CASCADE")
     if way == "trash":

@@ -111,8 +111,8 @@ fn with_codes(texts: &StringViewArray) -> Result<ArrayRef, ArrowError> {
     Ok(Arc::new(DictionaryArray::try_new(keys, Arc::new(names.to_array()))?))
 }
 
-/// IPC sends the whole of every buffer that a view points into.
-fn compact(column: &ArrayRef) -> ArrayRef {
+/// A view keeps the whole of the buffer that it points into, and IPC sends it.
+pub(crate) fn compact(column: &ArrayRef) -> ArrayRef {
     match (column.as_string_view_opt(), column.as_binary_view_opt()) {
         (Some(text), _) if is_sparse(text) => Arc::new(text.gc()),
         (_, Some(binary)) => Arc::new(binary.gc()),

@@ -8,7 +8,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{BooleanArray, RecordBatch};
+use arrow::array::{BooleanArray, RecordBatch, RecordBatchOptions};
 use arrow::compute::filter_record_batch;
 use datafusion::common::hash_utils::{RandomState, create_hashes};
 use datafusion::common::tree_node::{Transformed, TreeNode};
@@ -32,6 +32,7 @@ use crate::barrier;
 use crate::leaf::LeafExec;
 use crate::operators::coded::Batches;
 use crate::operators::stand_in::{self, Plan, StandIn, over};
+use crate::route::batches::compact;
 use crate::serve::ScanExec;
 
 /// About how many rows of the kept side a slice has at most, and what each is expected to take.
@@ -167,7 +168,10 @@ fn share(
     let mut hashes = vec![0; rows.num_rows()];
     create_hashes(&keys, &RandomState::with_seed(SHARE_SEED), &mut hashes)?;
     let wanted = Vec::from_iter(hashes.iter().map(|hash| (hash >> 24) % shares == rest));
-    Ok(filter_record_batch(rows, &BooleanArray::from(wanted))?)
+    let rows = filter_record_batch(rows, &BooleanArray::from(wanted))?;
+    let options = RecordBatchOptions::new().with_row_count(Some(rows.num_rows()));
+    let columns = rows.columns().iter().map(compact).collect();
+    Ok(RecordBatch::try_new_with_options(rows.schema(), columns, &options)?)
 }
 
 /// The join in slices, if it is a large one of two scans on their times.
