@@ -1,0 +1,11 @@
+# A table without a key took a series after each pause
+
+**Found by** an independent test of tables, by reading.
+
+**How it showed.** One write a minute made a series a minute, until `53200`.
+
+**Cause.** A writer's name ended with a pause of 10 s, so that a machine resumed from an image would repeat no key.
+
+**Fix.** After a pause, a name's times follow a slow clock that goes by the stamps, and it lasts for eight hours. Comparing the stamps with the machine's own clock would have been shorter, but some hypervisors move that on. A write of over 5,000 rows still takes a new name after a pause.
+
+**Test.** Those of [`keyless.rs`](../crates/session/src/write/keyless.rs).
