@@ -4,10 +4,21 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from test_final_buckets import LATE, QUERY, READINGS, create, db, node, refreshed, rows, run
+from test_final_buckets import LATE, QUERY, READINGS, create, refreshed, rows, run
 
 RAW = QUERY.format("'1 day', time")
 SWAP = ["DROP TABLE r CASCADE", "ALTER TABLE r2 RENAME TO r", "RESTORE TABLE daily"]
+
+
+@pytest.fixture
+def node(up):
+    return up(1, keep_free="0")
+
+
+@pytest.fixture
+def db(node):
+    with node.connect() as connection:
+        yield connection
 
 
 def copy(db, window="1 day", condition="true"):
