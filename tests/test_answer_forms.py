@@ -119,18 +119,45 @@ def test_a_bpchar_parameter_finds_a_varchar_that_ends_in_spaces(both):
     assert ours.get_value(0, 0) == theirs.get_value(0, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing fills them")
-@pytest.mark.parametrize("rows", ["pg_operator", "pg_cast", "pg_aggregate", "pg_constraint WHERE conname = 'own'"])
-def test_the_catalog_lists_what_postgres_does(both, rows):
-    for connection in both:
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT oprkind, oprright, oprresult FROM pg_operator WHERE oprname = '-' AND oprleft = 'date'::regtype",
+        "SELECT casttarget, castcontext FROM pg_cast WHERE castsource = 23 AND casttarget IN (16, 20, 21, 25, 701, 1082)",
+        """SELECT proname, prokind, aggkind, prorettype FROM pg_aggregate JOIN pg_proc ON oid = aggfnoid
+            WHERE proname IN ('sum', 'bool_or', 'mode') AND prorettype <> 790""",
+        "SELECT conname, conindid::regclass::text FROM pg_constraint WHERE conrelid = 'named'::regclass AND contype = 'p'",
+        "INSERT INTO named VALUES (1) ON CONFLICT ON CONSTRAINT own DO NOTHING",
+    ],
+)
+def test_the_catalog_lists_what_postgres_does(both, sql):
+    def answer(connection):
         connection.execute("CREATE TEMP TABLE IF NOT EXISTS named (id int, CONSTRAINT own PRIMARY KEY (id))")
-    ours, theirs = (it.execute(f"SELECT count(*) > 0 FROM {rows}").fetchall() for it in both)
-    assert ours == theirs
+        cursor = connection.execute(sql)
+        return sorted(cursor) if cursor.description else cursor.statusmessage
+
+    ours, theirs = map(answer, both)
+    assert ours and ours == theirs
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.InvalidDatetimeFormat, reason="it is taken for an origin")
-def test_a_buckets_zone_may_be_a_parameter_without_a_type(both):
-    both[0].execute("SELECT time_bucket('1 day', seen, %s) FROM prices", ["Europe/Berlin"])
+@pytest.mark.parametrize("third", ["Europe/Berlin", "+02:00", "UTC", "2026-01-01 06:00Z"])
+@pytest.mark.parametrize("prepare", [False, True])
+def test_a_buckets_zone_may_be_a_parameter_without_a_type(both, third, prepare):
+    sql = "SELECT time_bucket('1 day', timestamptz '2026-03-01 23:30Z', {})"
+    expected = both[0].execute(sql.format(f"'{third}'")).fetchall()
+    assert both[0].execute(sql.format("%s"), [third], prepare=prepare).fetchall() == expected
+
+
+@pytest.mark.parametrize("sql", ["SELECT now() > %s", "SELECT %s::timestamptz", "UPDATE prices SET seen = %s"])
+def test_but_a_zone_is_no_time(both, sql):
+    assert [outcome(it, sql, ["UTC"]) for it in both] == ["22007"] * 2
+
+
+def test_unnest_over_a_view_copies_no_long_text(up):
+    cluster = up(1, query_memory="64MiB")
+    cluster.sql("""CREATE TABLE t AS SELECT repeat(md5(i::text), 3000) AS x, ARRAY(SELECT generate_series(1, 2000)) AS a
+        FROM generate_series(1, 10) i; CREATE VIEW v AS TABLE t""")
+    assert cluster.sql("SELECT octet_length(x), unnest(a) FROM v") == [(96000, n) for n in range(1, 2001)] * 10
 
 
 def test_a_computed_limit_may_be_zero(up):

@@ -174,7 +174,8 @@ def test_a_retention_policy_heeds_all_its_arguments(db):
         run(db, add.format(rest), LATE)
     for rest in ["if_not_exist => true", "drop_created_before => INTERVAL '1 year'", "drop_after => '1 year'"]:
         assert_refused(db, add.format(rest), "42883")
-    assert_refused(db, add.format("if_not_exists => NOT false"), "42601")
+    for rest, parameters in [("NOT false", None), ("if_not_exists => %s", [True]), ("%s", ["t"])]:
+        assert db.execute(add.format(rest), parameters).fetchall() == [(1000,)]
     assert rows(db, "SELECT count(*) FROM r") == [(3,)]
 
 
