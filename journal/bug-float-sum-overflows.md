@@ -1,0 +1,14 @@
+# A sum of floats that overflows is infinite
+
+**Found by** a review of the documents. It is open.
+
+**How it shows.** `sum` of 1e308 and 1e308 is `Infinity`. PostgreSQL fails with `22003`.
+
+**Cause.** The exact sum is rounded once, as IEEE 754 rounds.
+
+**What was tried.** Sums and statistics were made to fail, in the engine, in the store and in the cast to `real`. That was undone, since it did more harm.
+The differential test's refresh of a continuous aggregate then failed for a bucket that overflows, and a window expires only once its buckets are stored.
+Two readings of 3.4e38, which some sensors send for "no value", would have failed every chart of the aggregate and held up its table's retention.
+Queries also failed for sums that their answers did not need.
+
+**Test.** `test_a_query_fails_where_postgres_does` in `tests/test_answer_forms.py` is expected to fail.
