@@ -6,7 +6,7 @@ from random import Random
 
 import pytest
 
-from differential import aggregates, beside, definitions, gaps, panels, policies, rules, studies, trial
+from differential import aggregates, beside, buckets, definitions, gaps, panels, policies, rules, studies, trial
 from differential.table import LAYOUTS
 from harness import eventually, listing, wait_until
 
@@ -98,6 +98,8 @@ def test_joins_subqueries_groups_and_windows_give_postgresqls_answer(unstarted, 
     [
         (policies.PolicyTrial, {"queries beside PostgreSQL: equal": 280, "rows that policies hide": 5}),
         (gaps.GapTrial, {"queries beside PostgreSQL: equal": 150, "queries that return rows": 90}),
+        (gaps.NestedGapTrial, {"queries beside PostgreSQL: equal": 150, "queries that return rows": 90}),
+        (buckets.BucketTrial, {"queries beside PostgreSQL: equal": 250, "queries that return rows": 200}),
         (definitions.DefinitionTrial, {"changes beside PostgreSQL": 120, "rows compared after changes": 500}),
     ],
 )

@@ -313,6 +313,19 @@ def test_a_stored_view_is_locked_once_policies_no_longer_reach_it(secure, steps)
     assert len(user.run("postgres", query)) == 2
 
 
+@pytest.mark.parametrize("dropped, options", [("TABLE pay, spare CASCADE", ""), ("MATERIALIZED VIEW m", "WITH (table = 'm')")])
+def test_so_is_one_from_a_backup(up, tmp_path, dropped, options):
+    cluster = up(1, secure=True, keep_free="0")
+    user, place = new_user(cluster, "reader", node=1), tmp_path / "place"
+    cluster.sql(f"{OTHER}; {PAY.format('spare')}; CREATE VIEW v AS TABLE pay")
+    for step in [STORE, REPLACE, f"BACKUP TO '{place}'", f"DROP {dropped}", f"RESTORE FROM '{place}' {options}"]:
+        cluster.sql(step)
+    assert len(user.run("postgres", "TABLE m")) == 2
+    cluster.sql(GUARD)
+    with refused("42501"):
+        user.run("postgres", "TABLE m")
+
+
 def test_a_restored_materialized_view_loses_its_grants_with_its_table(up):
     cluster = up(1, secure=True, keep_free="0")
     user = new_user(cluster, node=1)

@@ -1,9 +1,11 @@
 """Gap filling, held against the same rows from plain SQL in PostgreSQL."""
 
+import re
 from datetime import timedelta
 from random import Random
 
 from .beside import FIRST_TIME, StructureTrial
+from .constants import Constants
 from .structures import COLUMNS, DECLARED
 from .verdict import Answer, Failure, reply
 
@@ -16,6 +18,10 @@ class GapTrial(StructureTrial):
     QUERIES = 150
 
     def draw_query(self, random: Random) -> tuple[str, list[object], bool, Answer | Failure]:
+        sql, plain = self.draw_pair(random)
+        return sql, [], False, reply(self.oracle, plain, [])
+
+    def draw_pair(self, random: Random) -> tuple[str, str]:
         width = f"interval '{random.choice([20, 45, 60, 90, 420])} minutes'"
         start = FIRST_TIME + timedelta(minutes=random.choice([-200, -60, 0, 1, 60, 170]))
         finish = start + timedelta(minutes=random.choice([60, 240, 305, 1560, 1700]))
@@ -52,4 +58,30 @@ class GapTrial(StructureTrial):
             f"{nearest('earlier', '<', 'DESC')} {nearest('later', '>', 'ASC')} WHERE g.b < '{finish}'"
         )
         sql = f"SELECT time_bucket_gapfill({width}, time) AS b{more}, {ours} AS v {rows}"
-        return sql, [], False, reply(self.oracle, plain, [])
+        return sql, plain
+
+
+class NestedGapTrial(GapTrial):
+    """The same queries within others, and with parameters."""
+
+    AROUND = (
+        "SELECT f.*, (SELECT count(*) FROM {t} WHERE time >= f.b) AS n FROM ({q}) f",
+        "SELECT f.b, (SELECT max(time) FROM {t} WHERE time < f.b AND f.v IS NULL) AS n FROM ({q}) f",
+        "SELECT * FROM ({q}) f WHERE NOT EXISTS (SELECT FROM {t} WHERE time = f.b)",
+        "SELECT * FROM ({q}) f WHERE b > '2024-03-30 22:30Z'",
+        "SELECT * FROM ({q}) f WHERE v IS NOT NULL",
+        "SELECT time, (SELECT count(*) FROM ({q}) f WHERE f.b < o.time) AS n FROM {t} o",
+        "SELECT time, time IN (SELECT b FROM ({q}) f) AS n FROM {t}",
+        "SELECT f.*, o.time FROM ({q}) f LEFT JOIN {t} o ON o.time = f.b",
+        "SELECT f.b, l.time FROM ({q}) f, LATERAL (SELECT time FROM {t} WHERE time > f.b ORDER BY 1 LIMIT 1) l",
+        "WITH f AS ({q}) SELECT b, (SELECT count(v) FROM f e WHERE e.b <= f.b) AS n FROM f",
+        "SELECT b, count(*), count(v) AS n FROM ({q}) f GROUP BY 1",
+    )
+
+    def draw_query(self, random: Random) -> tuple[str, list[object], bool, Answer | Failure]:
+        around, table, constant = random.choice(self.AROUND), list(self.tables)[1], Constants(random)
+        sql, plain = (around.format(q=it, t=table) for it in self.draw_pair(random))
+        sql = re.sub(r"interval '(.*?)'", lambda it: constant(it[1], "interval"), sql)
+        sql = re.sub(r"'(2024.*?)'", lambda it: constant(it[1], "timestamptz"), sql)
+        sql = sql.replace(", 7)", f", {constant(7, 'float8')})")
+        return *constant.bound(sql), False, reply(self.oracle, plain, [])

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trefoil_catalog::{Original, User};
+use trefoil_catalog::{FormerSource, Original, User};
 use trefoil_model::{
     Content, ErrorKind, NodeId, Result, ShardMap, SnapshotId, Table, TimeRange, format,
 };
@@ -47,6 +47,9 @@ pub struct TableBackup {
     /// Lets a continuous aggregate and its table know each other, if they are restored apart.
     #[serde(default)]
     pub original: Option<Original>,
+    /// Lets a materialized view be locked once one of these gets row security.
+    #[serde(default)]
+    pub former_sources: Vec<FormerSource>,
 }
 
 /// One window of a table.

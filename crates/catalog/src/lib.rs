@@ -53,7 +53,7 @@ pub use epoch::{Basis, Epoch};
 pub use expectation::Expected;
 pub use fillings::{Filling, LastWrites};
 pub use former::FormerDeclaration;
-pub use lineage::Lineage;
+pub use lineage::{FormerSource, Lineage};
 pub use placement::{DiskReport, Health, REPLICAS, ShardPlan, check_zone, place};
 pub use proxies::{PROXY_TIERS, STAMP_GROUP, StampRoute};
 pub use redefinition::{Redefinition, was_lost};

@@ -31,6 +31,14 @@ pub struct Lineage {
     pub(crate) fillings: Fillings,
 }
 
+/// A table whose rows may count in a materialized view, as a backup knows it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FormerSource {
+    name: String,
+    request: u64,
+    id: TableId,
+}
+
 /// The first two are an `Option`, as format 15 has it.
 #[derive(Serialize, Deserialize)]
 enum Stored {
@@ -68,6 +76,26 @@ impl Catalog {
     pub fn tracing(&self, view: TableId, query: &View, stamp: Stamp) -> Option<Redefinition> {
         let reached = behind(query, &by_name(&self.tables, stamp), stamp);
         self.has_format_17().then(|| Redefinition::Trace(view, with_origins(&reached).collect()))
+    }
+
+    /// What a backup records of a materialized view: the tables that filled it, and that its names no longer lead to.
+    pub fn former_sources(&self, view: &TableEntry, stamp: Stamp) -> Vec<FormerSource> {
+        let Some(query) = view.table.materialized().map(|it| &it.view) else { return Vec::new() };
+        let reached = behind(query, &by_name(&self.tables, stamp), stamp);
+        let is_former = |id| view.lineage.origins.contains(&id) && !reached.contains_key(&id);
+        let former = self.tables.values().filter(|it| is_former(it.first_id()));
+        former.map(|it| FormerSource { name: it.table.name.clone(), request: it.request, id: it.id }).collect()
+    }
+
+    /// The change which gives that record to a view that is being restored. Each table is sought in the
+    /// same restore, then as itself, and then by its name.
+    pub fn retracing(&self, view: &TableEntry, sources: &[FormerSource]) -> Option<Redefinition> {
+        let find = |FormerSource { name, request, id }: &FormerSource| {
+            let restored = self.tables_of_restore(view.request).find(|it| it.table.name == *name);
+            let same = self.tables.get(id).filter(|it| it.request == *request);
+            Some(restored.or(same).or_else(|| self.table_at(name, Stamp(i64::MAX)))?.first_id())
+        };
+        (!sources.is_empty()).then(|| Redefinition::Trace(view.id, sources.iter().filter_map(find).collect()))
     }
 
     /// Notes what each materialized view's names lead to now, and locks those that policies no longer reach.

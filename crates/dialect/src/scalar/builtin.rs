@@ -106,7 +106,16 @@ impl ScalarUDFImpl for Builtin {
     /// can be null is left alone, since DataFusion's simplifications of lists forget nulls.
     ///
     /// A `CASE` that chooses among decimal constants, and is then made a float, chooses among floats.
+    ///
+    /// A call that a constant null makes null computes no other argument, which could fail.
     fn simplify(&self, args: Vec<Expr>, info: &SimplifyContext) -> Result<ExprSimplifyResult> {
+        if args.iter().any(|it| it.as_literal().is_some_and(ScalarValue::is_null)) {
+            let types: Vec<_> = args.iter().map(|it| info.get_data_type(it)).collect::<Result<_>>()?;
+            if self.find(&types).is_ok_and(|it| it.0.is_strict()) {
+                let null = ScalarValue::try_from(self.return_type(&types)?)?;
+                return Ok(ExprSimplifyResult::Simplified(lit(null)));
+            }
+        }
         if let ("float8", [Expr::Case(case)]) = (self.sql_name, &args[..])
             && let Some(case) = among_doubles(case.clone())
         {

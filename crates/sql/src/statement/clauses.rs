@@ -29,6 +29,8 @@ const UNSUPPORTED: &[(&str, &str, &str)] = &[
     ("uescape '", "UESCAPE", "Write the escapes with a backslash."),
     ("variadic", "VARIADIC", "List the arguments."),
     ("fetch first (", "an expression in FETCH", "Use LIMIT."),
+    ("fetch first|next +", "a sign in FETCH", "Leave it out."),
+    (", nfc|nfd|nfkc|nfkd )", "a Unicode normal form", "Normalise the text in the client."),
     ("only|ties offset", "OFFSET after FETCH", "Put OFFSET first."),
     ("escape ' concat|::", "an expression after ESCAPE", "Write the character in quotes."),
     ("like|ilike all ( select", "LIKE ALL with a subquery", "Use ALL (ARRAY(SELECT ...))."),
@@ -43,6 +45,7 @@ const UNSUPPORTED: &[(&str, &str, &str)] = &[
 const NAMES: &[Keyword] = {
     use Keyword::*;
     &[
+        ANTI,
         CLUSTER,
         CONNECT,
         DISTRIBUTE,
@@ -61,6 +64,7 @@ const NAMES: &[Keyword] = {
         REGEXP,
         RLIKE,
         SAMPLE,
+        SEMI,
         SETTINGS,
         SORT,
         START,
@@ -106,6 +110,7 @@ impl<'a> Words<'a> {
                 Token::Comma => ",",
                 Token::Period => ".",
                 Token::Mul => "*",
+                Token::Plus => "+",
                 Token::Lt => "<",
                 Token::Gt => ">",
                 Token::Eq | Token::Neq | Token::LtEq | Token::GtEq => "=",
@@ -236,7 +241,7 @@ pub(super) fn respell(mut tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
     let words = Words::of(&tokens);
     let is_query = words.are(0, "select|with|values|table|(|explain");
     let is_name = |&at: &usize| {
-        words.are(at, "cube|rollup|exists") && !words.are(at + 1, "(")
+        words.are(at, "cube|rollup|exists|unnest") && !words.are(at + 1, "(")
             || words.are(at, "partition") && !words.are(at + 1, "by|(")
             || words.are(at.wrapping_sub(1), "with recursive as|(")
     };
@@ -308,6 +313,15 @@ pub(super) fn refusal(tokens: &[TokenWithSpan]) -> Option<Error> {
         }
         if words.are(at, "using") && !words.are(at + 1, "(|<|>") {
             return Some(("ORDER BY ... USING this operator", "Write ASC or DESC."));
+        }
+        if words.are(at, "operator (")
+            && (words.are(at.wrapping_sub(1), "select|where|and|or|not|when|then|else|by|(|,|<|>|=|+|*")
+                || words.are(words.after_brackets[at + 1], "any|some|all"))
+        {
+            return Some(("OPERATOR(...) in this place", "Write the bare operator."));
+        }
+        if words.are(at, "select all") && words.ends_clause(at + 2) {
+            return Some(("SELECT ALL without columns", "Leave out ALL."));
         }
         if words.are(at, "from") && words.are(at + 2, "*") && !words.are(at + 1, "(") {
             return Some(("a * after a table's name", "Leave it out: tables do not inherit."));
