@@ -318,7 +318,10 @@ def test_so_is_one_from_a_backup(up, tmp_path, dropped, options):
     cluster = up(1, secure=True, keep_free="0")
     user, place = new_user(cluster, "reader", node=1), tmp_path / "place"
     cluster.sql(f"{OTHER}; {PAY.format('spare')}; CREATE VIEW v AS TABLE pay")
-    for step in [STORE, REPLACE, f"BACKUP TO '{place}'", f"DROP {dropped}", f"RESTORE FROM '{place}' {options}"]:
+    for step in STORE, REPLACE:
+        cluster.sql(step)
+    trefoil("backup", "--url", cluster.url, place)
+    for step in f"DROP {dropped}", f"RESTORE FROM '{place}' {options}":
         cluster.sql(step)
     assert len(user.run("postgres", "TABLE m")) == 2
     cluster.sql(GUARD)

@@ -21,8 +21,3 @@ UNPROTECTED = {
 @pytest.mark.parametrize("case", UNPROTECTED)
 def test_any_earlier_test_protects_a_correlated_subquery(shared_cluster, case):
     assert shared_cluster.sql(UNPROTECTED[case])
-
-
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.InvalidArgumentForLogarithm, reason="a call with a null is not folded away")
-def test_an_operand_beside_a_constant_null_is_not_computed(shared_cluster):
-    assert shared_cluster.sql("SELECT div(log(n::numeric, 2), array_lower(ARRAY[1], 2)) FROM generate_series(0, 1) n")

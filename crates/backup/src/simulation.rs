@@ -134,7 +134,12 @@ impl World {
             shards: vec![Some(part)],
             map: Arc::default(),
         }];
-        let tables = vec![TableBackup { table: table(), windows, original: None, former_sources: Vec::new() }];
+        let tables = vec![TableBackup {
+            table: table(),
+            windows,
+            original: None,
+            former_sources: Vec::new(),
+        }];
         let name = repository.commit(&start, &record(stamp, tables), "0Z", cluster).await?;
         self.confirmed.lock().unwrap().insert(name, stamp);
         Ok(())

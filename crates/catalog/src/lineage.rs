@@ -84,7 +84,9 @@ impl Catalog {
         let reached = behind(query, &by_name(&self.tables, stamp), stamp);
         let is_former = |id| view.lineage.origins.contains(&id) && !reached.contains_key(&id);
         let former = self.tables.values().filter(|it| is_former(it.first_id()));
-        former.map(|it| FormerSource { name: it.table.name.clone(), request: it.request, id: it.id }).collect()
+        former
+            .map(|it| FormerSource { name: it.table.name.clone(), request: it.request, id: it.id })
+            .collect()
     }
 
     /// The change which gives that record to a view that is being restored. Each table is sought in the
@@ -95,7 +97,8 @@ impl Catalog {
             let same = self.tables.get(id).filter(|it| it.request == *request);
             Some(restored.or(same).or_else(|| self.table_at(name, Stamp(i64::MAX)))?.first_id())
         };
-        (!sources.is_empty()).then(|| Redefinition::Trace(view.id, sources.iter().filter_map(find).collect()))
+        (!sources.is_empty())
+            .then(|| Redefinition::Trace(view.id, sources.iter().filter_map(find).collect()))
     }
 
     /// Notes what each materialized view's names lead to now, and locks those that policies no longer reach.

@@ -110,7 +110,8 @@ impl ScalarUDFImpl for Builtin {
     /// A call that a constant null makes null computes no other argument, which could fail.
     fn simplify(&self, args: Vec<Expr>, info: &SimplifyContext) -> Result<ExprSimplifyResult> {
         if args.iter().any(|it| it.as_literal().is_some_and(ScalarValue::is_null)) {
-            let types: Vec<_> = args.iter().map(|it| info.get_data_type(it)).collect::<Result<_>>()?;
+            let types: Vec<_> =
+                args.iter().map(|it| info.get_data_type(it)).collect::<Result<_>>()?;
             if self.find(&types).is_ok_and(|it| it.0.is_strict()) {
                 let null = ScalarValue::try_from(self.return_type(&types)?)?;
                 return Ok(ExprSimplifyResult::Simplified(lit(null)));

@@ -42,6 +42,10 @@ impl Typer<'_> {
                     format!("function {name} takes an interval and a timestamp, not {given}");
                 return Err(error(ErrorKind::UndefinedFunction, message));
             }
+            // As a timestamp, a parameter would make the bucket one.
+            if is_of_dates && ty == time && argument.untyped_parameter().is_some() {
+                return self.cast(self.cast(argument, Type::Date)?, ty);
+            }
             self.cast(argument, ty)
         };
         let arguments: Vec<_> =

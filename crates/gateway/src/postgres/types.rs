@@ -106,7 +106,11 @@ pub(crate) fn arrow(ty: &Type) -> Option<DataType> {
 
 /// The same, for the planner. It must tell a `varchar` from a `text`, since only that gives way to a `name`.
 pub(super) fn declared(ty: &Type) -> Option<DataType> {
-    if *ty == Type::VARCHAR { Some(DataType::LargeUtf8) } else { arrow(ty) }
+    match *ty {
+        Type::VARCHAR => Some(DataType::LargeUtf8),
+        Type::NAME_ARRAY | Type::CHAR_ARRAY => arrow(&Type::TEXT_ARRAY),
+        _ => arrow(ty),
+    }
 }
 
 /// The type of an array's elements.

@@ -118,7 +118,10 @@ impl Job<'_> {
                 let originals = backup.tables.iter().map(|it| it.original).collect();
                 step(RestoreStep::Trace(backup.time, originals)).await?;
                 let pairs = snapshot.catalog.tables_of_restore(id).zip(&backup.tables);
-                let traces = Vec::from_iter(pairs.filter_map(|(view, it)| snapshot.catalog.retracing(view, &it.former_sources)));
+                let traces =
+                    Vec::from_iter(pairs.filter_map(|(view, it)| {
+                        snapshot.catalog.retracing(view, &it.former_sources)
+                    }));
                 if !traces.is_empty() {
                     self.change(Change::Redefine(traces)).await?;
                 }

@@ -192,7 +192,7 @@ impl Job<'_> {
                 table: entry.table.clone(),
                 windows: windows.collect(),
                 original: catalog.original_of(entry),
-former_sources: catalog.former_sources(entry, *stamp),
+                former_sources: catalog.former_sources(entry, *stamp),
             }
         };
         let backup = Backup {

@@ -30,7 +30,6 @@ const UNSUPPORTED: &[(&str, &str, &str)] = &[
     ("variadic", "VARIADIC", "List the arguments."),
     ("fetch first (", "an expression in FETCH", "Use LIMIT."),
     ("fetch first|next +", "a sign in FETCH", "Leave it out."),
-    (", nfc|nfd|nfkc|nfkd )", "a Unicode normal form", "Normalise the text in the client."),
     ("only|ties offset", "OFFSET after FETCH", "Put OFFSET first."),
     ("escape ' concat|::", "an expression after ESCAPE", "Write the character in quotes."),
     ("like|ilike all ( select", "LIKE ALL with a subquery", "Use ALL (ARRAY(SELECT ...))."),
@@ -210,6 +209,13 @@ impl<'a> Words<'a> {
             {
                 (1, "global")
             }
+            // It is refused as a function that we lack, and its form is not taken for a column.
+            () if self.are(at, "normalize (")
+                && self
+                    .are(self.after_brackets[at + 1].wrapping_sub(3), ", nfc|nfd|nfkc|nfkd )") =>
+            {
+                (self.after_brackets[at + 1] - at, "normalize ( null )")
+            }
             () if self.are(at, "exclude no others") => (3, ""),
             () if self.are(at, "for read only") => (3, ""),
             () if self.are(before, "between asymmetric") => (1, ""),
@@ -315,7 +321,8 @@ pub(super) fn refusal(tokens: &[TokenWithSpan]) -> Option<Error> {
             return Some(("ORDER BY ... USING this operator", "Write ASC or DESC."));
         }
         if words.are(at, "operator (")
-            && (words.are(at.wrapping_sub(1), "select|where|and|or|not|when|then|else|by|(|,|<|>|=|+|*")
+            && (words
+                .are(at.wrapping_sub(1), "select|where|and|or|not|when|then|else|by|(|,|<|>|=|+|*")
                 || words.are(words.after_brackets[at + 1], "any|some|all"))
         {
             return Some(("OPERATOR(...) in this place", "Write the bare operator."));

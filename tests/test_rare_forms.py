@@ -1,4 +1,4 @@
-"""Rare forms that are known to go otherwise than in PostgreSQL. docs/known-issues.md describes them."""
+"""Rare forms are answered as in PostgreSQL, or refused as unsupported."""
 
 import pytest
 from psycopg.pq import DiagnosticField
@@ -15,7 +15,6 @@ def compare(cluster, postgres, sql):
     assert verdict.kind != DIFFERENT, verdict.detail
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the parser lacks the form, and nothing tells it from a mistake")
 @pytest.mark.parametrize(
     "sql",
     [
@@ -32,8 +31,11 @@ def test_a_rare_form_of_syntax_is_answered_or_refused_as_unsupported(shared_clus
     compare(shared_cluster, postgres, sql)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the subscript is refused before the array's type is")
 def test_an_element_of_a_parameter_of_names_is_answered_or_refused_as_unsupported(shared_cluster):
     with shared_cluster.connect() as connection:
         result = connection.pgconn.exec_params(b"SELECT 'a'::text = $1[1]", [b"{a}"], [1003])
     assert result.error_field(DiagnosticField.SQLSTATE) in (None, b"0A000")
+
+
+def test_an_operand_beside_a_constant_null_is_not_computed(shared_cluster):
+    assert shared_cluster.sql("SELECT div(log(n::numeric, 2), array_lower(ARRAY[1], 2)) FROM generate_series(0, 1) n") == [(None,)] * 2
