@@ -4,6 +4,7 @@
 
 mod pieces;
 mod probe;
+mod shares;
 mod spans;
 mod table;
 mod timelines;

@@ -2,15 +2,12 @@
 //!
 //! Rows that match have equal keys, so any division of the keys divides the join. Two scans that are
 //! joined on their times are read one *slice* of time after another, at no extra cost. Any other join
-//! reads both its sides again for each *share* of the keys' hashes, and so does that only once it has
+//! is divided into [*shares*](super::shares) of the keys' hashes, but only once it has
 //! run out of memory. A join gives no row until it has all of its kept side, so a piece that turns out
 //! too large can still be divided.
 
 use std::sync::Arc;
 
-use arrow::array::{BooleanArray, RecordBatch, RecordBatchOptions};
-use arrow::compute::filter_record_batch;
-use datafusion::common::hash_utils::{RandomState, create_hashes};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DataFusionError, Result, resources_err};
 use datafusion::execution::TaskContext;
@@ -27,12 +24,12 @@ use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use trefoil_model::TimeRange;
 
+use super::shares::{Spilled, deal, share};
 use super::table::Table;
 use crate::barrier;
 use crate::leaf::LeafExec;
 use crate::operators::coded::Batches;
 use crate::operators::stand_in::{self, Plan, StandIn, over};
-use crate::route::batches::compact;
 use crate::serve::ScanExec;
 
 /// About how many rows of the kept side a slice has at most, and what each is expected to take.
@@ -49,14 +46,14 @@ const SLICES_AT_ONCE: usize = 3;
 const PARTS: u64 = 4;
 const MAX_SLICINGS: u32 = 8;
 const MAX_SHARINGS: u32 = 4;
-/// Not that of any hash table's, which would then fill only some of its buckets.
-const SHARE_SEED: u64 = 0x7368_6172_6573;
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Piece {
     /// How often it has been divided.
     depth: u32,
     part: Part,
+    /// What each side is read from, unless it is run again. That may have other shares' rows too.
+    spilled: [Option<Spilled>; 2],
 }
 
 #[derive(Clone, Copy)]
@@ -68,18 +65,39 @@ enum Part {
 }
 
 impl Piece {
-    fn divided(self) -> Option<Vec<Self>> {
+    fn divided(&self) -> Option<Vec<Self>> {
         let parts: Vec<Part> = match self.part {
             Part::Slice { times, rows } => slices(times, rows, PARTS),
             Part::Share(rest) => {
                 (0..PARTS).map(|part| Part::Share(rest + part * PARTS.pow(self.depth))).collect()
             }
         };
-        let piece = |part| Self { depth: self.depth + 1, part };
+        let piece = |part| Self { depth: self.depth + 1, part, spilled: self.spilled.clone() };
         self.can_be_divided().then(|| parts.into_iter().map(piece).collect())
     }
 
-    fn can_be_divided(self) -> bool {
+    /// Gives each of its `parts` files of its own. If the disk has no room, they read what it does.
+    async fn deal_to(
+        &self,
+        parts: &mut [Self],
+        plan: &Plan,
+        task: &Arc<TaskContext>,
+    ) -> Result<()> {
+        let rest = |it: &Self| if let Part::Share(rest) = it.part { Some(rest) } else { None };
+        let Some(rests) = parts.iter().map(rest).collect::<Option<Vec<_>>>() else { return Ok(()) };
+        for (at, (side, keys)) in sides(plan).into_iter().enumerate() {
+            if self.depth == 0 || self.spilled[at].is_some() {
+                let rows = self.of_side(at, side, keys.clone())?.execute(0, task.clone())?;
+                let files = deal(rows, &keys, (PARTS.pow(self.depth + 1), &rests), task).await?;
+                for (part, file) in parts.iter_mut().zip(files) {
+                    part.spilled[at] = Some(file);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn can_be_divided(&self) -> bool {
         match self.part {
             Part::Slice { rows, .. } => self.depth < MAX_SLICINGS && rows.first < rows.last,
             Part::Share(_) => self.depth < MAX_SHARINGS,
@@ -87,10 +105,9 @@ impl Piece {
     }
 
     /// The join of only this piece's rows.
-    fn of(self, plan: &Plan) -> Result<Plan> {
-        let join = plan.downcast_ref::<HashJoinExec>().expect("only those are divided");
-        let (left_keys, right_keys) = join.on().iter().cloned().unzip();
-        let mut left = self.of_side(join.left(), left_keys)?;
+    fn of(&self, plan: &Plan) -> Result<Plan> {
+        let [(left, left_keys), (right, right_keys)] = sides(plan);
+        let mut left = self.of_side(0, left, left_keys)?;
         if self.can_be_divided() {
             let is_slice = matches!(self.part, Part::Slice { .. });
             left = StandIn::plan(left, move |side, lane, task| {
@@ -98,10 +115,10 @@ impl Piece {
                 Ok(at_most(bytes, stand_in::execute(side, lane, task)?))
             });
         }
-        over(plan, vec![left, self.of_side(join.right(), right_keys)?])?.reset_state()
+        over(plan, vec![left, self.of_side(1, right, right_keys)?])?.reset_state()
     }
 
-    fn of_side(self, side: &Plan, keys: Vec<PhysicalExprRef>) -> Result<Plan> {
+    fn of_side(&self, at: usize, side: &Plan, keys: Vec<PhysicalExprRef>) -> Result<Plan> {
         match self.part {
             Part::Slice { times, .. } => {
                 let narrow = |plan: Plan| match plan.downcast_ref::<LeafExec>() {
@@ -113,15 +130,26 @@ impl Piece {
             Part::Share(_) if self.depth == 0 => reset_plan_states(side.clone()),
             Part::Share(rest) => {
                 let (keys, shares) = (Arc::new(keys), PARTS.pow(self.depth));
+                let spilled = self.spilled[at].clone();
                 Ok(StandIn::plan(reset_plan_states(side.clone())?, move |side, lane, task| {
                     let keys = keys.clone();
-                    let rows = side.execute(lane, task)?;
+                    let rows = match &spilled {
+                        Some(spilled) => spilled.read()?,
+                        None => side.execute(lane, task)?,
+                    };
                     let rows = rows.map(move |batch| share(&batch?, &keys, shares, rest));
                     Ok(Box::pin(RecordBatchStreamAdapter::new(side.schema(), rows)))
                 }))
             }
         }
     }
+}
+
+/// A join's two sides, each with its keys.
+fn sides(plan: &Plan) -> [(&Plan, Vec<PhysicalExprRef>); 2] {
+    let join = plan.downcast_ref::<HashJoinExec>().expect("only those are divided");
+    let (left_keys, right_keys) = join.on().iter().cloned().unzip();
+    [(join.left(), left_keys), (join.right(), right_keys)]
 }
 
 /// Divides `times` into up to `count` slices, which have equal parts of `rows`.
@@ -155,23 +183,6 @@ fn at_most(room: usize, rows: Batches) -> Batches {
         if bytes > room { resources_err!("a piece of a join is too large") } else { batch }
     });
     Box::pin(RecordBatchStreamAdapter::new(schema, rows))
-}
-
-fn share(
-    rows: &RecordBatch,
-    keys: &[PhysicalExprRef],
-    shares: u64,
-    rest: u64,
-) -> Result<RecordBatch> {
-    let evaluate = |key: &PhysicalExprRef| key.evaluate(rows)?.into_array(rows.num_rows());
-    let keys = keys.iter().map(evaluate).collect::<Result<Vec<_>>>()?;
-    let mut hashes = vec![0; rows.num_rows()];
-    create_hashes(&keys, &RandomState::with_seed(SHARE_SEED), &mut hashes)?;
-    let wanted = Vec::from_iter(hashes.iter().map(|hash| (hash >> 24) % shares == rest));
-    let rows = filter_record_batch(rows, &BooleanArray::from(wanted))?;
-    let options = RecordBatchOptions::new().with_row_count(Some(rows.num_rows()));
-    let columns = rows.columns().iter().map(compact).collect();
-    Ok(RecordBatch::try_new_with_options(rows.schema(), columns, &options)?)
 }
 
 /// The join in slices, if it is a large one of two scans on their times.
@@ -226,7 +237,7 @@ fn leaf_with_time<'a>(mut plan: &'a Plan, key: &PhysicalExprRef) -> Option<&'a L
 }
 
 fn run(plan: &Plan, parts: &[Part], at_once: usize, task: Arc<TaskContext>) -> Batches {
-    let pieces = parts.iter().rev().map(|&part| Piece { depth: 0, part });
+    let pieces = parts.iter().rev().map(|&part| Piece { depth: 0, part, spilled: [None, None] });
     let pieces = Arc::new(Mutex::new(Vec::from_iter(pieces)));
     let mut output = RecordBatchReceiverStream::builder(plan.schema(), at_once);
     for _ in 0..at_once {
@@ -237,8 +248,10 @@ fn run(plan: &Plan, parts: &[Part], at_once: usize, task: Arc<TaskContext>) -> B
                 let mut rows = super::run(&piece.of(&plan)?, 0, task.clone())?;
                 let mut next = rows.try_next().await;
                 if next.as_ref().is_err_and(is_too_large)
-                    && let Some(parts) = piece.divided()
+                    && let Some(mut parts) = piece.divided()
                 {
+                    drop(rows);
+                    piece.deal_to(&mut parts, &plan, &task).await?;
                     pieces.lock().extend(parts.into_iter().rev());
                     continue;
                 }
