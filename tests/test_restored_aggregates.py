@@ -146,3 +146,20 @@ def test_a_new_table_is_followed_though_the_old_one_had_dropped_or_renamed_colum
     run(db, "ALTER TABLE r DROP note", "DROP TABLE r CASCADE", "RESTORE TABLE daily", READINGS.replace("kw", name))
     db.execute("INSERT INTO r VALUES (now() - interval '2 days', 'T2', 5)")
     assert rows(db) == refreshed(db) == before + rows(db, DAYS.replace("kw", name))
+
+
+@pytest.mark.parametrize("way", ["trash", "backup"])
+def test_an_aggregate_gets_back_the_rows_of_its_open_bucket_that_expired_while_it_was_away(db, tool, way):
+    run(db, f"{READINGS} WITH (time_window = '1 day')", LATE, "INSERT INTO r VALUES (now(), 'T1', 2)")
+    [(origin,)] = rows(db, "SELECT (now() - interval '10 days')::text")
+    query = QUERY.format(f"'20 days', time, timestamptz '{origin}'")
+    db.execute(f"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS {query}")
+    before = rows(db)
+    tool("backup")
+    run(db, "DROP TABLE r CASCADE", "RESTORE TABLE r")
+    expire(db)
+    if way == "trash":
+        db.execute("RESTORE TABLE daily")
+    else:
+        tool("restore", "--table", "daily")
+    assert rows(db) == before

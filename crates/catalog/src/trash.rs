@@ -309,7 +309,7 @@ impl TableEntry {
         self.trash.changed = stamp;
     }
 
-    fn restore_window(&mut self, stamp: Stamp, first: i64) {
+    pub(crate) fn restore_window(&mut self, stamp: Stamp, first: i64) {
         let Some(Expired { at, window }) = self.trash.windows.remove(&first) else { return };
         self.windows.insert(first, window);
         self.trash.window_absences.push((at..stamp, first));

@@ -29,7 +29,7 @@ pub(crate) struct Restored {
     /// The backups of 0.2.0 do not say.
     original: Option<Original>,
     /// When that was taken.
-    time: i64,
+    pub(super) time: i64,
     /// Windows that were opened after the restore have higher ids.
     last_id: u64,
 }

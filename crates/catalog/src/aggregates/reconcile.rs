@@ -1,6 +1,8 @@
 //! Tells each aggregate's holdings, after every change, what has become of its windows and of its raw table's.
 
-use trefoil_model::{Continuous, Holdings, Stamp, TimeRange, TimeSet};
+use std::sync::Arc;
+
+use trefoil_model::{Continuous, Holdings, Stamp, TableId, TimeRange, TimeSet};
 
 use crate::{Catalog, TableEntry};
 
@@ -19,9 +21,30 @@ impl Catalog {
     pub(crate) fn reconcile_aggregates(&mut self, stamp: Stamp) {
         if self.has_format_17() {
             self.match_columns(stamp);
+            let missed = self.tables_at(stamp).filter_map(|it| self.missed_windows(it, stamp));
+            for (raw, windows) in Vec::from_iter(missed) {
+                let raw = self.tables.get_mut(&raw).expect("it has just been found");
+                windows.iter().for_each(|&first| Arc::make_mut(raw).restore_window(stamp, first));
+            }
         }
         let rules = if self.has_format_17() { Self::reconcile } else { Self::reconcile_until_17 };
         self.change_aggregates(|this, entry, it| rules(this, entry, it, stamp));
+    }
+
+    /// If an aggregate has just come back to a table, the starts of the windows that it would have kept from expiring.
+    fn missed_windows(&self, entry: &TableEntry, stamp: Stamp) -> Option<(TableId, Vec<i64>)> {
+        let Continuous { holdings, source, switched, .. } =
+            entry.table.continuous().filter(|it| !it.is_following)?;
+        let raw = self.raw_table_of(&entry.table, stamp)?;
+        let was_away = |expired| match source {
+            Some(id) => *id == raw.id && *switched <= expired,
+            None => entry.lineage.restored.is_some_and(|it| it.time <= self.time.at(expired)),
+        };
+        let unstored = self.retained_buckets(entry, stamp).without(&holdings.held());
+        let is_missed = |&(time, expired): &(TimeRange, Stamp)| {
+            was_away(expired) && !unstored.intersect(&time.into()).is_empty()
+        };
+        Some((raw.id, raw.trash.expiries().filter(is_missed).map(|it| it.0.first).collect()))
     }
 
     /// Runs once, as format 17 begins.
