@@ -2,6 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+import psycopg
 import pytest
 
 from test_final_buckets import LATE, QUERY, READINGS, create, refreshed, rows, run
@@ -67,3 +68,21 @@ def test_a_deletion_shows_although_it_comes_while_the_new_table_is_being_compare
         db.execute("DELETE FROM r WHERE turbine = 'T2'")
         restoring.result()
     assert rows(db) == refreshed(db) == rows(db, RAW)
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.NotNullViolation, reason="it stores that key as a tag")
+def test_an_aggregate_stores_a_null_in_what_was_a_tag_of_its_old_table(db):
+    create(db)
+    run(db, "CREATE TABLE r2 (time timestamptz PRIMARY KEY, turbine text, kw float8)", *SWAP)
+    db.execute("INSERT INTO r VALUES (now() - interval '50 days', NULL, 1)")
+    db.execute("CALL refresh_continuous_aggregate('daily', NULL, NULL)")
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.DatetimeFieldOverflow, reason="a query pays for each range of final buckets")
+def test_equal_buckets_between_many_that_differ_take_rows(db):
+    hours = "SELECT timestamptz '2026-01-01 00:00Z' + h * interval '1 hour', 'T1', h % 2 FROM generate_series(0, 23, {}) h"
+    run(db, READINGS, f"INSERT INTO r {hours.format(1)}")
+    db.execute(f"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS {RAW.replace('1 day', '1 hour')}")
+    refreshed(db)
+    copy(db)
+    run(db, "UPDATE r2 SET kw = 2 * kw", *SWAP, f"INSERT INTO r {hours.format(2)}")

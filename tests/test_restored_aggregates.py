@@ -163,3 +163,29 @@ def test_an_aggregate_gets_back_the_rows_of_its_open_bucket_that_expired_while_i
     else:
         tool("restore", "--table", "daily")
     assert rows(db) == before
+
+
+@pytest.mark.parametrize("has_followed", [False, True])
+@pytest.mark.parametrize(
+    ("changes", "columns", "power"),
+    [
+        ([], ["kw"], "kw"),
+        (["RENAME kw TO gross"], ["gross", "other"], "gross"),
+        (["RENAME kw TO gross", "ADD kw float8"], ["gross", "other", "kw"], "gross"),
+        (["DROP other", "RENAME kw TO other", "ADD kw float8"], ["kw", "other"], "other"),
+    ],
+)
+def test_an_aggregate_from_a_backup_finds_its_columns_by_their_last_names(db, tool, changes, columns, power, has_followed):
+    run(db, READINGS.replace("kw float8", "kw float8, other float8"), LATE)
+    db.execute(f"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS {DAYS}")
+    run(db, *(f"ALTER TABLE r {change}" for change in changes))
+    tool("backup")
+    db.execute(READINGS.replace("TABLE r", "TABLE r2").replace("kw float8", ", ".join(f"{it} float8" for it in columns)))
+    run(db, f"INSERT INTO r2 SELECT time, turbine, {', '.join(columns)} FROM r", "DROP TABLE r CASCADE", "ALTER TABLE r2 RENAME TO r")
+    if has_followed:
+        db.execute("RESTORE TABLE daily")
+        tool("backup")
+        db.execute("DROP MATERIALIZED VIEW daily")
+    tool("restore", "--table", "daily")
+    db.execute(f"INSERT INTO r (time, turbine, {power}) VALUES (now(), 'T1', 100)")
+    assert rows(db, "SELECT total FROM daily") == [(1,), (100,)]

@@ -48,7 +48,7 @@ pub struct Difference {
 
 impl FormerDeclaration {
     pub(crate) fn whole(declaration: &Declaration) -> Self {
-        let Declaration { schema, kind, materialized, columns, comment, rights, key_name: _ } =
+        let Declaration { schema, kind, materialized, columns, comment, rights, .. } =
             declaration.clone();
         let whole = Whole { kind, materialized, columns, comment, rights };
         match schema {
@@ -121,6 +121,7 @@ impl FormerDeclaration {
             comment,
             rights,
             key_name: next.key_name,
+            notes: next.notes,
         }
     }
 }

@@ -287,7 +287,10 @@ impl Catalog {
     fn edit(&mut self, stamp: Stamp, id: TableId, edit: &Edit) -> Result<()> {
         let entry = self.tables.get(&id).filter(|it| it.dropped.is_none());
         let before = entry.ok_or_else(crate::table_was_dropped)?.table.clone();
-        let after = before.edited(edit)?;
+        let mut after = before.edited(edit)?;
+        if let (Edit::Column(at, ColumnEdit::Drop), true) = (edit, self.has_format_17()) {
+            Arc::make_mut(&mut after.declaration).notes.dropped.insert(*at);
+        }
         let mut sources = before.view().into_iter().flat_map(|it| &it.sources);
         if sources.any(|it| !after.reads(&it.table)) {
             let (mut next, mut seen) = (vec![before.name.clone()], BTreeSet::new());

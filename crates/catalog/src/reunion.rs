@@ -171,6 +171,7 @@ impl Meeting<'_> {
             Some(column) => {
                 // A view follows renames, which only a stored name can show.
                 let was_renamed = table.view().is_none() && table.columns[*at].name != column.name;
+                let name = view.declaration.notes.read.get(at).map_or(name, |it| &it.0);
                 !self.is_stranger || column.name == *name || was_renamed
             }
         };

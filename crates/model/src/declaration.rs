@@ -42,6 +42,17 @@ pub struct Declaration {
     pub rights: Arc<crate::Rights>,
     /// What `CONSTRAINT` called its primary key. It never changes. Since format 17.
     pub key_name: Option<String>,
+    /// What the catalog has noted. No snapshot's answer depends on it. Since format 17.
+    pub notes: ColumnNotes,
+}
+
+/// What the rest of a declaration cannot tell of columns.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ColumnNotes {
+    /// Hidden columns that were dropped. Any other may be one that an open transaction has added.
+    pub dropped: std::collections::BTreeSet<usize>,
+    /// For a continuous aggregate, the name and the type that each column which it uses last had, by its position in the raw table.
+    pub read: BTreeMap<usize, (String, SqlType)>,
 }
 
 /// What tells a table's rows apart.

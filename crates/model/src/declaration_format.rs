@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::declaration::ColumnNotes;
 use crate::{Declaration, Declared, Materialized, Rights, TableKind, View};
 
 #[derive(Serialize, Deserialize)]
@@ -25,12 +26,15 @@ enum Kind {
     View(View),
     ReadingsWithKeyName(String),
     KeyedWithKeyName(String),
+    Noted(ColumnNotes, TableKind, Option<String>),
 }
 
 impl From<Declaration> for StoredDeclaration {
     fn from(whole: Declaration) -> Self {
-        let Declaration { schema, kind, materialized, columns, comment, rights, key_name } = whole;
+        let Declaration { schema, kind, materialized, columns, comment, rights, key_name, notes } =
+            whole;
         let kind = match kind {
+            _ if notes != ColumnNotes::default() => Kind::Noted(notes, kind, key_name),
             TableKind::Readings => key_name.map_or(Kind::Readings, Kind::ReadingsWithKeyName),
             TableKind::Keyed => key_name.map_or(Kind::Keyed, Kind::KeyedWithKeyName),
             TableKind::Keyless => Kind::Keyless,
@@ -43,7 +47,12 @@ impl From<Declaration> for StoredDeclaration {
 impl From<StoredDeclaration> for Declaration {
     fn from(stored: StoredDeclaration) -> Self {
         let StoredDeclaration { schema, kind, materialized, columns, comment, rights } = stored;
+        let mut notes = ColumnNotes::default();
         let (kind, key_name) = match kind {
+            Kind::Noted(own, kind, key_name) => {
+                notes = own;
+                (kind, key_name)
+            }
             Kind::Readings => (TableKind::Readings, None),
             Kind::Keyed => (TableKind::Keyed, None),
             Kind::Keyless => (TableKind::Keyless, None),
@@ -51,6 +60,6 @@ impl From<StoredDeclaration> for Declaration {
             Kind::ReadingsWithKeyName(name) => (TableKind::Readings, Some(name)),
             Kind::KeyedWithKeyName(name) => (TableKind::Keyed, Some(name)),
         };
-        Self { schema, kind, materialized, columns, comment, rights, key_name }
+        Self { schema, kind, materialized, columns, comment, rights, key_name, notes }
     }
 }

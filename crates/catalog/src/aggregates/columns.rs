@@ -17,21 +17,42 @@ impl Catalog {
             let entry = self.tables.get_mut(&id).expect("it has just been found");
             Arc::make_mut(entry).redefine(stamp, table);
         }
+        // Its table's entry will be gone after a purge, and is not in a backup of the aggregate alone.
+        let news = |it: &Arc<TableEntry>| {
+            let raw = &self.raw_table_of(&it.table, stamp)?.table;
+            let column = |&at| raw.declared_at(at).map(|it| (at, (it.name, it.ty)));
+            let read =
+                BTreeMap::from_iter(it.table.query()?.sources[0].used.iter().filter_map(column));
+            (read != it.table.declaration.notes.read).then_some((it.id, read))
+        };
+        let aggregates = self.tables_at(stamp).filter(|it| it.table.continuous().is_some());
+        for (id, read) in Vec::from_iter(aggregates.filter_map(news)) {
+            let entry = Arc::make_mut(self.tables.get_mut(&id).expect("it has just been found"));
+            Arc::make_mut(&mut Arc::make_mut(&mut entry.table).declaration).notes.read = read;
+        }
     }
 
     /// An aggregate that reads the table which has its raw table's name, if it does not yet, and that has all it needs.
     fn matched(&self, aggregate: &Table, stamp: Stamp) -> Option<Table> {
         let last = aggregate.continuous()?.source.and_then(|id| self.tables.get(&id));
         let source = aggregate.query()?.sources.first()?;
-        let table = &self.table_at(&source.table, stamp)?.table;
+        let TableEntry { id, table, lineage, .. } = &**self.table_at(&source.table, stamp)?;
         let is_plain = table.declaration.kind == TableKind::Readings && table.query().is_none();
-        (is_plain && !table.columns.starts_with(&source.stored)).then_some(())?;
+        let (noted, fits) =
+            (&aggregate.declaration.notes.read, table.columns.starts_with(&source.stored));
+        // Another table may have the same stored columns, and the names in other places.
+        let is_new = aggregate.continuous()?.source != Some(*id) && !noted.is_empty();
+        let is_as_created =
+            || table.declared().iter().all(|(at, it)| table.columns[*at].name == it.name);
+        (is_plain && (!fits || is_new && lineage.restored.is_none() && is_as_created()))
+            .then_some(())?;
 
         let declared = table.declared();
         let find = |(at, name): &(usize, String)| {
             let last = last.and_then(|it| it.table.declared_at(*at));
-            let is_same = |it: &Declared| match &last {
-                Some(last) => it.name == last.name && it.ty == last.ty,
+            let last = last.map(|it| (it.name, it.ty));
+            let is_same = |it: &Declared| match last.as_ref().or(noted.get(at)) {
+                Some((name, ty)) => it.name == *name && it.ty == *ty,
                 None => it.name == *name,
             };
             let (found, _) = declared.iter().find(|it| is_same(&it.1))?;
@@ -52,6 +73,6 @@ impl Catalog {
             *at = places.get(at).copied().unwrap_or(table.time);
         }
         source.stored.clone_from(&table.columns);
-        Some(matched)
+        (matched != *aggregate).then_some(matched)
     }
 }
