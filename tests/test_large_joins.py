@@ -11,5 +11,5 @@ def test_a_join_of_three_sides_with_long_texts_reads_each_only_a_few_times(up, k
     answer = cluster.sql(f"SELECT count(*), sum(octet_length(a.note || b.note || c.note)) FROM {joins}")
     assert answer == [(rows + (2 if kind == "FULL" else -2), (rows - 2) * 768)]
     cluster.sql("SELECT note FROM t AS once")
-    cost = lambda word: cluster.value(f"SELECT sum(replica_cpu_ms) FROM system.query_totals WHERE kind ILIKE '%{word}%'")
-    assert cost("join") < 100 * cost("once")
+    cost = "SELECT sum(replica_cpu_ms) FROM system.query_totals WHERE kind ILIKE '%{}%'"
+    assert cluster.value(cost.format("join")) < 100 * cluster.value(cost.format("once"))
