@@ -146,3 +146,46 @@ def test_a_new_table_is_followed_though_the_old_one_had_dropped_or_renamed_colum
     run(db, "ALTER TABLE r DROP note", "DROP TABLE r CASCADE", "RESTORE TABLE daily", READINGS.replace("kw", name))
     db.execute("INSERT INTO r VALUES (now() - interval '2 days', 'T2', 5)")
     assert rows(db) == refreshed(db) == before + rows(db, DAYS.replace("kw", name))
+
+
+@pytest.mark.parametrize("way", ["trash", "backup"])
+def test_an_aggregate_gets_back_the_rows_of_its_open_bucket_that_expired_while_it_was_away(db, tool, way):
+    run(db, f"{READINGS} WITH (time_window = '1 day')", LATE, "INSERT INTO r VALUES (now(), 'T1', 2)")
+    [(origin,)] = rows(db, "SELECT (now() - interval '10 days')::text")
+    query = QUERY.format(f"'20 days', time, timestamptz '{origin}'")
+    db.execute(f"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS {query}")
+    before = rows(db)
+    tool("backup")
+    run(db, "DROP TABLE r CASCADE", "RESTORE TABLE r")
+    expire(db)
+    if way == "trash":
+        db.execute("RESTORE TABLE daily")
+    else:
+        tool("restore", "--table", "daily")
+    assert rows(db) == before
+
+
+@pytest.mark.parametrize("has_followed", [False, True])
+@pytest.mark.parametrize(
+    ("changes", "columns", "power"),
+    [
+        ([], ["kw"], "kw"),
+        (["RENAME kw TO gross"], ["gross", "other"], "gross"),
+        (["RENAME kw TO gross", "ADD kw float8"], ["gross", "other", "kw"], "gross"),
+        (["DROP other", "RENAME kw TO other", "ADD kw float8"], ["kw", "other"], "other"),
+    ],
+)
+def test_an_aggregate_from_a_backup_finds_its_columns_by_their_last_names(db, tool, changes, columns, power, has_followed):
+    run(db, READINGS.replace("kw float8", "kw float8, other float8"), LATE)
+    db.execute(f"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS {DAYS}")
+    run(db, *(f"ALTER TABLE r {change}" for change in changes))
+    tool("backup")
+    db.execute(READINGS.replace("TABLE r", "TABLE r2").replace("kw float8", ", ".join(f"{it} float8" for it in columns)))
+    run(db, f"INSERT INTO r2 SELECT time, turbine, {', '.join(columns)} FROM r", "DROP TABLE r CASCADE", "ALTER TABLE r2 RENAME TO r")
+    if has_followed:
+        db.execute("RESTORE TABLE daily")
+        tool("backup")
+        db.execute("DROP MATERIALIZED VIEW daily")
+    tool("restore", "--table", "daily")
+    db.execute(f"INSERT INTO r (time, turbine, {power}) VALUES (now(), 'T1', 100)")
+    assert rows(db, "SELECT total FROM daily") == [(1,), (100,)]
