@@ -141,6 +141,17 @@ def test_a_view_is_restored_onto_a_renamed_column(db):
     assert rows(db, "TABLE peak") == [(1500,)]
 
 
+@pytest.mark.parametrize("renames", [["a TO old"], ["a TO old", "b TO a"]])
+def test_a_restored_view_reads_no_renamed_column_of_a_new_table(db, renames):
+    make = "CREATE TABLE t AS SELECT 1 AS a, 2 AS b"
+    for step in [make, "CREATE VIEW v AS SELECT a FROM t", "DROP TABLE t CASCADE", make]:
+        db.execute(step)
+    for rename in renames:
+        db.execute(f"ALTER TABLE t RENAME {rename}")
+    with refused("42P16"):
+        db.execute("RESTORE TABLE v")
+
+
 def test_a_materialized_view_comes_back_with_the_values_of_a_dropped_column(db):
     db.execute("CREATE TABLE t AS SELECT 1 AS k, 1500 AS kw; CREATE MATERIALIZED VIEW m AS SELECT kw FROM t")
     db.execute("ALTER TABLE t DROP kw CASCADE, ADD kw int")

@@ -236,6 +236,7 @@ impl Catalog {
                 }
                 if *format >= 17 && !self.has_format_17() {
                     self.upgrade_aggregates(stamp);
+                    self.upgrade_lineages(stamp);
                 }
                 self.format = *format;
             }

@@ -12,7 +12,7 @@ use trefoil_model::{Stamp, TableId, View};
 
 use crate::aggregates::Restored;
 use crate::fillings::Fillings;
-use crate::reunion::by_name;
+use crate::reunion::{by_name, presumed_ties};
 use crate::{Catalog, Redefinition, TableEntry};
 
 /// The default is that of any other table.
@@ -29,6 +29,8 @@ pub struct Lineage {
     pub(crate) restored: Option<Restored>,
     /// The rows that it was filled with, which any table may have.
     pub(crate) fillings: Fillings,
+    /// When format 17 began, in any table that is older.
+    upgraded: Option<Stamp>,
 }
 
 /// A table whose rows may count in a materialized view, as a backup knows it.
@@ -46,6 +48,7 @@ enum Stored {
     CopyOf(TableId),
     Traced(Option<TableId>, BTreeSet<TableId>, BTreeMap<usize, TableId>, Option<Restored>),
     Filled(Fillings, Box<Stored>),
+    Upgraded(Stamp, Box<Stored>),
 }
 
 impl From<Stored> for Lineage {
@@ -56,22 +59,39 @@ impl From<Stored> for Lineage {
             Stored::Traced(copy_of, origins, ties, restored) => {
                 Self { copy_of, origins, ties, restored, ..Self::default() }
             }
+            Stored::Upgraded(at, rest) => Self { upgraded: Some(at), ..Self::from(*rest) },
             Stored::Filled(fillings, rest) => Self { fillings, ..Self::from(*rest) },
         }
     }
 }
 
 impl From<Lineage> for Stored {
-    fn from(Lineage { copy_of, origins, ties, restored, fillings }: Lineage) -> Self {
+    fn from(Lineage { copy_of, origins, ties, restored, fillings, upgraded }: Lineage) -> Self {
         let rest = match origins.is_empty() && ties.is_empty() && restored.is_none() {
             true => copy_of.map_or(Self::First, Self::CopyOf),
             false => Self::Traced(copy_of, origins, ties, restored),
         };
+        let rest = upgraded.into_iter().fold(rest, |rest, at| Self::Upgraded(at, rest.into()));
         if fillings == Fillings::default() { rest } else { Self::Filled(fillings, rest.into()) }
     }
 }
 
 impl Catalog {
+    /// Runs once, as format 17 begins.
+    pub(crate) fn upgrade_lineages(&mut self, stamp: Stamp) {
+        let before = self.tables.clone();
+        for entry in self.tables.values_mut().map(Arc::make_mut) {
+            entry.lineage.ties = presumed_ties(entry, &before, stamp);
+            entry.lineage.upgraded = Some(stamp);
+        }
+    }
+
+    /// Whether a snapshot at `stamp` is from after the upgrade to format 17.
+    pub fn had_format_17_at(&self, stamp: Stamp) -> bool {
+        let oldest = self.tables.values().next();
+        self.has_format_17() && oldest.and_then(|it| it.lineage.upgraded) <= Some(stamp)
+    }
+
     /// The change which notes that a view is filled by a query at `stamp`, if every node knows such changes.
     pub fn tracing(&self, view: TableId, query: &View, stamp: Stamp) -> Option<Redefinition> {
         let reached = behind(query, &by_name(&self.tables, stamp), stamp);

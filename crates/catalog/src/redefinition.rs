@@ -381,7 +381,7 @@ mod tests {
         let (written, columns, used, stored) = Default::default();
         let source = ViewSource { written, table: "t".into(), columns, used, stored };
         let (text, zone, date_order) = Default::default();
-        let view = View { text, sources: vec![source], zone, date_order };
+        let view = View { text, sources: vec![source], zone, date_order, has_old_buckets: true };
         let definition = TableDefinition { name: "unseen".into(), ..Default::default() };
         let definition =
             definition.with_view(view, vec![Declared::new("n", SqlType::named("int4"))]);
@@ -402,6 +402,32 @@ mod tests {
             assert!(catalog.tables[&VIEW].table_as_of(at(second)).reads(&full_name(schema, name)));
         }
         assert!(catalog.table_in("public", "work.u", at(3)).is_none());
+    }
+
+    /// Whether a view that was dropped an hour before the upgrade is then known to have read its table.
+    fn is_tied_after(dropped: &[TableId]) -> bool {
+        let (mut catalog, show) = with_a_view();
+        catalog.format = 15;
+        let drops = dropped.iter().copied().map(Redefinition::Drop).collect();
+        let upgrade = Change::SetFormat { format: 17, nodes_version: catalog.nodes_version };
+        for (second, change) in
+            [(2, Change::Redefine(vec![show])), (3, Change::Redefine(drops)), (3600, upgrade)]
+        {
+            catalog.apply(at(second), &change).unwrap();
+        }
+        catalog.tables[&VIEW].lineage.ties.get(&0) == Some(&TABLE)
+    }
+
+    #[test]
+    fn a_view_that_was_dropped_with_its_table_long_before_the_upgrade_knows_it() {
+        assert!(is_tied_after(&[TABLE, VIEW]));
+    }
+
+    /// A known issue: format 15 forgets which table had a name.
+    #[test]
+    #[should_panic(expected = "it would lose its grants")]
+    fn a_view_that_was_dropped_alone_long_before_the_upgrade_knows_its_table() {
+        assert!(is_tied_after(&[VIEW]), "it would lose its grants");
     }
 
     #[test]

@@ -124,7 +124,10 @@ impl Catalog {
                 let is_stranger = if is_from_backup {
                     table.request != view.request
                 } else if was.restoring.is_none() && was_parted {
-                    was.lineage.ties.get(&at) != Some(&table.first_id())
+                    let presumed =
+                        (!self.has_format_17()).then(|| presumed_ties(was, before, stamp));
+                    presumed.as_ref().unwrap_or(&was.lineage.ties).get(&at)
+                        != Some(&table.first_id())
                 } else {
                     continue;
                 };
@@ -156,11 +159,35 @@ impl Catalog {
     }
 }
 
+/// The tables that a view in the trash was dropped from, as far as a catalog of format 15 shows that. It remembers
+/// names only up to the horizon. Before that, only one that was dropped with the view is sure to have kept its name.
+pub(crate) fn presumed_ties(
+    view: &TableEntry,
+    tables: &Tables,
+    now: Stamp,
+) -> BTreeMap<usize, TableId> {
+    let own = |(at, source): (usize, &ViewSource)| {
+        let then = Stamp(view.dropped?.0 - 1);
+        let mut named = tables.values().filter(|it| it.name_at(then) == Some(&source.table));
+        let table = named.find(|it| now.horizon() < then || it.dropped == view.dropped)?;
+        let is_certain = named.all(|it| it.dropped != view.dropped)
+            && view.table_as_of(then).query() == view.table.query();
+        is_certain.then(|| (at, table.first_id()))
+    };
+    view.table.query().iter().flat_map(|it| &it.sources).enumerate().filter_map(own).collect()
+}
+
 pub(crate) fn by_name(tables: &Tables, stamp: Stamp) -> BTreeMap<&str, &TableEntry> {
     tables.values().filter_map(|it| Some((it.name_at(stamp)?, &**it))).collect()
 }
 
 impl Meeting<'_> {
+    /// Whether a stranger may yet be the view's own table, or have that one's past.
+    fn may_be_a_copy(&self) -> bool {
+        let (view, table) = (&self.view.lineage, &self.table.lineage);
+        view.ties.is_empty() || view.restored.is_some() || table.restored.is_some()
+    }
+
     /// A column that the view could not read, or for which it would read another. If not even the stored columns agree, it reads none.
     fn misplaced(&self) -> Option<&str> {
         let (view, source, table) = (&self.view.table, self.source, &self.table.table);
@@ -172,7 +199,10 @@ impl Meeting<'_> {
                 // A view follows renames, which only a stored name can show.
                 let was_renamed = table.view().is_none() && table.columns[*at].name != column.name;
                 let name = view.declaration.notes.read.get(at).map_or(name, |it| &it.0);
-                !self.is_stranger || column.name == *name || was_renamed
+                let is_taken = || table.declared().iter().any(|it| it.1.name == *name);
+                !self.is_stranger
+                    || column.name == *name
+                    || was_renamed && self.may_be_a_copy() && !is_taken()
             }
         };
         let mut used = source.columns.iter().filter(|it| source.used.contains(&it.0));

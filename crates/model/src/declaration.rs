@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::declaration_format::StoredDeclaration;
+use crate::declaration_format::{StoredDeclaration, StoredView};
 use crate::table::MAX_WINDOW;
 use crate::{
     Column, ColumnType, DateOrder, ErrorKind, Result, Table, TableDefinition, cut_name, find_named,
@@ -71,6 +71,7 @@ pub enum TableKind {
 
 /// A stored query. It keeps what its names and literals meant when it was made.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredView", into = "StoredView")]
 pub struct View {
     /// As it was written.
     pub text: String,
@@ -80,6 +81,8 @@ pub struct View {
     pub zone: String,
     /// How its dates are read.
     pub date_order: DateOrder,
+    /// Whether it was made before format 17, and so keeps the `time_bucket` of then.
+    pub has_old_buckets: bool,
 }
 
 /// A table or a view, as the text of a view knows it.

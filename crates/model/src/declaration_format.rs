@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::declaration::ColumnNotes;
-use crate::{Declaration, Declared, Materialized, Rights, TableKind, View};
+use crate::{DateOrder, Declaration, Declared, Materialized, Rights, TableKind, View, ViewSource};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct StoredDeclaration {
@@ -61,5 +61,45 @@ impl From<StoredDeclaration> for Declaration {
             Kind::KeyedWithKeyName(name) => (TableKind::Keyed, Some(name)),
         };
         Self { schema, kind, materialized, columns, comment, rights, key_name, notes }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StoredView {
+    text: String,
+    sources: Vec<ViewSource>,
+    zone: String,
+    date_order: Order,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Order {
+    Mdy,
+    Dmy,
+    Ymd,
+    Since17(DateOrder),
+}
+
+impl From<View> for StoredView {
+    fn from(View { text, sources, zone, date_order, has_old_buckets }: View) -> Self {
+        let date_order = match date_order {
+            _ if !has_old_buckets => Order::Since17(date_order),
+            DateOrder::Mdy => Order::Mdy,
+            DateOrder::Dmy => Order::Dmy,
+            DateOrder::Ymd => Order::Ymd,
+        };
+        Self { text, sources, zone, date_order }
+    }
+}
+
+impl From<StoredView> for View {
+    fn from(StoredView { text, sources, zone, date_order }: StoredView) -> Self {
+        let (date_order, has_old_buckets) = match date_order {
+            Order::Mdy => (DateOrder::Mdy, true),
+            Order::Dmy => (DateOrder::Dmy, true),
+            Order::Ymd => (DateOrder::Ymd, true),
+            Order::Since17(order) => (order, false),
+        };
+        Self { text, sources, zone, date_order, has_old_buckets }
     }
 }

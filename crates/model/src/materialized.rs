@@ -68,13 +68,8 @@ impl From<Grid> for Buckets {
 }
 
 impl Buckets {
-    /// Those of one width. The grid is listed twice, unless it [is old](Self::is_old_calendar).
-    pub fn even(grid: Grid, is_old: bool) -> Self {
-        if is_old { grid.into() } else { Self(vec![grid; 2].into()) }
-    }
-
     /// Those with these starts, which ascend. All earlier ones are treated as one, and so are all later ones.
-    /// Where the first begins tells whether it [is old](Self::is_old_calendar).
+    /// Before format 17, the first of an `is_old` calendar began at the year 1.
     pub fn starting_at(starts: &[i64], is_old: bool) -> Self {
         let starts = starts.iter().copied().filter(|&it| it > DAWN);
         let first = if is_old { DAWN } else { 2 * DAWN };
@@ -83,11 +78,6 @@ impl Buckets {
         let mut grids = Vec::from_iter(each);
         grids.dedup_by_key(|it| it.width);
         Self(grids.into())
-    }
-
-    /// Whether they were listed before format 17, by the `time_bucket` of then, which must go on computing them.
-    pub fn is_old_calendar(&self) -> bool {
-        self.0.get(1).is_none_or(|second| self.0[0].origin == DAWN && *second != self.0[0])
     }
 
     /// The one that holds `time`.

@@ -81,7 +81,7 @@ impl World {
         let holdings = Holdings::new(Grid { width: 3 * CELL, origin: 0 }.into());
         Arc::make_mut(&mut Arc::make_mut(&mut table).declaration).materialized =
             Some(Materialized {
-                view: View { text, sources, zone, date_order },
+                view: View { text, sources, zone, date_order, has_old_buckets: true },
                 is_populated: true,
                 continuous: Some(Continuous { keys, holdings, source, switched, is_following }),
             });

@@ -61,18 +61,16 @@ impl Binder<'_> {
             }
             branches.push(rows.relation);
         }
-        let around = (self.typer.has_old_buckets, self.typer.conventions);
+        let around = self.typer.conventions;
         if materialized.continuous.is_some() {
             self.typer.conventions.date_order = materialized.view.date_order;
         }
-        self.typer.has_old_buckets |=
-            materialized.continuous.iter().any(|it| it.holdings.grid.is_old_calendar());
         for time in computed.iter() {
             self.raw_time = materialized.continuous.as_ref().map(|_| time);
             let rows = self.view_as(&entry.table, &materialized.view, shown, 0)?;
             branches.push(Relation { order: Vec::new(), ..rows });
         }
-        (self.typer.has_old_buckets, self.typer.conventions) = around;
+        self.typer.conventions = around;
         self.union_all(branches).map(Stored::without_key)
     }
 

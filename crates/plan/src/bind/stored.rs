@@ -186,9 +186,12 @@ impl Binder<'_> {
         let zone = Zone::of_connection(&view.zone).map_err(into_datafusion)?;
         let style = self.typer.literal_style.replace(TimeStyle { zone, order: view.date_order });
         let around = (std::mem::take(&mut self.ctes), std::mem::take(&mut self.levels));
+        let had_old_buckets =
+            std::mem::replace(&mut self.typer.has_old_buckets, view.has_old_buckets);
         self.views.push(table.clone());
         let relation = self.query(query);
         self.views.pop();
+        self.typer.has_old_buckets = had_old_buckets;
         ((self.ctes, self.levels), self.typer.literal_style) = (around, style);
         let mut relation = relation?;
         if self.views.is_empty() && self.reads_ungranted(&relation.plan) {

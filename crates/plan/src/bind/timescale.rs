@@ -59,9 +59,9 @@ pub(super) fn is_null(syntax: &ast::Expr) -> bool {
 }
 
 impl Planner<'_> {
-    /// Whether a replica of 0.2.0 may compute some of a query's buckets.
+    /// Whether a replica of 0.2.0 may compute some of a query's buckets, or has done at its snapshot.
     pub(crate) fn has_old_buckets(&self) -> bool {
-        let is_old = self.snapshot.is_some_and(|it| !it.catalog.has_format_17());
+        let is_old = self.snapshot.is_some_and(|it| !it.catalog.had_format_17_at(it.stamp));
         self.named.borrow_mut().has_old_buckets = is_old;
         is_old
     }

@@ -41,7 +41,10 @@ impl Basis {
 
     /// Whether the same plan would be made at a snapshot. Its names may mean other tables there, with other grants.
     pub fn holds_at(&self, snapshot: &Snapshot, clearance: &Clearance) -> bool {
-        let is_outdated = self.has_old_buckets && snapshot.catalog.has_format_17();
+        let is_outdated = match snapshot.catalog.had_format_17_at(snapshot.stamp) {
+            true => self.has_old_buckets,
+            false => !self.has_old_buckets && !self.is_empty(),
+        };
         !is_outdated
             && self.tables.iter().all(|table| {
                 entry_of(table, snapshot).is_some_and(|entry| {

@@ -240,7 +240,8 @@ impl Session {
             ))
         }));
         let sources = std::mem::take(&mut prepared.sources);
-        Ok((View { text, sources, zone, date_order }, ids, prepared))
+        let has_old_buckets = !snapshot.catalog.had_format_17_at(snapshot.stamp);
+        Ok((View { text, sources, zone, date_order, has_old_buckets }, ids, prepared))
     }
 
     pub(super) async fn create_view(
