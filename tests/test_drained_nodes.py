@@ -3,20 +3,22 @@
 import signal
 import time
 
+import pytest
+
 from harness import eventually, trefoil, wait_until
-from test_last_copies import until_catalog_is_saved
-from test_old_disks import back_up
+from test_last_copies import damage_disk_id, damage_log, until_catalog_is_saved
+from test_old_disks import back_up, wipe
 from test_recovery import until_whole, voters_first
 
 
-def test_a_drained_node_whose_disk_fails_stays_drained(up):
+@pytest.mark.parametrize("fail", [damage_disk_id, damage_log, lambda node: wipe(node)()], ids=["id", "log", "empty"])
+def test_a_drained_node_whose_disk_fails_stays_drained(up, fail):
     cluster = up(nodes=4)
     drained = cluster.node(4)
     trefoil("drain", 4, "--url", cluster.url)
     until_catalog_is_saved(drained, "a_sign")
     drained.kill()
-    with (drained.data / "disk").open("r+b") as file:
-        file.write(b"oops")
+    fail(drained)
     drained.start()
     query = "SELECT state, incarnation FROM system.nodes WHERE node = 4"
     wait_until(lambda: cluster.sql(query) == [("drained", 1)], "its next disk is drained too")

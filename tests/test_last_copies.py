@@ -11,7 +11,6 @@ import pytest
 from harness import eventually, listing, readings, trefoil, wait_until
 from harness.cluster import Node
 from harness.readings import grid
-from test_known_issues_disks import StillBroken, known_issue
 from test_old_disks import back_up, write_in_turn
 from test_recovery import day, until_whole, write
 from test_recovery_losses import damage_manifest, problems, start_with_one_partition
@@ -190,7 +189,7 @@ def damage_disk_id(node):
     [
         (True, damage_log),
         (False, damage_disk_id),
-        pytest.param(False, damage_log, marks=known_issue("a damaged log cannot be compared")),
+        (False, damage_log),
     ],
 )
 def test_a_retired_disk_with_the_last_copy_of_lost_writes_is_kept(up, is_flushed, damage):
@@ -199,8 +198,11 @@ def test_a_retired_disk_with_the_last_copy_of_lost_writes_is_kept(up, is_flushed
     holder.start()
     until_serving(holder)
     wait_until(lambda: listing(holder.data, "former-*/kept") or not listing(holder.data, "former-*"), "it has decided")
-    if not listing(holder.data, "former-*/kept") and not listing(holder.data, "set-aside/*.tail"):
-        raise StillBroken("the disk was deleted")
+    assert listing(holder.data, "former-*/kept") or listing(holder.data, "set-aside/*.tail")
+    if damage is damage_log and not is_flushed:
+        tails = listing(holder.data, "set-aside/*.tail") + listing(holder.data, "former-*/set-aside/*.tail")
+        rows = [row for tail in tails for row in trefoil("inspect", tail, "--json").stdout.splitlines()]
+        assert len(rows) >= len(grid(range(2, 200)))
     assert listing(holder.data, "former-*/replicas/*/*.segment") or not is_flushed
 
 

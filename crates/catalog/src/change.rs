@@ -294,12 +294,15 @@ impl Catalog {
     /// Makes an applicant the node of this member, whichever disk that node had.
     pub fn reseat(&mut self, member: MemberId, applicant: &Applicant) {
         let old = self.nodes.get(&member.node);
+        // A node stays drained on its next disk, but whoever takes the number of a removed one is new.
+        let inherits = self.has_format_17() && !self.is_removed(member.node);
+        let known = self.node_with_disk(applicant.disk).or(old.filter(|_| inherits));
         let entry = NodeEntry {
             member,
             disk: applicant.disk,
             addresses: applicant.addresses.clone(),
             zone: applicant.zone.clone(),
-            draining: self.node_with_disk(applicant.disk).is_some_and(|known| known.draining),
+            draining: known.is_some_and(|known| known.draining),
             disks: old.map(|old| old.history_with(applicant.disk)).unwrap_or_default(),
         };
         self.vacate(&applicant.addresses.peer);

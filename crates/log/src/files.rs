@@ -32,12 +32,13 @@ use raft_engine::env::{FileSystem, Handle, Permission, WriteExt};
 use rustix::io::Errno;
 
 use crate::format::ENGINE_HEADER_LEN;
+use crate::remains::save_cut;
 use crate::threads::reason_of;
 
 /// The extension of the files that batches are written to.
-const APPENDED: &str = "raftlog";
+pub(crate) const APPENDED: &str = "raftlog";
 /// That of the files to which a purge moves what is still needed.
-const REWRITTEN: &str = "rewrite";
+pub(crate) const REWRITTEN: &str = "rewrite";
 const READ_ATTEMPTS: usize = 3;
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
@@ -346,6 +347,12 @@ impl Handle for LogFile {
         if self.permission == Permission::ReadOnly {
             let message = format!("{} ends in a damaged batch", self.path.display());
             return Err(io::Error::new(ErrorKind::InvalidData, message));
+        }
+        // Most cuts are of a torn batch, and a full disk must not keep the log from opening.
+        if self.files.0.start.lock().is_some()
+            && let Err(error) = save_cut(&self.path, length as u64)
+        {
+            tracing::warn!("cannot save the end of {}: {error}", self.path.display());
         }
         self.files.persist(is_shortage, || self.file.set_len(length as u64))?;
         self.note_length(length as u64);

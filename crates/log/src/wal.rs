@@ -30,12 +30,13 @@ use crate::format::{check_alignment, check_format, note_format};
 use crate::mark::{MARK, Mark, boot_for};
 use crate::readers::{Readers, on_own_thread};
 use crate::receipt::Receipt;
+use crate::remains::forget_cuts;
 use crate::reserve::Reserve;
 use crate::tail::{SET_ASIDE, Tail};
 use crate::threads::without_panic;
 use crate::{history, lineage};
 
-const RECORD: &[u8] = b"record";
+pub(crate) const RECORD: &[u8] = b"record";
 const HASHES: &[u8] = b"hashes";
 const REACHED: &[u8] = b"reached";
 const SEQUENCE: &[u8] = b"sequence";
@@ -179,6 +180,7 @@ impl Wal {
                 dir.display()
             )));
         }
+        let _ = forget_cuts(dir);
         let marks = own.map(|file| (file, boot)).into_iter().chain([(open_mark(&beside)?, None)]);
         let (marks, reserve) = (marks.collect(), reserve.into());
         let readers = Readers::new(options.readers);

@@ -14,15 +14,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use trefoil_catalog::{Catalog, Partition};
-use trefoil_log::{Lane, Log, Options, SET_ASIDE, Transport, Verdict};
-use trefoil_model::{Error, ErrorKind, MemberId, NodeId, PartitionId, Result, Severity};
+use trefoil_log::{Lane, Log, Options, Remains, SET_ASIDE, Transport, Verdict};
+use trefoil_model::{Error, ErrorKind, LogIndex, MemberId, NodeId, PartitionId, Result, Severity};
 
 use super::identity::Identity;
 use crate::catalog::copy::{CatalogCopy, HOSTED};
 use crate::disk::{Disk, entries_named, remove_dir_if_present};
 use crate::net::peers::Peers;
 use crate::notices::Notices;
-use crate::replica::departure::compare_with_successors;
+use crate::replica::departure::{FormerLog, compare_with_successors};
 use crate::replica::set_aside::paths_in;
 use crate::runtime::threads::blocking;
 
@@ -243,7 +243,7 @@ enum Left {
 async fn sweep(
     dir: &Path,
     origin: &Origin,
-    log: &mut Option<Arc<Log>>,
+    log: &mut Option<FormerLog>,
     now: &Catalog,
     peers: &Arc<Peers>,
 ) -> Result<Left> {
@@ -258,7 +258,16 @@ async fn sweep(
             left = left.and(Ok(Left::Needed));
         } else if unneeded.contains(&folder) {
             match compare_with_successors(peers, partition, log.clone(), folder.clone()).await {
-                Ok((Verdict::Forked, _)) => return Ok(Left::LostWrites),
+                Ok((Verdict::Forked, _)) => {
+                    // No clone could start from it, so its writes are put where they can be read.
+                    if let Some(FormerLog::Damaged(remains)) = log.clone() {
+                        let (ids, to) =
+                            (Vec::from_iter(now.partitions().map(|it| it.id)), dir.join(SET_ASIDE));
+                        let keep = move |id| remains.keep_tail(id, LogIndex(0), &to);
+                        blocking(move || ids.into_iter().try_for_each(keep)).await?;
+                    }
+                    return Ok(Left::LostWrites);
+                }
                 // It may not have heard that its last entries were committed.
                 Ok((Verdict::Has(proven), _)) if log.is_some() => {
                     let (log, id, to) = (log.clone(), partition.id, dir.with_file_name(SET_ASIDE));
@@ -284,18 +293,19 @@ async fn sweep(
 }
 
 /// An earlier disk's log, with no group running. It may be why the disk was retired, and not open.
-fn open_log(dir: &Path, identity: Identity) -> Option<Arc<Log>> {
+fn open_log(dir: &Path, identity: Identity) -> Option<FormerLog> {
     struct Nowhere;
     impl Transport for Nowhere {
         fn send(&self, _: NodeId, _: Lane, _: &[Bytes]) {}
     }
     let dir = Some(dir.join("log")).filter(|dir| dir.is_dir())?;
     let log = Log::open(&dir, identity.member, Options::default(), Arc::new(Nowhere));
+    let log = log.map(|it| FormerLog::Whole(it.into()));
+    let log = log.or_else(|_| Remains::read(&dir).map(|it| FormerLog::Damaged(it.into())));
     log.inspect_err(|error| {
         tracing::info!("only what an earlier disk had flushed can be compared: {error}")
     })
     .ok()
-    .map(Arc::new)
 }
 
 /// A read that fails says nothing about a file, which may yet show that its disk must be kept.

@@ -3,14 +3,14 @@
 //! Members notice a fork when they compare what they have committed. But one that has been removed, is damaged or is
 //! on a retired disk may never do so. So its node asks the partition's other replicas before it lets the files go.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::Partition;
-use trefoil_log::{Fingerprint, Log, Verdict};
+use trefoil_log::{Fingerprint, Log, Remains, Verdict};
 use trefoil_model::{ErrorKind, LogIndex, LogPosition, PartitionId, Result, Severity};
 use trefoil_store::{Owner, Reach};
 
@@ -38,6 +38,23 @@ pub(super) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
     });
 }
 
+/// The log of a replica that is to be given up.
+#[derive(Clone)]
+pub(crate) enum FormerLog {
+    Whole(Arc<Log>),
+    Damaged(Arc<Remains>),
+}
+
+impl FormerLog {
+    /// Keeps a group's entries after `index` in `dir`. Blocks.
+    pub fn keep_tail(&self, group: PartitionId, index: LogIndex, dir: &Path) -> Result<()> {
+        match self {
+            Self::Whole(log) => log.keep_tail(group, index, dir),
+            Self::Damaged(remains) => remains.keep_tail(group, index, dir),
+        }
+    }
+}
+
 /// What a partition's other replicas make of one that is to be deleted or replaced, and how far that one had got.
 /// Fails until half of them have said.
 ///
@@ -45,17 +62,23 @@ pub(super) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
 pub(crate) async fn compare_with_successors(
     peers: &Arc<Peers>,
     partition: &Partition,
-    log: Option<Arc<Log>>,
+    log: Option<FormerLog>,
     folder: PathBuf,
 ) -> Result<(Verdict, LogPosition)> {
     let owner = Owner { cluster: peers.cluster.0, partition: partition.id };
     let read = move || {
-        if let Some(logged) = log.map_or(Ok(None), |log| log.fingerprint(owner.partition))? {
+        if let Some(FormerLog::Whole(log)) = &log
+            && let Some(logged) = log.fingerprint(owner.partition)?
+        {
             return Ok(logged);
         }
-        match Reach::read(&folder, owner) {
-            Err(error) if error.kind != ErrorKind::Corrupt => Err(error),
-            flushed => Ok(Fingerprint::at(flushed.unwrap_or_default().position)),
+        let flushed = match Reach::read(&folder, owner) {
+            Err(error) if error.kind != ErrorKind::Corrupt => return Err(error),
+            reach => reach.unwrap_or_default().position,
+        };
+        match log {
+            Some(FormerLog::Damaged(remains)) => remains.fingerprint(owner.partition, flushed),
+            _ => Ok(Fingerprint::at(flushed)),
         }
     };
     let former = blocking(read).await?;
@@ -87,7 +110,8 @@ impl LocalReplicas {
         let (log, disk, me) = (self.log.clone(), self.context.disk.clone(), peers.me);
         let folder = disk.replicas().join(id.to_string());
         let (verdict, committed) =
-            compare_with_successors(peers, &partition, Some(log.clone()), folder).await?;
+            compare_with_successors(peers, &partition, Some(FormerLog::Whole(log.clone())), folder)
+                .await?;
         blocking(move || {
             let proven = match (verdict, log.has_voter(id, me)?) {
                 (Verdict::Forked, true) => return Ok(true),

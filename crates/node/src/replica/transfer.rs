@@ -26,7 +26,7 @@ use trefoil_store::{Damage, MANIFEST_NAME, still_to_copy};
 use super::Replica;
 use super::checkpoint_source::{Fetch, LEASE_LAPSES_AFTER, LeaseCheckpoint, Renew, Wanted};
 use super::damage::Suspect;
-use super::departure::compare_with_successors;
+use super::departure::{FormerLog, compare_with_successors};
 use super::local::ReplicaContext;
 use super::pace::Meter;
 use crate::catalog::inventories::GetDiskSummary;
@@ -263,7 +263,7 @@ impl<'a> Transfer<'a> {
             let compared = compare_with_successors(
                 &self.context.peers,
                 &partition,
-                Some(self.context.log.clone()),
+                Some(FormerLog::Whole(self.context.log.clone())),
                 folder,
             );
             compared.await?.0 == Verdict::Forked
