@@ -174,6 +174,7 @@ impl<'a> Connection<'a> {
             }
             Request::Bind(bind) => {
                 let (name, prepared) = (bind.portal, self.statements.get(bind.statement)?.clone());
+                let prepared = prepared.fitting(&self.session, &bind).await;
                 self.portals
                     .insert(name, Portal::new(prepared, bind, self.session.time_style())?)?;
                 if !name.is_empty() {
@@ -321,7 +322,7 @@ impl<'a> Connection<'a> {
         let mut cursor =
             match (std::mem::replace(&mut portal.stage, Stage::Spent), &prepared.statement) {
                 (Stage::Reading(mut cursor), _) => {
-                    self.session.check_fetch()?;
+                    self.session.check_fetch().await?;
                     cursor.show_in(self.session.zone())?;
                     self.save_batch().await?;
                     cursor
