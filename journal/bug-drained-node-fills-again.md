@@ -6,6 +6,8 @@
 
 **Cause.** The catalog keeps a drain only for a known disk, and a retired one comes back with a new id.
 
-**Fix.** A node that retires a drained disk drains itself again as it starts, unless the disk had gone back in time: an independent test showed that such a one brought back a drain that had been called off. One that an operator gives an empty disk is filled, as before.
+**Fix.** Since format 17 the catalog keeps a drain for the node's next disk, unless the node was removed. A removed machine that has missed a recovery is drained as it is admitted.
+
+At first the node drained itself again, by its old disk's catalog. An old copy then brought back a drain that had been called off, and leaving out old copies left out damaged logs too, which look the same.
 
 **Test.** `test_a_drained_node_whose_disk_fails_stays_drained` in `tests/test_drained_nodes.py`.

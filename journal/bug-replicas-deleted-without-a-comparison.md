@@ -6,6 +6,6 @@
 
 **Cause.** Only a voter that had been replaced asked its successors. A retired disk, a learner, a spare and a damaged replica did not.
 
-**Fix.** All of them call `compare_with_successors`, with their log or else their last flushed entry, and keep what differs. A forced recovery has no running successors, so its plan compares the logs. The node simulation asserts at each removal that another machine has as much. Rows that are only in a damaged log still cannot be compared.
+**Fix.** All of them call `compare_with_successors`, with their log or else their last flushed entry, and keep what differs. A forced recovery has no running successors, so its plan compares the logs. The node simulation asserts at each removal that another machine has as much. Rows that are only in a damaged log were [another bug](bug-damaged-log-with-last-copy.md).
 
 **Test.** `test_a_retired_disk_with_the_last_copy_of_lost_writes_is_kept` in `tests/test_last_copies.py`.

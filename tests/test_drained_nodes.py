@@ -24,6 +24,21 @@ def test_a_drained_node_whose_disk_fails_stays_drained(up, fail):
     wait_until(lambda: cluster.sql(query) == [("drained", 1)], "its next disk is drained too")
 
 
+def test_a_removed_node_that_has_missed_a_recovery_comes_back_drained(up):
+    cluster = up(nodes=4)
+    survivor, *lost, removed = cluster.nodes
+    trefoil("drain", 4, "--url", survivor.url)
+    removed.kill(signal.SIGTERM)
+    wait_until(lambda: trefoil("remove", 4, "--url", survivor.url, check=False).returncode == 0, "it is removed")
+    cluster.kill(lost)
+    trefoil("recover", "--lost", "2,3", "--url", survivor.url)
+    for node in lost:
+        node.start()
+    wait_until(lambda: survivor.value("SELECT count(*) FROM system.nodes WHERE state = 'up'") == 3, "they are back")
+    removed.start()
+    wait_until(lambda: survivor.sql("SELECT state FROM system.nodes WHERE node = 4") == [("drained",)], "it is drained")
+
+
 def test_an_old_disk_brings_back_no_drain_that_was_called_off(up):
     cluster = up(nodes=4)
     node = cluster.node(4)

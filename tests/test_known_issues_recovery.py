@@ -1,8 +1,14 @@
 """What no server can prevent after a forced recovery. docs/guarantees.md states it as a limit."""
 
+import shutil
+
 import pytest
 
-from harness import eventually, readings
+from harness import eventually, readings, trefoil, wait_until
+from test_known_issues_disks import StillBroken, known_issue
+from test_old_disks import reboot, wipe
+from test_recovery import until_whole
+from test_recovery_losses import until_listening
 from test_replacements import start_old_machines_out_of_reach
 
 
@@ -15,3 +21,33 @@ def test_old_machines_that_no_node_of_their_replacement_reaches_do_not_serve_the
     original, _, rows = start_old_machines_out_of_reach(up, unstarted)
     if eventually(lambda: readings.read(original)) != sorted(rows):
         raise ServedApart("an old machine has answered without the later rows")
+
+
+@known_issue("no disk that heard of the drop is left")
+def test_a_forced_recovery_brings_back_no_dropped_user(cluster):
+    first, second, survivor = cluster.nodes
+    survivor.sql("CREATE USER ada PASSWORD 'old'")
+    until_whole(cluster)
+    survivor.kill()
+    eventually(lambda: first.sql("DROP USER IF EXISTS ada"))
+    cluster.kill([first, second])
+    survivor.start()
+    until_listening(survivor)
+    trefoil("recover", "--lost", "1,2", "--url", survivor.url, "--data-dir", survivor.data)
+    if eventually(lambda: survivor.sql("SELECT 1 FROM pg_roles WHERE rolname = 'ada' AND rolcanlogin")):
+        raise StillBroken("she can log in")
+
+
+@known_issue("it has the same bytes as an old copy would")
+def test_a_directory_that_was_moved_after_a_crash_needs_no_operator_beside_an_emptied_disk(cluster):
+    moved, other, emptied = cluster.nodes
+    until_whole(cluster)
+    wait_until((moved.data / "inode").exists, "it knows its files")
+    cluster.kill(cluster.nodes)
+    shutil.copytree(moved.data.rename(moved.dir / "original"), moved.data)
+    wipe(emptied)()
+    reboot(cluster.nodes)
+    try:
+        wait_until(lambda: other.value("SELECT trefoil_snapshot()"), "it serves", 15)
+    except TimeoutError as error:
+        raise StillBroken("it waits") from error

@@ -361,6 +361,10 @@ def test_a_column_that_only_a_replica_remembers_keeps_its_place(up, flushed):
     until_listening(survivor)
     assert "only replicas remember" in recover(survivor, *lost).stdout
 
+    # For all that a replica knows, these integers are dates.
+    with pytest.raises(psycopg.errors.UndefinedColumn):
+        eventually(lambda: survivor.sql("SELECT quality FROM t"))
+    survivor.sql(f"ALTER TABLE t RENAME {eventually(lambda: survivor.sql('TABLE t'))[0]._fields[2]} TO quality")
     survivor.sql("ALTER TABLE t ADD COLUMN alarm int")
     survivor.sql("ALTER TABLE t ADD COLUMN note text")
     before = eventually(lambda: survivor.sql("SELECT * FROM t"))

@@ -5,7 +5,7 @@ import shutil
 import psycopg
 import pytest
 
-from harness import eventually, listing, readings, wait_until
+from harness import eventually, listing, readings, releases, trefoil, wait_until
 from harness.command import spawn
 from test_clones import restore_alone, stopped_with_copies
 from test_founding import id_of
@@ -169,3 +169,18 @@ def test_a_sole_survivor_comes_back_from_a_reboot_alone_only_until_it_has_admitt
     assert_refused(survivor, "no majority")
     reboot(lost)
     assert_everywhere(cluster, rows)
+
+
+def test_machines_of_the_previous_release_give_way_to_a_replacement_that_has_finished_its_upgrade(up):
+    with releases.previous():
+        cluster = up()
+    survivor, *lost = cluster.nodes
+    cluster.sql("CREATE TABLE t AS SELECT 1 AS k")
+    releases.restart(survivor, releases.current)
+    cluster.kill(lost)
+    trefoil("recover", "--lost", "2,3", "--url", survivor.url)
+    eventually(lambda: survivor.sql("FINISH UPGRADE"))
+    with releases.previous():
+        for node in lost:
+            cluster.processes.append(spawn("node", "--config", node.dir / "config.toml", output=node.dir / "log"))
+    wait_until(lambda: all((node.data / "retired").exists() for node in lost), "they give way", 30)

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trefoil_model::format::{Until15, since_15};
-use trefoil_model::{Stamp, Table, TableId};
+use trefoil_model::{ColumnEdit, ColumnType, Edit, Stamp, Table, TableId};
 
 use crate::stamps::LEASE;
 use crate::{Catalog, ClusterId, Partition, Window};
@@ -189,9 +189,22 @@ impl Catalog {
 
     /// Gives a table the columns of a `wider` definition, which the catalog has forgotten and a replica has
     /// not. Otherwise the next column to be added would take the place of one, and with it its values.
+    ///
+    /// A replica knows only how a column is stored. One that may have had another type does not answer to its name.
     pub fn recall_columns(&mut self, id: TableId, mut wider: Table, stamp: Stamp) {
         let Some(entry) = self.tables.get_mut(&id).map(Arc::make_mut) else { return };
+        let may_differ = |&at: &usize| {
+            use ColumnType::{Int32, Int64, Text};
+            wider.knows_column(at) && matches!(wider.columns[at].ty, Int32 | Int64 | Text)
+        };
+        let doubtful =
+            Vec::from_iter((entry.table.columns.len()..wider.columns.len()).filter(may_differ));
         wider.name_unnamed_columns();
+        for at in doubtful {
+            let name = format!("recovered_{}_{}", at + 1, wider.columns[at].name);
+            let rename = ColumnEdit::Rename(trefoil_model::cut_name(&name).into());
+            wider = wider.edited(&Edit::Column(at, rename)).unwrap_or(wider);
+        }
         entry
             .columns_added
             .extend(wider.columns[entry.table.columns.len()..].iter().map(|_| stamp));

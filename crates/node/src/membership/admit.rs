@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trefoil_catalog::{Applicant, Catalog, ClusterId, Epoch};
+use trefoil_catalog::{Applicant, Catalog, Change, ClusterId, Epoch};
 use trefoil_model::{ErrorKind, Result};
 
 use super::sole_voter::Inquiry;
@@ -67,7 +67,16 @@ pub(crate) fn serve(
             return Err(ErrorKind::Unavailable.error(other));
         }
         inquiry.prepare_for(&join.applicant.addresses.peer).await?;
-        Ok((peers.first_id, client.admit(join.applicant, join.past).await?))
+        // A removed machine that has missed a recovery is not a new one that takes its number.
+        let is_old = matches!(join.wanted, Wanted::Successor(..));
+        let removed = join.applicant.node.filter(|&it| is_old && catalog.is_removed(it));
+        let admitted = client.admit(join.applicant, join.past).await?;
+        if let Some(node) = removed
+            && let Err(error) = client.change(Change::Drain { node, draining: true }).await
+        {
+            tracing::warn!("node {node} was removed, and cannot be drained again: {error}");
+        }
+        Ok((peers.first_id, admitted))
     });
 }
 

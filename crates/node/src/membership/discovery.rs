@@ -18,6 +18,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{Stream, StreamExt};
 use parking_lot::Mutex;
@@ -244,7 +245,7 @@ impl Discovery {
         }
     }
 
-    /// Old machines may know none of the addresses of the cluster that has replaced theirs.
+    /// Old machines may know none of the addresses of the cluster that has replaced theirs, and may run the previous release.
     async fn keep_calling_the_replaced(&self) -> Infallible {
         let mut catalog = self.client.copy.get();
         while !catalog.former_addresses.is_empty() {
@@ -252,8 +253,12 @@ impl Discovery {
                 catalog.nodes.values().all(|node| node.disk == 0 || node.addresses.peer != **it)
             };
             if is_voter(&catalog, self.peers.me.node) {
-                let vacant = catalog.former_addresses.iter().filter(is_vacant).cloned();
-                self.ask(Vec::from_iter(vacant).into_iter()).count().await;
+                let vacant = catalog.former_addresses.iter().filter(is_vacant);
+                let tell = async |address: &String| {
+                    let answer = self.peers.call_release_at(address, &self.own_call(), true).await;
+                    answer.is_ok_and(|it| !it.is_cloning && self.gives_way_to(&(&it).into()))
+                };
+                join_all(Vec::from_iter(vacant.map(tell))).await;
             }
             tokio::time::sleep(IDLE_PAUSE).await;
             catalog = self.client.copy.get();

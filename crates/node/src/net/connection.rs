@@ -104,18 +104,21 @@ pub(crate) async fn dial(
     tls: Option<&Arc<Tls>>,
     handshake: Handshake,
 ) -> io::Result<Stream> {
+    let mut stream = connect(address, tls).await?;
+    say(&mut stream, &handshake).await.map(|()| stream)
+}
+
+async fn connect(address: &str, tls: Option<&Arc<Tls>>) -> io::Result<Stream> {
     let connecting = first_to_end(|| TcpStream::connect(address));
     let socket = tokio::time::timeout(CONNECT_TIMEOUT, connecting).await??;
     socket.set_nodelay(true)?;
-    let mut stream = match tls {
+    Ok(match tls {
         None => socket.into(),
         Some(tls) => {
             let stream = tokio::time::timeout(HANDSHAKE_TIMEOUT, tls.connect(socket)).await?;
             stream.map_err(|error| io::Error::new(error.kind(), format!("TLS failed: {error}")))?
         }
-    };
-    say(&mut stream, &handshake).await?;
-    Ok(stream)
+    })
 }
 
 async fn first_to_end<F: Future>(connect: impl Fn() -> F) -> F::Output {
@@ -146,7 +149,26 @@ pub(crate) fn caller(
     })
 }
 
-/// The same for HTTP/2.
+/// One that the previous release answers even after the upgrade, for a call that is the same in both formats.
+pub(crate) fn caller_of_either_release(
+    runtime: &Handle,
+    address: &str,
+    tls: Option<Arc<Tls>>,
+    handshake: Handshake,
+) -> Caller {
+    let address = address.to_owned();
+    Caller::new(runtime.clone(), PROBE_AFTER, move || {
+        let (address, tls, handshake) = (address.clone(), tls.clone(), handshake.clone());
+        async move {
+            let mut stream = connect(&address, tls.as_ref()).await?;
+            say_since(format::PREVIOUS, &mut stream, &handshake)
+                .await
+                .map(|()| stream.split().into())
+        }
+    })
+}
+
+/// As [`caller`], for HTTP/2.
 pub(crate) fn channel(
     address: &str,
     tls: Option<Arc<Tls>>,
@@ -169,9 +191,13 @@ pub(crate) fn channel(
 /// Sends one short message, outside any connection. The versions that this node can speak go before it, in
 /// two bytes whose place no release may change.
 pub(crate) async fn say(stream: &mut Stream, message: &impl Serialize) -> io::Result<()> {
+    say_since(versions::oldest_allowed(), stream, message).await
+}
+
+async fn say_since(oldest: u8, stream: &mut Stream, message: &impl Serialize) -> io::Result<()> {
     let body = postcard::to_stdvec(message).map_err(io::Error::other)?;
     let length = u16::try_from(body.len()).map_err(io::Error::other)?;
-    let versions = [versions::oldest_allowed(), format::VERSION];
+    let versions = [oldest, format::VERSION];
     stream.write_all(&[&MAGIC[..], &versions, &length.to_be_bytes(), &body].concat()).await?;
     stream.flush().await
 }

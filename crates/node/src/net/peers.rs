@@ -164,7 +164,17 @@ impl Peers {
     /// Makes a call of whichever node of the cluster is at an address, in whichever epoch, over a
     /// connection of its own.
     pub async fn call_at<C: Call>(&self, address: &str, call: &C) -> Result<C::Reply, NoReply> {
-        let exchange = self.carry_to(address, C::NAME, call::encode(call));
+        self.call_release_at(address, call, false).await
+    }
+
+    /// The same, also of a node that has missed the upgrade if it `may_be_previous`.
+    pub async fn call_release_at<C: Call>(
+        &self,
+        address: &str,
+        call: &C,
+        may_be_previous: bool,
+    ) -> Result<C::Reply, NoReply> {
+        let exchange = self.carry_to(address, C::NAME, call::encode(call), may_be_previous);
         let reply = tokio::time::timeout(C::TIMEOUT, exchange).await;
         let reply = reply.unwrap_or_else(|_| Err(NoReply::lost("no answer in time")));
         let named =
@@ -172,7 +182,13 @@ impl Peers {
         call::decode::<C>(&reply.map_err(named)?)
     }
 
-    async fn carry_to(&self, address: &str, name: &str, call: Bytes) -> Result<Bytes, NoReply> {
+    async fn carry_to(
+        &self,
+        address: &str,
+        name: &str,
+        call: Bytes,
+        may_be_previous: bool,
+    ) -> Result<Bytes, NoReply> {
         #[cfg(all(test, target_os = "linux"))]
         if let Some(machine) = crate::simulation::here() {
             return machine.call_at(address, name, call).await;
@@ -182,8 +198,11 @@ impl Peers {
             traffic_class: TrafficClass::Control,
             ends: None,
         };
-        let caller =
-            connection::caller(&self.control, address, self.tls.clone(), move || handshake.clone());
+        let (runtime, tls) = (&self.control, self.tls.clone());
+        let caller = match may_be_previous {
+            true => connection::caller_of_either_release(runtime, address, tls, handshake),
+            false => connection::caller(runtime, address, tls, move || handshake.clone()),
+        };
         call::send_encoded(&caller, name, call).await
     }
 

@@ -19,8 +19,8 @@ use trefoil_catalog::{
 };
 use trefoil_log::FORCED_TERMS;
 use trefoil_model::{
-    Column, ErrorKind, Fence, LogIndex, LogPosition, MemberId, NodeId, PartitionId, Result, Stamp,
-    Table, TableId, Term,
+    ErrorKind, Fence, LogIndex, LogPosition, MemberId, NodeId, PartitionId, Result, Stamp, Table,
+    TableId, Term,
 };
 
 use super::party::Losses;
@@ -127,7 +127,9 @@ impl Plan {
             let known = catalog.tables[&id].table.columns.len();
             catalog.recall_columns(id, wider, ceiling);
             let table = &catalog.tables[&id].table;
-            recalled.extend(table.columns[known..].iter().map(|Column { name, .. }| {
+            let columns =
+                table.declared().into_iter().filter(|it| it.0 >= known).map(|it| it.1.name);
+            recalled.extend(columns.map(|name| {
                 format!("table {} has a column that only replicas remember, as {name}", table.name)
             }));
         }

@@ -261,3 +261,13 @@ fn a_floor_that_no_report_has_committed_calls_for_a_checkpoint_only_after_a_seco
         assert_eq!(behind.leaders_base, wanted);
     }
 }
+
+/// A known issue: such a replica is set aside, although the group has all of it.
+#[test]
+#[should_panic(expected = "Unknown")]
+fn a_member_is_vouched_for_although_format_12_kept_no_hashes_of_what_it_dropped() {
+    let (holder, mut leader) = (holder(10, history("saved", 2)), leader(20, history("saved", 2)));
+    drop_through(&mut leader, 15, 10);
+    leader.0.raft.mut_store().history = Default::default();
+    assert_eq!(leader.0.judge(&holder.0.fingerprint()), Verdict::Has(LogIndex(10)));
+}
