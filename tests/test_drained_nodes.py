@@ -3,23 +3,40 @@
 import signal
 import time
 
+import pytest
+
 from harness import eventually, trefoil, wait_until
-from test_last_copies import until_catalog_is_saved
-from test_old_disks import back_up
+from test_last_copies import damage_disk_id, damage_log, until_catalog_is_saved
+from test_old_disks import back_up, wipe
 from test_recovery import until_whole, voters_first
 
 
-def test_a_drained_node_whose_disk_fails_stays_drained(up):
+@pytest.mark.parametrize("fail", [damage_disk_id, damage_log, lambda node: wipe(node)()], ids=["id", "log", "empty"])
+def test_a_drained_node_whose_disk_fails_stays_drained(up, fail):
     cluster = up(nodes=4)
     drained = cluster.node(4)
     trefoil("drain", 4, "--url", cluster.url)
     until_catalog_is_saved(drained, "a_sign")
     drained.kill()
-    with (drained.data / "disk").open("r+b") as file:
-        file.write(b"oops")
+    fail(drained)
     drained.start()
     query = "SELECT state, incarnation FROM system.nodes WHERE node = 4"
     wait_until(lambda: cluster.sql(query) == [("drained", 1)], "its next disk is drained too")
+
+
+def test_a_removed_node_that_has_missed_a_recovery_comes_back_drained(up):
+    cluster = up(nodes=4)
+    survivor, *lost, removed = cluster.nodes
+    trefoil("drain", 4, "--url", survivor.url)
+    removed.kill(signal.SIGTERM)
+    wait_until(lambda: trefoil("remove", 4, "--url", survivor.url, check=False).returncode == 0, "it is removed")
+    cluster.kill(lost)
+    trefoil("recover", "--lost", "2,3", "--url", survivor.url)
+    for node in lost:
+        node.start()
+    wait_until(lambda: survivor.value("SELECT count(*) FROM system.nodes WHERE state = 'up'") == 3, "they are back")
+    removed.start()
+    wait_until(lambda: survivor.sql("SELECT state FROM system.nodes WHERE node = 4") == [("drained",)], "it is drained")
 
 
 def test_an_old_disk_brings_back_no_drain_that_was_called_off(up):
