@@ -62,6 +62,14 @@ def test_lines_beyond_a_limit_are_refused_by_themselves(node):
     assert (status, error["saved"]) == (422, 1)
 
 
+def test_dropped_tables_leave_room_for_new_measurements(up):
+    node = up(1).node(1)
+    for _ in range(50):
+        node.sql("; ".join(f"CREATE TABLE t{number} (n int)" for number in range(20)))
+        node.sql("DROP TABLE " + ", ".join(f"t{number}" for number in range(20)))
+    assert send(node, "afterwards n=1 60") == (204, {})
+
+
 def test_only_an_admins_lines_change_tables_and_the_audit_log_has_that(node):
     node.sql("CREATE USER collector PASSWORD 'only for a test' IN ROLE writer")
     lines, writer = ["guarded,k=x a=1 60", "guarded,k=x b=1i 60"], {"Authorization": "Token collector:only for a test"}

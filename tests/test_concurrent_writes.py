@@ -210,3 +210,29 @@ def test_a_write_that_was_stuck_on_a_link_does_not_undo_a_later_correction(unsta
                 assert {eventually(lambda: leader.value("SELECT v FROM t")) for _ in range(20)} == {"corrected"}
             wire.tags()
         assert eventually(lambda: leader.value("SELECT v FROM t")) == "corrected"
+
+
+def leader_and_sender(cluster):
+    cluster.sql("CREATE TABLE t (time timestamptz PRIMARY KEY, v text, w int) WITH (shards = 1)")
+    cluster.sql("INSERT INTO t VALUES ('2026-03-01', 'first')")
+    [[leader]] = wait_until(lambda: cluster.sql("SELECT node FROM system.replicas WHERE leader"), "it has a leader")
+    busy = {leader, cluster.value("SELECT min(node) FROM system.nodes WHERE catalog_leader")}
+    sender = next(node for node in cluster.nodes if node.number not in busy)
+    sender.sql("INSERT INTO t VALUES ('2026-03-01', 'second')")
+    return cluster.node(leader), sender
+
+
+def test_a_write_does_not_land_once_its_node_has_given_it_up(unstarted):
+    cluster = unstarted()
+    with Relays(cluster) as relays:
+        leader, sender = leader_and_sender(cluster)
+        write = "INSERT INTO t VALUES ('2026-03-01', '{}')".format
+        relays.held_from = b"stuck"
+        with Wire(sender) as wire:
+            wire.send(query(write("stuck")))
+            assert relays.has_held.wait(PATIENCE)
+            relays.delays = {(sender.number, node.number): 3600 for node in cluster.nodes}
+            assert wire.sqlstate() == "40003"
+        eventually(lambda: leader.sql(write("corrected")))
+        relays.goes_on.set()
+        assert {eventually(lambda: leader.value("SELECT v FROM t")) for _ in range(20)} == {"corrected"}

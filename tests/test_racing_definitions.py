@@ -60,3 +60,17 @@ def test_a_repeatable_read_keeps_its_own_alterations(db, other, meanwhile):
     other.execute(meanwhile)
     assert rows(db, "SELECT * FROM u, w") == [(1, 20, None, 1)]
     db.execute("COMMIT")
+
+
+def test_refreshes_at_once_all_succeed_and_have_their_clients_rows(shared_cluster):
+    shared_cluster.sql("CREATE TABLE counted (n int PRIMARY KEY); CREATE MATERIALIZED VIEW copied AS TABLE counted")
+
+    def write_and_refresh(n):
+        with shared_cluster.node(n % 3 + 1).connect() as connection:
+            connection.execute(f"INSERT INTO counted VALUES ({n})")
+            connection.execute("REFRESH MATERIALIZED VIEW copied")
+            return connection.execute(f"SELECT n FROM copied WHERE n = {n}").fetchall()
+
+    with ThreadPoolExecutor(6) as pool:
+        assert list(pool.map(write_and_refresh, range(12))) == [[(n,)] for n in range(12)]
+    shared_cluster.sql("DROP TABLE counted CASCADE")

@@ -481,3 +481,31 @@ def test_a_keyword_with_a_unicode_escape_hides_the_strings_of_its_query(shared_c
         connection.execute(f"SELECT 1 AS {name}{rest}")
         listed = [sql for (sql,) in connection.execute("SELECT sql FROM system.queries") if name in sql]
     assert listed and "hunter2" not in str(listed)
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "TRUNCATE masts, spare.masts",
+        "UPDATE spare.masts SET n = public.masts.n FROM public.masts",
+        "CREATE VIEW spare.v AS SELECT current_setting('app.tenant', true)",
+        "UPDATE masts SET n = length(current_setting('TimeZone'))",
+        "WITH x AS (SELECT 1) INSERT INTO spare.masts VALUES (DEFAULT)",
+    ],
+)
+def test_a_statement_that_postgresql_takes_fails_only_as_unsupported(both, sql):
+    for connection in both:
+        connection.execute("BEGIN; CREATE SCHEMA spare; CREATE TABLE spare.masts (n int)")
+        try:
+            connection.execute(sql)
+        except psycopg.errors.FeatureNotSupported:
+            assert connection is both[0]
+        finally:
+            connection.execute("ROLLBACK")
+
+
+def test_an_update_can_be_prepared(both):
+    for connection in both:
+        connection.execute("PREPARE change (int) AS UPDATE masts SET n = $1 WHERE site = $2")
+        assert connection.execute("EXECUTE change (7, 'a')").statusmessage == "UPDATE 2"
+    assert verdict(both, "SELECT * FROM masts ORDER BY time").kind == EQUAL

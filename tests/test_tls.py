@@ -192,3 +192,9 @@ def test_a_web_page_cannot_use_a_cluster_that_trusts_loopback(shared_cluster):
 
     assert status({}) == 200
     assert status({"Origin": "https://evil.example"}) == status({"Host": "evil.example"}) == 403
+
+
+def test_a_request_to_cancel_ends_without_an_error(shared_secure_cluster):
+    with shared_secure_cluster.node(1).connect() as connection:
+        assert connection.pgconn.ssl_in_use
+        connection.cancel_safe()

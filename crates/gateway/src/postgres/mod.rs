@@ -124,7 +124,9 @@ async fn attend(door: Arc<Door>, socket: TcpStream, slot: Slot) {
     if let Err(error) = outcome {
         tracing::debug!(%error, "a PostgreSQL connection ends");
         outbox.error("FATAL", &error);
-        // The client may be gone, or may have stopped reading.
-        let _ = tokio::time::timeout(GOODBYE_TIME, outbox.flush()).await;
+    } else {
+        outbox.withdraw(0);
     }
+    // The client may be gone, or may have stopped reading.
+    let _ = tokio::time::timeout(GOODBYE_TIME, outbox.close()).await;
 }

@@ -97,6 +97,12 @@ impl Outbox {
         }
         Ok(())
     }
+
+    /// Sends the rest, and ends the stream. Without that, a client of TLS takes it to have been cut off.
+    pub async fn close(&mut self) -> Result<()> {
+        self.flush().await?;
+        self.socket.shutdown().await.map_err(|_| hung_up())
+    }
 }
 
 /// Writes what `body` does, after a word that holds its length plus `extra`.

@@ -4,6 +4,8 @@
 //! again until a leader confirms it, always under the same [`WriteId`], so that a late copy can never
 //! undo a correction that came after it. One whose statement has given up is bounded by the deadline of its [`Premise`].
 
+mod deadlines;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,6 +24,7 @@ use trefoil_model::{
 use trefoil_resources::Share;
 use trefoil_store::Verdict;
 
+use self::deadlines::Deadlines;
 use super::windows::Opener;
 use crate::catalog::client::CatalogClient;
 use crate::net::leaders::{GroupMembers, Leaders, Unconfirmed, log_is_overloaded};
@@ -261,19 +264,20 @@ impl Writer {
         origin: &Origin,
         abandoned: &CancellationToken,
     ) -> Result<Logged, Unconfirmed> {
-        let (began, mut pause, mut maybe_done) = (Instant::now(), FIRST_PAUSE, false);
+        let (began, mut pause, deadlines) =
+            (Instant::now(), FIRST_PAUSE, &mut Deadlines::default());
         loop {
-            let outcome = self.send_once(group_members, (id, write), origin, abandoned).await;
+            let outcome =
+                self.send_once(group_members, (id, write), origin, deadlines, abandoned).await;
             let Err(failure) = outcome else { return outcome };
-            maybe_done |= failure.maybe_done;
-            if failure.error == stores_are_catching_up() {
+            if deadlines.extend_after(&failure) || failure.error == stores_are_catching_up() {
                 continue;
             }
             if failure.error != log_is_overloaded()
                 || write.rows.size() < LARGE_WRITE
                 || began.elapsed() > OVERLOAD_PATIENCE
             {
-                return Err(Unconfirmed { maybe_done, ..failure });
+                return Err(Box::pin(deadlines.give_up(failure, Some(abandoned))).await);
             }
             tokio::time::sleep(pause).await;
             pause = LONGEST_PAUSE.min(2 * pause);
@@ -285,10 +289,11 @@ impl Writer {
         group_members: &GroupMembers,
         (id, write): (WriteId, &mut Write),
         origin: &Origin,
+        deadlines: &mut Deadlines,
         abandoned: &CancellationToken,
     ) -> Result<Logged, Unconfirmed> {
         let size = write.rows.size();
-        let premise = self.premise_now(origin, size).await?;
+        let premise = self.premise_now(origin, size, deadlines).await?;
         let mut save = Save {
             partition: write.partition.id,
             id,
@@ -314,13 +319,14 @@ impl Writer {
         &self,
         origin: &Origin,
         bytes: usize,
+        deadlines: &mut Deadlines,
     ) -> Result<Option<Premise>, Unconfirmed> {
         if !self.catalog.copy.get().has_format_17() {
             return Ok(None);
         }
         let now = match origin.seen_at.is_some_and(|it| it.elapsed() < STAMP_LASTS) {
-            true => Ok(origin.premise.seen),
-            false => self.catalog.write_stamps(None, 1).await,
+            true if !deadlines.has_missed_one => Ok(origin.premise.seen),
+            _ => self.catalog.write_stamps(None, 1).await,
         };
         let now = now.map_err(|error| Unconfirmed { maybe_done: false, error })?;
         // After the stamp, so that a write which a freeze has delayed either fails here or misses its deadline.
@@ -328,7 +334,7 @@ impl Writer {
             let error = ErrorKind::Cancelled.error("the client hung up");
             return Err(Unconfirmed { maybe_done: false, error });
         }
-        Ok(Some(origin.premise.sent_at(now, bytes)))
+        Ok(Some(Premise { deadline: deadlines.next(now, bytes), ..origin.premise.clone() }))
     }
 
     /// Has a partition log a deletion, given the content that its rows had at a stamp.
@@ -342,13 +348,23 @@ impl Writer {
     ) -> Result<(), Unconfirmed> {
         let author = sender.as_ref().map(|it| it.author);
         let premise = Premise { author, seen: counted.0, ..Premise::default() };
-        let premise = self.premise_now(&Origin { premise, sender, ..Origin::default() }, 0).await?;
-        let members = &GroupMembers::from(partition);
+        let origin = &Origin { premise, sender, ..Origin::default() };
+        let (members, mut deadlines) = (&GroupMembers::from(partition), Deadlines::default());
         let id = self.in_flight.lock().begin();
-        let call = LogDelete(partition.id, trefoil_store::Delete { id, rows, counted });
-        let outcome = match premise {
-            Some(it) => self.leaders.ask_unless(abandoned, members, &LogDeleteIf(it, call)).await,
-            None => self.leaders.ask_unless(abandoned, members, &call).await,
+        let outcome = loop {
+            let call =
+                LogDelete(partition.id, trefoil_store::Delete { id, rows: rows.clone(), counted });
+            let outcome = match self.premise_now(origin, 0, &mut deadlines).await {
+                Ok(Some(it)) => {
+                    self.leaders.ask_unless(abandoned, members, &LogDeleteIf(it, call)).await
+                }
+                Ok(None) => self.leaders.ask_unless(abandoned, members, &call).await,
+                Err(failure) => Err(failure),
+            };
+            let Err(failure) = outcome else { break outcome };
+            if !deadlines.extend_after(&failure) {
+                break Err(deadlines.give_up(failure, abandoned).await);
+            }
         };
         self.in_flight.lock().settle(id);
         outcome

@@ -16,11 +16,7 @@ use crate::net::call::{Call, Handlers};
 use crate::net::connection::TrafficClass;
 use crate::net::leaders::{LeaderError, leading_term};
 
-/// For how long after it is sent a write may be logged: enough for an election in its partition, and one in the catalog.
-const LIFETIME: Duration = Duration::from_secs(10);
-/// A large write gets the time to cross a link that is this slow.
-const SLOWEST_BYTES_A_SECOND: usize = 4 << 20;
-/// The most that a leader adds to that for the time that it has held the write back.
+/// The most that a leader adds to a deadline for the time that it has held the write back.
 const LONGEST_HOLD: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -33,13 +29,11 @@ pub(crate) struct Premise {
     pub deadline: Stamp,
 }
 
-impl Premise {
-    /// The same, for a write of so many bytes that is sent at this stamp.
-    pub fn sent_at(&self, stamp: Stamp, bytes: usize) -> Self {
-        let on_its_way = Duration::from_secs((bytes / SLOWEST_BYTES_A_SECOND) as u64);
-        Self { deadline: stamp.plus(LIFETIME + on_its_way), ..self.clone() }
-    }
+pub(crate) fn missed_its_deadline() -> trefoil_model::Error {
+    ErrorKind::Unavailable.error("the write was too long on its way")
+}
 
+impl Premise {
     pub(super) fn held_for(self, time: Duration) -> Self {
         Self { deadline: self.deadline.plus(time.min(LONGEST_HOLD)), ..self }
     }
@@ -47,7 +41,7 @@ impl Premise {
     /// Fails unless the write may be logged at `stamp`. The catalog must have every change below that.
     pub(super) fn check(&self, catalog: &Catalog, table: TableId, stamp: Stamp) -> Result<()> {
         if stamp > self.deadline {
-            return Err(ErrorKind::Unavailable.error("the write was too long on its way"));
+            return Err(missed_its_deadline());
         }
         self.check_table(catalog, table, stamp)
     }

@@ -107,6 +107,8 @@ impl Binder {
                     .function(name, given)?
                     .map(Type::Int4, |bound, _| Ok((bound.int() - 1).into())))
             }
+            ("current_setting", [_, _]) => Err(ErrorKind::Unsupported
+                .error("current_setting with two arguments is not supported here")),
             _ => match functions::named(name) {
                 Some(function) => self.catalog_function(name, function, given),
                 None => self.ordinary_function(name, given),

@@ -90,6 +90,14 @@ impl Scope {
     /// Both scopes side by side.
     pub fn beside(mut self, other: Self) -> Result<Self> {
         if let Some(twice) = other.tables.iter().find(|it| self.table(&it.name).is_some()) {
+            let first = self.table(&twice.name).and_then(|it| it.schema.as_ref());
+            if first.zip(twice.schema.as_ref()).is_some_and(|(first, second)| first != second) {
+                let message = format!(
+                    "two tables called \"{}\" are not supported unless one has an alias",
+                    twice.name
+                );
+                return Err(error(ErrorKind::Unsupported, message));
+            }
             let message = format!("table name \"{}\" is given more than once", twice.name);
             return Err(error(ErrorKind::InvalidQuery, message));
         }

@@ -1,6 +1,7 @@
 //! Creating and refreshing materialized views.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use trefoil_catalog::Redefinition;
 use trefoil_cluster::{Answer, Settings, Snapshot};
 use trefoil_model::{
     AggregatePart, Bucketing, Continuous, Declared, ErrorKind, Holdings, Materialized, Result,
-    SqlType, TEMPORARY, Table, TableChanges, TableDefinition, TimeRange, View,
+    SqlType, TEMPORARY, Table, TableChanges, TableDefinition, TableId, TimeRange, View,
 };
 use trefoil_plan::bucketing::refusal;
 use trefoil_sql::Query;
@@ -58,15 +59,7 @@ impl Session {
                     return Ok(rows.map_or(done, |rows| Outcome::Counted("SELECT", rows)));
                 }
             },
-            Materialization::Refresh(with_data) => {
-                let mut tries = if self.defers() { 1 } else { MAX_TRIES };
-                while let Err(error) = self.refresh(name, *with_data).await {
-                    tries -= 1;
-                    if tries == 0 || error.kind != ErrorKind::Conflict {
-                        return Err(error);
-                    }
-                }
-            }
+            Materialization::Refresh(with_data) => self.refresh(name, *with_data).await?,
             Materialization::Store(query) => {
                 let (id, settings) = (aggregate(self)?.id, &self.variables.settings);
                 let ends = rows_of(self.engine.run(query, parameters, settings).await?).await?;
@@ -144,8 +137,24 @@ impl Session {
         self.redefine(created).await.map(|()| rows)
     }
 
-    /// Fills a copy of a plain materialized view, which then takes its place at one stamp.
     async fn refresh(&mut self, name: &TableName, with_data: bool) -> Result<()> {
+        let (mut tries, mut met) = (if self.defers() { 1 } else { MAX_TRIES }, BTreeSet::new());
+        while let Err(error) = self.refresh_once(name, with_data, &mut met).await {
+            tries -= 1;
+            if tries == 0 || error.kind != ErrorKind::Conflict {
+                return Err(error);
+            }
+        }
+        Ok(())
+    }
+
+    /// Fills a copy of a plain materialized view, which then takes its place at one stamp. Earlier tries have `met` some copies.
+    async fn refresh_once(
+        &mut self,
+        name: &TableName,
+        with_data: bool,
+        met: &mut BTreeSet<TableId>,
+    ) -> Result<()> {
         let settings = self.at_held_snapshot(Cow::Borrowed(&self.variables.settings)).into_owned();
         let snapshot = settings.view(self.engine.cluster().snapshot(settings.snapshot).await?);
         let old = self.find_as(&snapshot, name, Some(Noun::MaterializedView))?;
@@ -157,6 +166,13 @@ impl Session {
             }
             let filler = Filler::new(&self.engine, &self.loads, old.id);
             return filler.fill_now(TimeRange::default()).await;
+        }
+        // The third was begun after the second was made, and so after this statement was. It has all that ours must.
+        met.insert(old.id);
+        if met.len() > 2 && old.table.materialized().is_some_and(|it| it.is_populated == with_data)
+        {
+            self.variables.settings.recency.note_write();
+            return Ok(());
         }
         let mut copy = Table::clone(&old.table);
         let materialized = Arc::make_mut(&mut copy.declaration).materialized.iter_mut();

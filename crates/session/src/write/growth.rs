@@ -52,7 +52,7 @@ impl Growth {
         let catalog = session.engine.cluster().catalog();
         Self {
             is_allowed: require(&catalog, &session.client, Some(Role::Admin)).is_ok(),
-            room: MOST_TABLES.saturating_sub(catalog.tables.len()),
+            room: MOST_TABLES.saturating_sub(catalog.tables_at(catalog.changed).count()),
             changes_left: MOST_AT_ONCE,
             wanted: BTreeMap::new(),
             refused: BTreeMap::new(),

@@ -529,10 +529,25 @@ fn insert(lexer: &mut Lexer, ctes: &str, allowance: &mut query::Allowance) -> Re
     *lexer = source;
     let query = match Conflict::query_before(lexer)? {
         query if ctes.is_empty() => allowance.parse(query)?,
+        query if has_default(Lexer::new(query))? => {
+            let error = ErrorKind::Unsupported.error("DEFAULT after WITH is not supported");
+            return Err(error.with_hint("Name the other columns, and leave this one out."));
+        }
         query => allowance.parse(&format!("{ctes} ({query}\n)"))?,
     };
     target.conflict = Conflict::parse(lexer, &alias)?;
     Ok(Command::InsertQuery(target, query))
+}
+
+/// Whether `DEFAULT` is an item of a list.
+fn has_default(mut lexer: Lexer) -> Result<bool> {
+    loop {
+        match lexer.next()? {
+            Token::End => return Ok(false),
+            Token::Symbol(b'(' | b',') if lexer.keywords("default") => return Ok(true),
+            _ => {}
+        }
+    }
 }
 
 /// Reads the list of columns that may follow the name of a `table`.

@@ -130,6 +130,12 @@ fn rest(lexer: &mut Lexer, join: &str) -> Result<String> {
 pub(super) fn truncate(lexer: &mut Lexer, allowance: &mut Allowance) -> Result<Modification> {
     lexer.keywords("table");
     let table = target(lexer)?;
+    if lexer.symbol(b',') {
+        target(lexer)?;
+        let error =
+            ErrorKind::Unsupported.error("truncating several tables at once is not supported");
+        return Err(error.with_hint("Use a statement for each."));
+    }
     lexer.any_of(&["restart identity", "continue identity"]);
     lexer.any_of(&["cascade", "restrict"]);
     lexer.expect_end()?;

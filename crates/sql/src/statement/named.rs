@@ -177,10 +177,9 @@ pub(super) fn prepare(sql: &str, lexer: &mut Lexer, allowance: &mut Allowance) -
     let name = lexer.name()?;
     let types = one_row(lexer, allowance, |ty| format!("CAST(NULL AS {ty})"))?;
     lexer.expect_keywords("as")?;
-    let starts_well =
-        { *lexer }.any_of(&["select", "with", "values", "table", "insert", "delete"]).is_some();
-    if !starts_well && lexer.peek()? != Token::Symbol(b'(') {
-        return Err(lexer.expected("a query, an INSERT or a DELETE"));
+    let verbs = ["select", "with", "values", "table", "insert", "update", "delete"];
+    if { *lexer }.any_of(&verbs).is_none() && lexer.peek()? != Token::Symbol(b'(') {
+        return Err(lexer.expected("a query, an INSERT, an UPDATE or a DELETE"));
     }
     let statement = Statement::new(command(lexer.rest(), allowance)?, lexer.rest());
     Ok(Named::Prepare { name, text: sql.into(), types, statement })

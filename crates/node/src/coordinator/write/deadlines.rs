@@ -1,0 +1,58 @@
+//! For how long the copies of one write may be logged. Its client hears of a failure only after that, since it may then correct the rows.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep_until};
+use tokio_util::sync::CancellationToken;
+use trefoil_model::Stamp;
+
+use crate::net::leaders::Unconfirmed;
+use crate::replica::premise::missed_its_deadline;
+
+/// Less than the [`PATIENCE`](crate::net::leaders::PATIENCE) in seeking a leader, so that a failure is seldom delayed.
+const FIRST_LIFETIME: Duration = Duration::from_secs(4);
+/// For a write that has missed that: enough for an election in its partition, and one in the catalog.
+const SECOND_LIFETIME: Duration = Duration::from_secs(10);
+/// A large write gets the time to cross a link that is this slow.
+const SLOWEST_BYTES_A_SECOND: usize = 4 << 20;
+/// Stamps run no slower than this while they slew.
+const SLOWEST_STAMPS: f64 = 0.9;
+
+#[derive(Default)]
+pub(super) struct Deadlines {
+    pub has_missed_one: bool,
+    /// When the last one will have passed, and the last of a copy whose fate is unknown.
+    last: Option<Instant>,
+    in_doubt: Option<Instant>,
+    maybe_done: bool,
+}
+
+impl Deadlines {
+    /// That of a copy of so many bytes that is sent now, which is no earlier than this stamp.
+    pub fn next(&mut self, now: Stamp, bytes: usize) -> Stamp {
+        let lifetime = if self.has_missed_one { SECOND_LIFETIME } else { FIRST_LIFETIME }
+            + Duration::from_secs((bytes / SLOWEST_BYTES_A_SECOND) as u64);
+        self.last = Some(Instant::now() + lifetime.div_f64(SLOWEST_STAMPS));
+        now.plus(lifetime)
+    }
+
+    /// Takes note of the last copy's failure. Says whether another should get more time.
+    pub fn extend_after(&mut self, failure: &Unconfirmed) -> bool {
+        if failure.maybe_done {
+            (self.maybe_done, self.in_doubt) = (true, self.last);
+        }
+        failure.error == missed_its_deadline() && !std::mem::replace(&mut self.has_missed_one, true)
+    }
+
+    /// The write's failure, once no copy can land, or its statement has ended.
+    pub async fn give_up(
+        &self,
+        last: Unconfirmed,
+        abandoned: Option<&CancellationToken>,
+    ) -> Unconfirmed {
+        if let Some(end) = self.in_doubt {
+            abandoned.cloned().unwrap_or_default().run_until_cancelled(sleep_until(end)).await;
+        }
+        Unconfirmed { maybe_done: self.maybe_done, ..last }
+    }
+}
