@@ -325,8 +325,8 @@ impl Writer {
             return Ok(None);
         }
         let now = match origin.seen_at.is_some_and(|it| it.elapsed() < STAMP_LASTS) {
-            true if !deadlines.has_missed_one => Ok(origin.premise.seen),
-            _ => self.catalog.write_stamps(None, 1).await,
+            true => Ok(origin.premise.seen),
+            false => self.catalog.write_stamps(None, 1).await,
         };
         let now = now.map_err(|error| Unconfirmed { maybe_done: false, error })?;
         // After the stamp, so that a write which a freeze has delayed either fails here or misses its deadline.

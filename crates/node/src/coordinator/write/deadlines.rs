@@ -11,7 +11,7 @@ use crate::replica::premise::missed_its_deadline;
 
 /// Less than the [`PATIENCE`](crate::net::leaders::PATIENCE) in seeking a leader, so that a failure is seldom delayed.
 const FIRST_LIFETIME: Duration = Duration::from_secs(4);
-/// For a write that has missed that: enough for an election in its partition, and one in the catalog.
+/// In all, for a write that has missed that: enough for an election in its partition, and one in the catalog.
 const SECOND_LIFETIME: Duration = Duration::from_secs(10);
 /// A large write gets the time to cross a link that is this slow.
 const SLOWEST_BYTES_A_SECOND: usize = 4 << 20;
@@ -20,8 +20,10 @@ const SLOWEST_STAMPS: f64 = 0.9;
 
 #[derive(Default)]
 pub(super) struct Deadlines {
-    pub has_missed_one: bool,
-    /// When the last one will have passed, and the last of a copy whose fate is unknown.
+    /// When the last copy was first sent, and whether it has missed a deadline since.
+    sent: Option<(Stamp, Instant)>,
+    has_missed_one: bool,
+    /// When the last deadline will have passed, and the last of a copy whose fate is unknown.
     last: Option<Instant>,
     in_doubt: Option<Instant>,
     maybe_done: bool,
@@ -32,8 +34,10 @@ impl Deadlines {
     pub fn next(&mut self, now: Stamp, bytes: usize) -> Stamp {
         let lifetime = if self.has_missed_one { SECOND_LIFETIME } else { FIRST_LIFETIME }
             + Duration::from_secs((bytes / SLOWEST_BYTES_A_SECOND) as u64);
-        self.last = Some(Instant::now() + lifetime.div_f64(SLOWEST_STAMPS));
-        now.plus(lifetime)
+        let first = self.sent.filter(|_| self.has_missed_one);
+        let (stamp, at) = *self.sent.insert(first.unwrap_or((now, Instant::now())));
+        self.last = Some(at + lifetime.div_f64(SLOWEST_STAMPS));
+        stamp.plus(lifetime)
     }
 
     /// Takes note of the last copy's failure. Says whether another should get more time.
@@ -41,7 +45,8 @@ impl Deadlines {
         if failure.maybe_done {
             (self.maybe_done, self.in_doubt) = (true, self.last);
         }
-        failure.error == missed_its_deadline() && !std::mem::replace(&mut self.has_missed_one, true)
+        self.has_missed_one = !self.has_missed_one && failure.error == missed_its_deadline();
+        self.has_missed_one
     }
 
     /// The write's failure, once no copy can land, or its statement has ended.
