@@ -17,6 +17,8 @@ KINDS = {
     "series": "(k int, v int, time timestamptz DEFAULT '2026-03-01Z', PRIMARY KEY (time, k))",
 }
 FILL = "INSERT INTO t (k, v) VALUES (1, 10), (2, 20), (3, 30)"
+#: No query can be shown this write while it waits.
+SAVE_EARLY = "INSERT INTO t VALUES (9, 0) ON CONFLICT (k) DO UPDATE SET v = coalesce(t.v, excluded.v); TABLE t"
 
 
 @pytest.fixture
@@ -132,7 +134,7 @@ def test_a_deletion_does_not_outlive_the_archive_that_could_not_be_made(one, oth
     [
         ("UPDATE t SET v = v + 1", "stay updated"),
         ("INSERT INTO t SELECT max(k) + 1, 0 FROM t", "stay saved"),
-        ("DELETE FROM t WHERE k = (SELECT min(k) FROM t); TABLE t", "stay deleted"),
+        (f"DELETE FROM t WHERE k = (SELECT min(k) FROM t); {SAVE_EARLY}", "stay deleted"),
     ],
 )
 def test_every_end_of_a_transaction_owns_up_to_what_stays(one, other, write, note):

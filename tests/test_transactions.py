@@ -117,7 +117,7 @@ def test_an_insert_that_reads_takes_the_snapshot(connection, other, table, level
     connection.execute(f"INSERT INTO {archive} {rows.format(table)}")
     other.sql(insert(table, 2))
     assert keys(connection, table) == [1]
-    with pytest.raises(errors.FeatureNotSupported):
+    with pytest.raises(errors.FeatureNotSupported), connection.transaction():
         connection.execute(f"DELETE FROM {table}")
     connection.execute("COMMIT")
     assert (keys(connection, table), keys(connection, archive)) == ([1, 2], [1, 5])
@@ -261,8 +261,10 @@ def test_a_pipeline_that_succeeds_truncates_and_drops(node, other, table):
         assert not tables_like(other, table)
 
 
-def test_a_pipeline_that_fails_owns_up_to_a_deletion_that_was_seen(node, table):
+def test_a_pipeline_that_fails_owns_up_to_a_deletion_that_was_saved_early(node, table):
     with node.connect() as connection:
+        connection.execute(f"CREATE MATERIALIZED VIEW {table}_copy AS TABLE {table}")
         with pytest.raises(errors.DivisionByZero, match="stay deleted"), connection.pipeline():
             connection.execute(f"TRUNCATE {table}")
+            connection.execute(f"REFRESH MATERIALIZED VIEW {table}_copy")
             connection.execute(f"SELECT 1 / count(*) FROM {table}")

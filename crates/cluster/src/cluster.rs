@@ -177,6 +177,27 @@ pub trait Cluster: Send + Sync + 'static {
         Box::pin(async { Ok(()) })
     }
 
+    /// Saves nothing, but fails if the stored rows are not as these expect, or if one that they delete has been written
+    /// again with the same values. The stamp is a fresh one. Like the next two, it needs format 17.
+    fn check_ahead(&self, _: Stamp, _: TableId, _: Gathered) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async { Ok(()) })
+    }
+
+    /// For each row, whether the table has its key. No key may come twice.
+    fn find_stored<'a>(
+        &'a self,
+        _: Stamp,
+        _: TableId,
+        _: &'a trefoil_model::Rows,
+    ) -> BoxFuture<'a, Result<Vec<bool>>> {
+        Box::pin(async { Err(ErrorKind::Unsupported.error("keys cannot be looked up here")) })
+    }
+
+    /// False only if no row of a deletion has been written again, with the same values, since it was counted.
+    fn may_have_repeated<'a>(&'a self, _: &'a Counted) -> BoxFuture<'a, Result<bool>> {
+        Box::pin(async { Ok(true) })
+    }
+
     /// Where this node's writers wait for the transactions that redefine their tables.
     fn turnstile(&self) -> Arc<Turnstile> {
         Arc::default()

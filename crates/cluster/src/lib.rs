@@ -28,4 +28,4 @@ pub use recency::Recency;
 pub use report::{NodeReport, NodeStatus, ReplicaStatus};
 pub use rights::{Clearance, holder, require, require_on};
 pub use service::{EngineOptions, QueryService, STACK_BYTES, WorkerUsage};
-pub use settings::{Distribute, Settings};
+pub use settings::{Distribute, Settings, Unsaved};

@@ -46,6 +46,8 @@ pub struct Settings {
     pub inventory: Vec<InventoryItem>,
     /// Its temporary tables, and what its transaction has done to definitions so far.
     pub uncommitted: Vec<Redefinition>,
+    /// Its transaction's changes of rows that have yet to be saved, in the tables that the statement may read.
+    pub unsaved: Vec<Unsaved>,
     /// In the server's own queries, what the first use of this continuous aggregate stands for.
     pub aggregate_part: Option<(trefoil_model::TableId, trefoil_model::AggregatePart)>,
     /// In the server's own queries, a table whose windows in the trash are read too.
@@ -56,6 +58,17 @@ pub struct Settings {
     pub clearance: Clearance,
     /// The version of the catalog that says so, and the stamp of its last change.
     pub cleared_at: (u64, Stamp),
+}
+
+/// The changes to one table that wait for their transaction's end.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unsaved {
+    /// The table.
+    pub table: trefoil_model::TableId,
+    /// What is deleted first. It lists no combinations.
+    pub series: Option<trefoil_model::Deletion>,
+    /// What follows, in order. No rule among them depends on the value that it finds.
+    pub parts: Vec<trefoil_model::EncodedRows>,
 }
 
 impl Settings {
@@ -129,6 +142,7 @@ impl Default for Settings {
             variables: Arc::default(),
             inventory: Vec::new(),
             uncommitted: Vec::new(),
+            unsaved: Vec::new(),
             aggregate_part: None,
             with_expired: None,
             client: None,

@@ -42,11 +42,14 @@ struct State {
     /// Each with its end.
     holds: Vec<(Hold, Instant)>,
     passes: BTreeMap<TableId, Weak<()>>,
+    /// The writers that have had their wait, for as long as they keep its pass.
+    admitted: Vec<Weak<(TableId, Author)>>,
 }
 
 /// Stands for a write that is under way.
 pub struct Pass {
     _counted: Arc<()>,
+    _admitted: Option<Arc<(TableId, Author)>>,
 }
 
 impl Turnstile {
@@ -59,7 +62,7 @@ impl Turnstile {
             passes.insert(table, Arc::downgrade(&first));
             first
         });
-        Pass { _counted: counted }
+        Pass { _counted: counted, _admitted: None }
     }
 
     /// Whether a connection's writes to a table should wait.
@@ -69,23 +72,44 @@ impl Turnstile {
 
     /// Whether another connection has a hold on a table.
     pub fn is_contested(&self, table: TableId, author: Author) -> bool {
+        self.contested_until(table, author).is_some()
+    }
+
+    fn contested_until(&self, table: TableId, author: Author) -> Option<Instant> {
+        let holds = &mut self.state.lock().holds;
+        holds.retain(|it| it.1 > Instant::now());
         let is_rival = |it: &Hold| it.author != author && it.tables.contains(&table);
-        self.state.lock().holds.iter().any(|it| is_rival(&it.0) && it.1 > Instant::now())
+        holds.iter().filter(|it| is_rival(&it.0)).map(|it| it.1).max()
     }
 
     fn closed_until(&self, table: TableId, author: Author) -> Option<Instant> {
-        let holds = &mut self.state.lock().holds;
-        holds.retain(|it| it.1 > Instant::now());
+        let (end, state) = (self.contested_until(table, author)?, self.state.lock());
         // Or two transactions could wait for one another.
-        let may_wait = holds.iter().all(|it| it.0.author != author);
-        holds.iter().filter(|it| may_wait && it.0.tables.contains(&table)).map(|it| it.1).max()
+        let holds_any = state.holds.iter().any(|it| it.0.author == author);
+        let has_waited =
+            state.admitted.iter().filter_map(Weak::upgrade).any(|it| *it == (table, author));
+        (!holds_any && !has_waited).then_some(end)
     }
 
-    /// Waits until they need not.
-    pub async fn until_open(&self, table: TableId, author: Author) {
+    /// Waits until a connection's writes need not. The next hold waits for the pass, so that holds cannot starve a writer.
+    pub async fn until_open(&self, table: TableId, author: Author) -> Pass {
+        self.until(|| self.closed_until(table, author)).await;
+        let (pass, own) = (self.enter(table), Arc::new((table, author)));
+        let admitted = &mut self.state.lock().admitted;
+        admitted.retain(|it| it.strong_count() > 0);
+        admitted.push(Arc::downgrade(&own));
+        Pass { _admitted: Some(own), ..pass }
+    }
+
+    /// Waits until no other connection holds a table. If this one holds any, that may take for ever.
+    pub async fn until_uncontested(&self, table: TableId, author: Author) {
+        self.until(|| self.contested_until(table, author)).await;
+    }
+
+    async fn until(&self, end: impl Fn() -> Option<Instant>) {
         loop {
             let released = self.released.notified();
-            let Some(end) = self.closed_until(table, author) else { return };
+            let Some(end) = end() else { return };
             let _ = tokio::time::timeout_at(end, released).await;
         }
     }
@@ -93,7 +117,7 @@ impl Turnstile {
     /// Begins, renews or ends a hold. A new one waits a while for the writes that are under way.
     pub async fn hold(&self, hold: Hold) {
         let under_way: Vec<_> = {
-            let State { holds, passes } = &mut *self.state.lock();
+            let State { holds, passes, .. } = &mut *self.state.lock();
             let is_new = holds.iter().all(|it| it.0.id != hold.id);
             holds.retain(|it| it.0.id != hold.id && it.1 > Instant::now());
             if hold.tables.is_empty() {

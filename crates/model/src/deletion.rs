@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Filter, Tag, TagSet, TimeRange};
+use crate::{Filter, Keys, Table, Tag, TagSet, TimeRange};
 
 /// The rows of some series in one range of time. The default is all rows.
 ///
@@ -26,6 +26,25 @@ impl Deletion {
     /// No rows.
     pub fn of_nothing() -> Self {
         Self { time: TimeRange { first: 1, last: 0 }, ..Self::default() }
+    }
+
+    /// Tells whether it covers the row at some [place](Keys::rows) among a table's keys.
+    pub fn coverage<'a>(
+        &'a self,
+        table: &Table,
+        keys: &'a Keys,
+    ) -> impl Fn((usize, usize)) -> bool + use<'a> {
+        let tag = |column| table.tags.iter().position(|it| it == column).expect("it is a tag");
+        let sets =
+            Vec::from_iter(self.tags.iter().map(|(column, set)| (tag(column), set.searcher())));
+        let listed = Vec::from_iter(self.listed.iter().map(tag));
+        move |place| {
+            let combination =
+                || Vec::from_iter(listed.iter().map(|&it| keys.tag(it, place).clone()));
+            self.time.contains(keys.times[place.0])
+                && sets.iter().all(|(tag, contains)| contains(keys.tag(*tag, place)))
+                && (listed.is_empty() || self.combinations.contains(&combination()))
+        }
     }
 
     /// A filter that passes all of its rows, and others only if some tags are listed.

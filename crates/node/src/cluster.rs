@@ -225,6 +225,31 @@ impl Cluster for ClusterHandle {
         })
     }
 
+    fn check_ahead(
+        &self,
+        stamp: Stamp,
+        table: TableId,
+        rows: Gathered,
+    ) -> BoxFuture<'_, Result<()>> {
+        Box::pin(self.writer.check_ahead(stamp, table, rows))
+    }
+
+    fn find_stored<'a>(
+        &'a self,
+        stamp: Stamp,
+        table: TableId,
+        rows: &'a trefoil_model::Rows,
+    ) -> BoxFuture<'a, Result<Vec<bool>>> {
+        Box::pin(self.writer.find_stored(stamp, table, rows))
+    }
+
+    fn may_have_repeated<'a>(
+        &'a self,
+        counted: &'a trefoil_cluster::Counted,
+    ) -> BoxFuture<'a, Result<bool>> {
+        Box::pin(self.writer.may_have_repeated(counted))
+    }
+
     fn count_to_delete<'a>(
         &'a self,
         snapshot: &'a Snapshot,

@@ -40,6 +40,10 @@ pub(super) fn at_snapshot(
         Some(own) if own.name == "now" => {
             Arc::new(StampAs { stamp: transaction_time, ..own.clone() }.into())
         }
+        // A write can have a later time than its transaction's snapshot.
+        Some(own) if transaction_time > snapshot.map(Snapshot::now) => {
+            Arc::new(StampAs { stamp: transaction_time, ..own.clone() }.into())
+        }
         _ => function.clone(),
     }
 }

@@ -186,6 +186,11 @@ impl<'a> Planner<'a> {
         self.settings?.aggregate_part
     }
 
+    /// See [`Settings::unsaved`].
+    pub(super) fn unsaved(&self, table: TableId) -> Option<&'a trefoil_cluster::Unsaved> {
+        self.settings?.unsaved.iter().find(|it| it.table == table && self.is_to_run)
+    }
+
     /// What the names that were met so far call for, even if planning then failed.
     pub fn needs(&self) -> Needs {
         self.needs.get()

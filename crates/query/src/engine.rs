@@ -279,7 +279,9 @@ impl Engine {
             let (mut refused, run) = (Box::pin(permit.refused()), Some((running.clone(), permit)));
             running.enter(Phase::Planning);
             let statement = Arc::new(Statement::new(self.clone(), settings.clone(), run));
-            let may_share = settings.plan_cache && settings.distribute != Distribute::On;
+            let may_share = settings.plan_cache
+                && settings.unsaved.is_empty()
+                && settings.distribute != Distribute::On;
             let shape = query.shape.as_ref().filter(|_| may_share);
             let keyed = shape.and_then(|it| Some((it, Key::new(it, settings, &parameters)?)));
             let mut start = Start {

@@ -2,14 +2,14 @@
 //!
 //! A write is saved at once, after that snapshot, so no later query could see both it and the snapshot.
 //! Whatever would have to is refused. Writes that come before any table has been read are no trouble,
-//! since the snapshot is then taken after them.
+//! since they [wait](super::message) for the commit, and queries see them on top of the snapshot.
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use trefoil_cluster::{Settings, Snapshot, recency};
-use trefoil_model::{ErrorKind, Result, SnapshotId, cut_name};
+use trefoil_model::{ErrorKind, Result, SnapshotId, TableId, cut_name};
 use trefoil_sql::modes::Isolation;
 use trefoil_sql::statement::{Command, Definition, Statement};
 
@@ -27,11 +27,23 @@ pub(super) struct HeldSnapshot {
     /// Whether a table has been read at it, so that no later one can take its place.
     has_read: bool,
     written: BTreeSet<String>,
+    /// The tables for which changes waited when it was taken.
+    unsaved: Vec<(TableId, String)>,
     /// Whether a query of any table may lack something, as one of the catalog lacks a new table.
     lacks_more: bool,
 }
 
 impl HeldSnapshot {
+    /// Has it refuse to read a table from now on.
+    pub fn note_written(&mut self, table: String) {
+        self.written.insert(table);
+    }
+
+    /// Lets a later snapshot take its place, if any can.
+    pub fn give_up_unless_read(&mut self) {
+        self.id.take_if(|_| !self.has_read);
+    }
+
     /// Takes note of a statement that is about to run, or refuses it. It `copies` if it writes what it reads of other rows.
     fn admit(&mut self, statement: &Statement, level: Isolation, copies: bool) -> Result<()> {
         use Command::*;
@@ -96,6 +108,9 @@ impl Session {
     /// Lets a statement into such a transaction. Its first query takes the snapshot.
     pub(super) async fn isolate(&mut self, statement: &Statement) -> Result<()> {
         let copies = !self.current().held.has_read && self.inserts_from_table(statement).await?;
+        let (deferred, held) = (self.deferred.clone(), &mut self.current().held);
+        let saved_since = held.unsaved.extract_if(.., |it| held.has_read && !deferred.has(it.0));
+        held.written.extend(saved_since.map(|it| it.1));
         if !self.current().held.written.is_empty() && self.names_a_view(statement) {
             self.current().held.lacks_more = true;
         }
@@ -103,12 +118,7 @@ impl Session {
         transaction.held.admit(statement, transaction.modes.isolation, copies)?;
         let is_query = copies || statement.is_query() && statement.query().is_some();
         if transaction.held.id.is_none() && is_query {
-            for (table, name) in self.deferred_names() {
-                match copies {
-                    true => _ = self.current().held.written.insert(name),
-                    false => self.deferred.save_early(table).await?,
-                }
-            }
+            self.current().held.unsaved = self.deferred_names();
             let snapshot = recency::snapshot(&**self.engine.cluster(), &self.variables.settings);
             let snapshot = snapshot.await?;
             let held = &mut self.current().held;

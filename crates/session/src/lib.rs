@@ -427,23 +427,31 @@ impl Session {
         self.check_temporary(access)?;
         self.variables.settings.recency.note_arrival(arrived);
         self.has_queried |= statement.query().is_some();
-        if !self.deferred.tables().is_empty() {
+        self.variables.settings.unsaved.clear();
+        if !self.deferred.is_empty() {
             Box::pin(self.save_deferred_before(statement)).await?;
         }
         if self.is_isolated() {
             Box::pin(self.isolate(statement)).await?;
         }
         self.note_copy(&statement.0);
-        let outcome = match &*statement.0 {
-            Command::Query(query) => Outcome::Rows(
-                self.query(query, coerce(parameters, types, &self.variables.settings)?).await?,
-            ),
-            Command::InsertValues(target, values) => {
-                let inserted = self.insert_values(target, values, (parameters, types)).await;
-                inserted.map_err(recency::for_unpinned)?
+        let outcome = loop {
+            let outcome = match &*statement.0 {
+                Command::Query(query) => {
+                    let parameters = coerce(parameters, types, &self.variables.settings)?;
+                    self.query(query, parameters).await.map(Outcome::Rows)
+                }
+                Command::InsertValues(target, values) => {
+                    let inserted =
+                        self.insert_values(statement, target, values, (parameters, types));
+                    inserted.await.map_err(recency::for_unpinned)
+                }
+                // On the heap, so that a query does not carry the state of a write about.
+                _ => Box::pin(self.audited(statement, access, parameters, types)).await,
+            };
+            if outcome.as_ref().err().is_none_or(|it| *it != write::time_is_taken()) {
+                break outcome?;
             }
-            // On the heap, so that a query does not carry the state of a write about.
-            _ => Box::pin(self.audited(statement, access, parameters, types)).await?,
         };
         if access == Access::Read {
             // Its snapshot has brought the catalog up to date, perhaps with a `REVOKE`.
@@ -455,6 +463,7 @@ impl Session {
     /// This runs once for each row of a driver's batch, so its rare steps are kept on the heap.
     async fn insert_values(
         &mut self,
+        statement: &Statement,
         target: &Target,
         values: &Values,
         bound: (&[ScalarValue], &[DataType]),
@@ -462,14 +471,16 @@ impl Session {
         let batch = match self.batch.take() {
             Some(batch) if batch.is_for(target, values) => batch,
             Some(_) => return Err(ErrorKind::Internal.error("an earlier batch was left unsaved")),
-            None => {
-                Box::new(Batch::new(Box::pin(self.load(&target.table)).await?, target, values)?)
-            }
+            None => Box::new(Batch::new(
+                Box::pin(self.load(&target.table, Some(statement))).await?,
+                target,
+                values,
+            )?),
         };
         let settings = self.at_held_snapshot(Cow::Borrowed(&self.variables.settings));
         let evaluator = (&self.engine, &*settings);
         let rows = self.batch.insert(batch).add(evaluator, values, bound).await?;
-        match self.batches_inserts {
+        match self.batches_inserts && !self.batch.as_ref().is_some_and(|it| it.is_dated()) {
             true => Ok(Outcome::Batched(rows)),
             false => Box::pin(self.save_batch()).await.map(Outcome::Inserted),
         }
@@ -494,10 +505,10 @@ impl Session {
         let audit = self.engine.audit();
         let entry = match access {
             Access::Anyone | Access::Read => {
-                return self.command(&statement.0, parameters, types).await;
+                return self.command(statement, parameters, types).await;
             }
             Access::Write => {
-                let written = self.command(&statement.0, parameters, types).await;
+                let written = self.command(statement, parameters, types).await;
                 return written.map_err(recency::for_unpinned);
             }
             Access::Admin => {
@@ -516,7 +527,7 @@ impl Session {
         };
         // Recording has brought the catalog up to date too.
         let outcome = match self.authorize(statement) {
-            Ok(_) => self.command(&statement.0, parameters, types).await,
+            Ok(_) => self.command(statement, parameters, types).await,
             Err(error) => Err(error),
         };
         self.record(entry, outcome).await
@@ -572,10 +583,11 @@ impl Session {
 
     async fn command(
         &mut self,
-        command: &Command,
+        statement: &Statement,
         parameters: &[ScalarValue],
         types: &[DataType],
     ) -> Result<Outcome> {
+        let command = &*statement.0;
         if matches!(command, Command::Trash(_) | Command::Backup(_)) {
             // These work on the catalog itself, where a drop that waits has not happened.
             self.commit_implicit().await?;
@@ -600,7 +612,7 @@ impl Session {
                 Outcome::Declared(declaration.clone(), answer)
             }
             Command::InsertQuery(target, query) => {
-                let load = self.load(&target.table).await?;
+                let load = self.load(&target.table, Some(statement)).await?;
                 let settings = &self.at_held_snapshot(Cow::Borrowed(&self.variables.settings));
                 let rows = insert::query(
                     load,
@@ -613,7 +625,7 @@ impl Session {
                 Outcome::Inserted(rows.await?)
             }
             Command::CopyIn(target, format, attempt) => {
-                let load = self.load(&target.table).await?;
+                let load = self.load(&target.table, Some(statement)).await?;
                 Outcome::CopyIn(Box::new(CopyIn::new(load, &target.columns, format, *attempt)?))
             }
             Command::CreateTable { name, table, if_not_exists } => {
@@ -750,7 +762,7 @@ impl Session {
     /// Begins a write of batches with this schema, whose columns are matched to the table's by name.
     pub async fn ingest(&self, table: &TableName, schema: &Schema) -> Result<Ingest> {
         let names: Vec<String> = schema.fields().iter().map(|field| field.name().clone()).collect();
-        Ingest::new(self.load(table).await?, &names, names.len())
+        Ingest::new(self.load(table, None).await?, &names, names.len())
     }
 
     /// The tables that a query would see, for the protocols that list them without SQL.
@@ -761,19 +773,24 @@ impl Session {
         Ok(catalog.tables_at(stamp).map(|entry| entry.table_as_of(stamp)).collect())
     }
 
-    async fn load(&self, table: &TableName) -> Result<Load> {
+    async fn load(&self, table: &TableName, statement: Option<&Statement>) -> Result<Load> {
         self.check_writable()?;
-        self.load_in_turn(table, Privilege::Insert).await?.with_defaults(self).await
+        self.load_in_turn(table, Privilege::Insert)
+            .await?
+            .dating_in(self, statement)
+            .with_defaults(self)
+            .await
     }
 
     /// Begins a write once no other transaction holds its table. The name may mean another by then.
     async fn load_in_turn(&self, table: &TableName, privilege: Privilege) -> Result<Load> {
+        let mut pass = None;
         loop {
             let snapshot = self.engine.cluster().snapshot_to_write().await?;
             let load = self.load_at(snapshot, table, privilege)?;
             let Some(turn) = load.next_turn() else { return Ok(load) };
-            drop(load);
-            turn.await;
+            drop((load, pass.take()));
+            pass = Some(turn.await);
         }
     }
 

@@ -3,8 +3,9 @@
 //! Outside `BEGIN`, the statements of one message, or of a driver's pipeline, are a transaction too.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use trefoil_catalog::Redefinition;
+use trefoil_catalog::{Redefinition, TableEntry};
 use trefoil_cluster::Snapshot;
 use trefoil_model::{ColumnEdit, Edit, Result, TEMPORARY, TableId, cut_name};
 use trefoil_sql::lexer::{Lexer, Token};
@@ -27,7 +28,7 @@ impl Session {
 
     fn awaits_implicit_commit(&self) -> bool {
         let has_defined = self.implicit.as_ref().is_some_and(|it| !it.definitions.is_empty());
-        self.transaction.is_none() && (has_defined || !self.deferred.tables().is_empty())
+        self.transaction.is_none() && (has_defined || !self.deferred.is_empty())
     }
 
     /// Makes the changes that wait for the end of their message.
@@ -41,16 +42,17 @@ impl Session {
     }
 
     /// Commits definitions, and then rows: a deletion must not outlive the failure of the table that its rows were copied to.
-    /// Nor may a drop outlive the failure of rows that were copied from it, so those then come first.
+    /// Nor may a drop or a retention outlive the failure of rows that were copied from what it removes, so those then come first.
     pub(super) async fn commit_waiting(
         &mut self,
         definitions: Uncommitted,
-        replacements: Replacements,
+        mut replacements: Replacements,
     ) -> Result<()> {
         let (changes, deferred) = (definitions.list(), self.deferred.clone());
         let is_redefined = |table| changes.iter().any(|it| it.table() == Some(table));
-        for table in deferred.tables() {
-            deferred.check(table).await?;
+        if !deferred.is_empty() {
+            replacements.take_turns_again(self.engine.cluster(), self.sender.author).await;
+            deferred.verify().await?;
         }
         self.progress.lock().effects.forget(|table| definitions.creates(table));
         let drops = |change: &Redefinition| match change {
@@ -58,6 +60,7 @@ impl Session {
             | Redefinition::Edit(table, Edit::Column(_, ColumnEdit::Drop)) => {
                 !definitions.creates(*table)
             }
+            Redefinition::Edit(_, Edit::Options(options)) => options.retention.is_some(),
             _ => false,
         };
         let copies = deferred.tables_with_copies();
@@ -69,9 +72,7 @@ impl Session {
             cluster
                 .check_unwritten(self.sender.author, &replacements.of(&changes, &catalog))
                 .await?;
-            for table in copies {
-                deferred.save_at(table, deferred.check(table).await?).await?;
-            }
+            deferred.save(copies, |_| false).await?;
         }
         for table in
             deferred.tables().into_iter().filter(|&it| changes.contains(&Redefinition::Drop(it)))
@@ -81,14 +82,7 @@ impl Session {
         if !definitions.is_empty() {
             self.commit_definitions(definitions, Some(&replacements)).await?;
         }
-        for table in deferred.tables() {
-            let snapshot = match is_redefined(table) {
-                true => self.engine.cluster().snapshot(None).await?,
-                false => deferred.check(table).await?,
-            };
-            deferred.save_at(table, snapshot).await?;
-        }
-        Ok(())
+        deferred.save(deferred.tables(), is_redefined).await
     }
 
     /// Whether a deletion from this table should wait.
@@ -96,17 +90,34 @@ impl Session {
         self.defers() && !self.open().is_some_and(|it| it.definitions.creates(table))
     }
 
-    /// Whether any new rows for it should.
+    /// Whether every other write should too. One that came before the snapshot of an [isolated](super::isolation)
+    /// transaction would let others change its rows unseen.
+    pub(super) fn defers_all(&self) -> bool {
+        !self.deferred.is_empty()
+            || self.transaction.is_some() && self.is_isolated() && self.guard().is_none()
+    }
+
+    /// Whether any new rows for a table should.
     pub(super) fn defers_rows(&self, table: TableId) -> bool {
         let changes_columns = |change: &Redefinition| matches!(change, Redefinition::Edit(id, Edit::Show(..) | Edit::Column(_, ColumnEdit::Drop)) if *id == table);
-        self.deferred.has(table)
-            || self.defers_deletions(table)
-                && self.open().is_some_and(|it| it.definitions.list().iter().any(changes_columns))
+        self.defers_deletions(table)
+            && (self.defers_all()
+                || self.open().is_some_and(|it| it.definitions.list().iter().any(changes_columns)))
+    }
+
+    /// Saves all that waits, before the commit.
+    pub(super) async fn save_deferred(&mut self) -> Result<()> {
+        let (cluster, author) = (self.engine.cluster().clone(), self.sender.author);
+        self.current().replacements.take_turns_again(&cluster, author).await;
+        self.current().held.give_up_unless_read();
+        self.variables.settings.unsaved.clear();
+        self.deferred.save_early().await
     }
 
     /// The tables for which changes wait, by the names that statements call them.
     pub(super) fn deferred_names(&self) -> Vec<(TableId, String)> {
-        let tables = self.deferred.tables();
+        let mut tables = self.deferred.tables();
+        tables.retain(|&it| self.deferred.has(it));
         if tables.is_empty() {
             return Vec::new();
         }
@@ -116,45 +127,62 @@ impl Session {
         tables.into_iter().filter_map(|id| Some((id, name(id)?))).collect()
     }
 
-    /// Saves the changes that a statement has to see, or that must not be saved after its own.
+    /// Shows a statement the changes that it has to see, or else saves them.
     pub(super) async fn save_deferred_before(&mut self, statement: &Statement) -> Result<()> {
         if self.batch.is_some() {
             return Ok(());
         }
         if super::isolation::may_read(statement) || !statement.0.changed_tables().is_empty() {
             // Another node may have made a view, or replaced one of the tables, just now.
-            self.deferred.check_at(&self.engine.cluster().snapshot(None).await?, None)?;
+            let snapshot = self.engine.cluster().snapshot(None).await?;
+            self.deferred.check_at(&snapshot, None)?;
+            self.deferred.keep_verified(snapshot.stamp).await?;
         }
-        for (table, name) in self.deferred_names() {
-            let is_read = match &*statement.0 {
-                Command::Modify(it) if cut_name(&it.table) == name => {
-                    it.names_again(&name) || !self.deferred.only_deletes_keys(table)
-                }
-                Command::Define(it) if matches!(**it, Definition::Materialize { .. }) => true,
-                Command::Backup(_) | Command::Trash(_) => true,
-                _ => {
-                    statement.has_name(|it| it == name) && !self.names_only_others(statement, table)
-                }
+        let target = self.written_by(&statement.0);
+        // These do not read through the connection's settings, or cannot wait themselves.
+        let needs_all = target.as_ref().is_some_and(|it| it.table.continuous().is_some())
+            || match &*statement.0 {
+                Command::Define(it) => matches!(**it, Definition::Materialize { .. }),
+                other => matches!(other, Command::Backup(_) | Command::Trash(_)),
             };
-            // A snapshot that has been read at lacks them, so a statement that needs them is refused.
-            let is_seen =
-                self.guard().is_none() && (is_read || self.names_a_view_of(statement, table));
-            if is_seen || self.writes_beside(&statement.0, table) {
-                self.deferred.save_early(table).await?;
+        for (table, name) in self.deferred_names() {
+            let (is_target, is_named) = match &*statement.0 {
+                Command::Modify(it) if cut_name(&it.table) == name => (true, it.names_again(&name)),
+                _ => (
+                    false,
+                    statement.has_name(|it| it == name)
+                        && !self.names_only_others(statement, table),
+                ),
+            };
+            let (has_view, has_aggregate) = self.names_a_view_of(statement, table);
+            if !(needs_all || is_target || is_named || has_view) {
+                continue;
+            }
+            let can_show = !needs_all
+                && !has_aggregate
+                && self.variables.settings.clearance.scope(table).is_none();
+            match self.deferred.show(table, target.as_ref().map(|it| it.id)).filter(|_| can_show) {
+                Some(_) if self.variables.settings.snapshot.is_some() => {}
+                Some(unsaved) => self.variables.settings.unsaved.push(unsaved),
+                // It passes over the rows that are deleted already.
+                None if !(needs_all || is_named || has_view)
+                    && self.deferred.only_deletes_keys(table) => {}
+                // A snapshot that has been read at would lack them, so the statement is refused.
+                None if self.guard().is_some() => self.current().held.note_written(name),
+                None => return self.save_deferred().await,
             }
         }
         Ok(())
     }
 
-    /// Whether a command writes to another table that outlasts a rollback. What is saved must be a prefix of the statements.
-    fn writes_beside(&self, command: &Command, table: TableId) -> bool {
+    /// The table whose rows a command changes.
+    fn written_by(&self, command: &Command) -> Option<Arc<TableEntry>> {
         use Command::{CopyIn, InsertQuery, InsertValues, Modify};
+        matches!(command, InsertValues(..) | InsertQuery(..) | CopyIn(..) | Modify(_))
+            .then_some(())?;
         let (catalog, settings) = (self.engine.cluster().catalog(), &self.variables.settings);
         let seen = settings.view(Snapshot { stamp: catalog.changed, catalog });
-        let target = |name| find(&seen, settings.conventions.search_path, name).ok();
-        let mut targets = command.changed_tables().iter().map(target);
-        matches!(command, InsertValues(..) | InsertQuery(..) | CopyIn(..) | Modify(_))
-            && targets.any(|it| it.is_some_and(|it| it.id != table && self.defers_deletions(it.id)))
+        find(&seen, settings.conventions.search_path, command.changed_tables().first()?).ok()
     }
 
     /// Whether a statement has the name of a table only after that of another schema, or of an alias.
@@ -182,20 +210,26 @@ impl Session {
         false
     }
 
-    /// Whether a statement may read a table through views.
-    fn names_a_view_of(&self, statement: &Statement, table: TableId) -> bool {
+    /// Whether a statement may read a table through views, and whether through a continuous aggregate.
+    fn names_a_view_of(&self, statement: &Statement, table: TableId) -> (bool, bool) {
         let catalog = self.engine.cluster().catalog();
         let Snapshot { stamp, catalog } =
             self.variables.settings.view(Snapshot { stamp: catalog.changed, catalog });
-        let (mut next, mut seen) = (Vec::from_iter(catalog.tables.get(&table)), BTreeSet::new());
-        let mut names = BTreeSet::new();
-        while let Some(source) = next.pop() {
-            for view in catalog.views_of(&source.table.name, stamp).filter(|it| seen.insert(it.id))
-            {
-                names.insert(cut_name(view.table.own_name()));
-                next.push(view);
+        let mut next = Vec::from_iter(catalog.tables.get(&table).map(|it| (it, false)));
+        let (mut seen, mut names) = (BTreeSet::new(), BTreeSet::new());
+        while let Some((source, is_stored)) = next.pop() {
+            for view in catalog.views_of(&source.table.name, stamp) {
+                let is_stored = is_stored || view.table.continuous().is_some();
+                if seen.insert((view.id, is_stored)) {
+                    names.insert((cut_name(view.table.own_name()), is_stored));
+                    next.push((view, is_stored));
+                }
             }
         }
-        !names.is_empty() && statement.has_name(|name| names.contains(name))
+        let has = |is_stored| {
+            !names.is_empty() && statement.has_name(|name| names.contains(&(name, is_stored)))
+        };
+        let has_aggregate = has(true);
+        (has_aggregate || has(false), has_aggregate)
     }
 }

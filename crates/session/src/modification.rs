@@ -44,13 +44,25 @@ impl Session {
     ) -> Result<Outcome> {
         self.check_writable()?;
         let is_update = !statement.assignments.is_empty();
-        let (settings, before) = &Box::pin(self.settings_to_modify(statement, &parameters)).await?;
+        let (mut settings, before) =
+            Box::pin(self.settings_to_modify(statement, &parameters)).await?;
+        // One that reads its transaction's snapshot must delete no row that came later.
+        let mut by_series = !is_update && self.guard().is_none();
+        if by_series && settings.unsaved.iter().any(|it| it.table == before.0) {
+            by_series =
+                Box::pin(self.is_too_large_to_list(statement, &parameters, (&settings, before.0)))
+                    .await;
+            if by_series {
+                self.save_deferred().await?;
+                settings.unsaved.clear();
+            }
+        }
+        let (settings, before) = (&settings, &before);
         let outcome = |rows| match statement.is_truncate {
             true => Outcome::Done("TRUNCATE TABLE"),
             false => Outcome::Counted(if is_update { "UPDATE" } else { "DELETE" }, rows),
         };
-        // One that reads its transaction's snapshot must delete no row that came later.
-        let (mut rows, has_reached_trash) = match !is_update && self.guard().is_none() {
+        let (mut rows, has_reached_trash) = match by_series {
             true => self.delete_series(statement, &parameters, settings).await?,
             false => (None, false),
         };
@@ -74,6 +86,14 @@ impl Session {
         if !is_update && !has_reached_trash {
             Box::pin(self.delete_expired_rows(statement, &parameters, settings, before)).await?;
         }
+        if !is_update
+            && settings.aggregate_part.is_none()
+            && self.defers_deletions(before.0)
+            && self.deferred.is_empty()
+        {
+            self.deferred.begin(before.0, before.1.stamp)?;
+            self.progress.lock().effects.advance();
+        }
         Ok(outcome(rows))
     }
 
@@ -91,9 +111,11 @@ impl Session {
             self.require_on(&entry.table, privilege_for(statement))?;
             self.finish_comparing(&snapshot.catalog, entry.id).await;
         }
-        if statement.assignments.is_empty() && self.defers_deletions(entry.id) {
+        if (statement.assignments.is_empty() || self.defers_all())
+            && self.defers_deletions(entry.id)
+        {
             self.require_on(&entry.table, privilege_for(statement))?;
-            self.take_turn_to_delete(entry.id).await;
+            self.take_turn(entry.id).await;
         }
         if entry.table.continuous().is_none() || !statement.assignments.is_empty() {
             return check_not_materialized(&entry.table).map(|()| (settings, before));
@@ -155,18 +177,18 @@ impl Session {
     ) -> Result<(Option<u64>, bool)> {
         let running =
             self.engine.queries().begin(&delete.text().into(), &self.variables.settings.client);
-        let (turnstile, mut pass) = (self.engine.cluster().turnstile(), None);
+        let (turnstile, mut passes) = (self.engine.cluster().turnstile(), Vec::new());
         let mut is_exact = false;
         let count = async {
             let (table, counted);
             (table, counted, is_exact) = loop {
                 let found = self.count(&running, delete, parameters.into(), settings).await?;
-                pass.replace(turnstile.enter(found.0));
+                passes.push(turnstile.enter(found.0));
                 if !turnstile.is_closed(found.0, self.sender.author) {
                     break found;
                 }
-                pass.take();
-                turnstile.until_open(found.0, self.sender.author).await;
+                passes.clear();
+                passes.push(turnstile.until_open(found.0, self.sender.author).await);
             };
             let waits = self.defers_deletions(table) && settings.aggregate_part.is_none();
             Ok(((table, counted), waits))
@@ -182,7 +204,11 @@ impl Session {
                 self.deferred.delete((table, now), counted).await.map(|()| Some(total))
             }
             Ok(((_, counted), true)) if counted.total() == 0 => Ok(Some(0)),
-            Ok(((table, counted), true)) if self.can_list(table, &counted) => Ok(None),
+            Ok(((table, counted), true))
+                if self.deferred.has(table) || self.can_list(table, &counted) =>
+            {
+                Ok(None)
+            }
             Ok(((table, counted), true)) => {
                 let total = counted.total();
                 self.deferred.add_series(table, counted).map(|()| Some(total))
@@ -202,6 +228,23 @@ impl Session {
         Ok((outcome?, is_exact))
     }
 
+    /// Whether a deletion that follows other changes to its table must go by series, and so cannot wait behind them.
+    async fn is_too_large_to_list(
+        &self,
+        delete: &Modification,
+        parameters: &[ScalarValue],
+        (settings, table): (&Settings, TableId),
+    ) -> bool {
+        if self.deferred.only_deletes_keys(table) {
+            return false;
+        }
+        let running = self.engine.queries().begin(&delete.text().into(), &settings.client);
+        let stored = Settings { unsaved: Vec::new(), ..settings.clone() };
+        let counted = self.count(&running, delete, parameters.into(), &stored).await;
+        running.finish(None);
+        counted.is_ok_and(|(table, counted, _)| !self.can_list(table, &counted))
+    }
+
     /// Whether a deletion that waits should go by its rows' keys, which makes it one write with the rows that follow it.
     fn can_list(&self, table: TableId, counted: &Counted) -> bool {
         let catalog = self.engine.cluster().catalog();
@@ -211,10 +254,7 @@ impl Session {
                 trefoil_cluster::require_on(&catalog, &self.client, &it.table, privilege).is_ok()
             })
         };
-        self.deferred.has(table)
-            || counted.total() <= MAX_LISTED_ROWS
-                && may(Privilege::Select)
-                && may(Privilege::Delete)
+        counted.total() <= MAX_LISTED_ROWS && may(Privilege::Select) && may(Privilege::Delete)
     }
 
     /// Finds the rows, and changes nothing. Says too whether the condition alone told their series.

@@ -4,11 +4,14 @@
 //! Here they are [held back](super::holding) only for a while, and the commit fails if one got through. A drop or a renaming
 //! that puts nothing in its place needs no such care: the outcome is that of the writes having come first.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use trefoil_catalog::{Catalog, Redefinition};
-use trefoil_model::{ColumnEdit, Edit, Result, Stamp, TableId};
+use trefoil_cluster::Cluster;
+use trefoil_cluster::turnstile::HOLD_LASTS;
+use trefoil_model::{Author, ColumnEdit, Edit, Result, Stamp, TableId};
 use trefoil_sql::statement::Command;
 
 use super::Session;
@@ -16,6 +19,8 @@ use super::holding::Holding;
 
 /// How often a transaction gives way to others that begin to delete at the same time.
 const MOST_RETREATS: u64 = 20;
+/// For how long one that holds a table waits for another table, whose holder may be waiting for it.
+const DEADLOCK_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Replacements {
@@ -26,11 +31,22 @@ pub(super) struct Replacements {
     /// Whether its client may have been told of a change before the commit.
     pub is_interactive: bool,
     holding: Holding,
-    /// The tables that it has deleted from.
-    deleted: BTreeSet<TableId>,
+    /// The tables whose stored rows it changes at its commit, and when it first held one.
+    turns: BTreeMap<TableId, Holding>,
+    first_turn: Option<Instant>,
+    last_turn: Holding,
 }
 
 impl Replacements {
+    /// Holds those tables anew if the holds may have lapsed, so that no write comes between a check and the commit.
+    pub async fn take_turns_again(&mut self, cluster: &Arc<dyn Cluster>, author: Author) {
+        if self.first_turn.is_some_and(|it| it.elapsed() > HOLD_LASTS / 2) {
+            let holding = Holding::default();
+            holding.add(cluster.clone(), author, self.turns.keys().copied().collect()).await;
+            (self.last_turn, self.first_turn) = (holding, None);
+        }
+    }
+
     /// The tables that nobody else may have written to, and since when, if these changes are to be made.
     pub fn of(&self, changes: &[Redefinition], before: &Catalog) -> Vec<(TableId, Stamp)> {
         if !self.has_copied && !self.is_interactive {
@@ -106,29 +122,39 @@ impl Session {
         Ok(())
     }
 
-    /// Has others' writes wait, since they could fail the commit of this transaction's deletion.
-    pub(super) async fn take_turn_to_delete(&mut self, table: TableId) {
+    /// Has others' writes wait, since they could fail the commit of this transaction's deletion or update.
+    pub(super) async fn take_turn(&mut self, table: TableId) {
         let (cluster, author) = (self.engine.cluster().clone(), self.sender.author);
         let (turnstile, own) = (cluster.turnstile(), &mut self.current().replacements);
-        if !own.deleted.insert(table) {
+        own.first_turn.get_or_insert_with(Instant::now);
+        if own.turns.contains_key(&table) {
             return;
         }
-        let may_retreat = own.holding.is_empty();
-        for retreats in 1..=MOST_RETREATS {
-            own.holding.add(cluster.clone(), author, vec![table]).await;
-            if !may_retreat || !turnstile.is_contested(table, author) {
+        let holds_any = !own.holding.is_empty() || !own.turns.is_empty();
+        let (began, patience) =
+            (Instant::now(), if holds_any { DEADLOCK_PATIENCE } else { Duration::MAX });
+        for retreats in 1.. {
+            let free = turnstile.until_uncontested(table, author);
+            let _ = tokio::time::timeout(patience.saturating_sub(began.elapsed()), free).await;
+            let holding = Holding::default();
+            holding.add(cluster.clone(), author, vec![table]).await;
+            if !turnstile.is_contested(table, author)
+                || retreats == MOST_RETREATS
+                || began.elapsed() >= patience
+            {
+                own.turns.insert(table, holding);
                 return;
             }
-            own.holding = Holding::default();
+            drop(holding);
             tokio::time::sleep(Duration::from_millis(rand::random_range(0..5 * retreats))).await;
-            turnstile.until_open(table, author).await;
         }
     }
 
     /// Says whether the connection is at work. Others do not wait for a client that is idle.
     pub(super) fn set_busy(&self, is_busy: bool) {
         if let Some(open) = self.open() {
-            open.replacements.holding.set_busy(is_busy);
+            let Replacements { holding, turns, last_turn, .. } = &open.replacements;
+            turns.values().chain([holding, last_turn]).for_each(|it| it.set_busy(is_busy));
         }
     }
 }

@@ -8,6 +8,9 @@
 //! As in PostgreSQL, the statements of one message are an implicit transaction. So `SET LOCAL` holds for
 //! the rest of them.
 
+use std::sync::Arc;
+
+use parking_lot::Mutex;
 use trefoil_model::{Error, ErrorKind, Result};
 use trefoil_sql::modes::{GivenModes, Modes};
 use trefoil_sql::variables::Variables;
@@ -17,6 +20,7 @@ use super::definitions::Uncommitted;
 use super::effects::Moment;
 use super::isolation::HeldSnapshot;
 use super::replacements::Replacements;
+use super::write::Dated;
 
 const MAX_SAVEPOINTS: usize = 1000;
 
@@ -30,6 +34,7 @@ pub(super) struct Transaction {
     pub held: HeldSnapshot,
     /// Its `now()`: the time of the first snapshot that one of its statements has read at.
     time: Option<i64>,
+    pub dated: Arc<Mutex<Dated>>,
     pub definitions: Uncommitted,
     pub replacements: Replacements,
     /// How many cursors the connection had declared before it.
@@ -69,6 +74,7 @@ impl Transaction {
             modes: variables.defaults,
             held: HeldSnapshot::default(),
             time: None,
+            dated: Arc::default(),
             definitions: Uncommitted::default(),
             replacements: Replacements::default(),
             cursors: *cursors,
@@ -208,7 +214,7 @@ impl Session {
     /// PostgreSQL answers `ROLLBACK` if the transaction had failed. We do only if that is true.
     pub(super) async fn commit(&mut self) -> Result<&'static str> {
         if let Some(failed) = self.transaction.as_ref().filter(|it| it.failed) {
-            let waits = !failed.definitions.is_empty() || !self.deferred.tables().is_empty();
+            let waits = !failed.definitions.is_empty() || !self.deferred.is_empty();
             if waits || !self.has_written() {
                 return self.rollback();
             }
@@ -224,7 +230,7 @@ impl Session {
 
     pub(super) fn rollback(&mut self) -> Result<&'static str> {
         let has_written = self.has_written();
-        let has_waiting = !self.deferred.tables().is_empty();
+        let has_waiting = !self.deferred.is_empty();
         self.end(false);
         if !has_written {
             return Ok("ROLLBACK");

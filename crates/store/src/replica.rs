@@ -708,6 +708,7 @@ impl Replica {
         }
         if version.dictionary.is_empty() {
             version.changes.forget();
+            version.repeats.doze();
             applier.doze();
             *self.current.write() = Arc::new(Version { memtable: Vec::new(), ..version });
         }

@@ -19,6 +19,7 @@ use crate::rowset::Visibility;
 use crate::segment::Segment;
 use crate::series::{Dictionary, Handle, Reading};
 use crate::tombstone::Tombstones;
+use crate::write::repeats::Repeats;
 
 /// Where a replica stands in its log, and what it then holds. Equal on all replicas.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,6 +90,7 @@ pub struct Version {
     /// The stamps at which it holds only some parts of a write, for each such write since the horizon.
     pub midway: Arc<Vec<Range<Stamp>>>,
     pub changes: Arc<Changes>,
+    pub repeats: Arc<Repeats>,
     pub alarm: Arc<Alarm>,
     /// Shared by all versions of a replica. See [`Self::time_of`].
     pub time_offset: Arc<AtomicI64>,
@@ -112,6 +114,7 @@ impl Version {
             donors_horizon: Visibility::ALWAYS,
             midway: Arc::default(),
             changes: Arc::default(),
+            repeats: Arc::default(),
             alarm: Arc::default(),
             time_offset: Arc::default(),
         }

@@ -33,7 +33,7 @@ pub enum OnConflict {
 }
 
 /// What a write needs of the rows that have its keys.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Expectation {
     /// There are none.
     Absent,

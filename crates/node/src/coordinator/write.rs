@@ -4,11 +4,13 @@
 //! again until a leader confirms it, always under the same [`WriteId`], so that a late copy can never
 //! undo a correction that came after it. One whose statement has given up is bounded by the deadline of its [`Premise`].
 
+mod foresight;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt};
+use futures::StreamExt;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -29,7 +31,7 @@ use crate::replica::backpressure::stores_are_catching_up;
 use crate::replica::deduplication::may_be_duplicates;
 use crate::replica::delete::{LogDelete, LogDeleteIf};
 use crate::replica::lead::{AwaitApplying, LARGE_WRITE, Logged, Save, SaveIf, into_message};
-use crate::replica::premise::{HasTakenKey, Premise};
+use crate::replica::premise::Premise;
 use crate::replica::verdict::{GetVerdict, attempt_is_stale};
 use crate::runtime::threads::blocking;
 
@@ -81,28 +83,26 @@ impl Writer {
             premise,
             seen_at: author.map(|_| Instant::now()),
         };
-        let now = self.catalog.copy.get().time.at(stamp);
-        let (entry, rows) = self.opener.open_for(table, rows, (stamp, now)).await?;
+        let total = rows.rows();
+        let mut writes = self.split(stamp, table, rows).await?;
 
         let catalog = self.catalog.copy.get();
         origin.premise.check_table(&catalog, table, catalog.changed)?;
-
-        let (total, trashed) = (rows.rows(), entry.trashed_times());
-        let writes = if total < ENCODE_IN_PLACE_BELOW && rows.earlier.is_empty() {
-            encode(&entry, rows, now)?
-        } else {
-            blocking(move || encode(&entry, rows, now)).await?
-        };
-        let has_expired = |it: &Write| trashed.iter().any(|time| time.overlaps(it.partition.time));
-        if writes.iter().any(|it| (it.has_values || !catalog.has_format_17()) && has_expired(it)) {
-            return Err(trefoil_catalog::window_has_expired());
-        }
         if writes.len() > 1 && catalog.has_format_17() {
-            self.check_new_keys(&writes, &abandoned).await?;
+            // Finds a duplicate key before any partition has saved its rows, unless another statement brings it meanwhile.
+            let check =
+                self.check_expectations(writes.iter().filter(|it| it.needs_new_keys).collect());
+            abandoned.run_until_cancelled(check).await.ok_or_else(statement_has_ended)??;
         }
         // Each is copied several times on its way, also by this node if it has a replica.
         let most = (Share::Log.bytes() / 2) as usize;
-        // No partition only loses rows until the others have those that replace them.
+        // No partition loses rows until all have those that replace them.
+        if writes.iter().filter(|it| it.has_values).count() > 1 {
+            for at in 0..writes.len() {
+                let removals = writes[at].split_off_removals()?;
+                writes.extend(removals);
+            }
+        }
         let (first, last) = writes.into_iter().partition(|it| it.has_values);
         let mut outcomes = self.save_all(first, most, &origin, &abandoned).await;
         if outcomes.iter().all(|it| it.as_ref().is_ok_and(|it| it.collisions.count == 0)) {
@@ -111,20 +111,22 @@ impl Writer {
         outcome_of_writes(outcomes, total)
     }
 
-    /// Finds a duplicate key before any partition has saved its rows, unless another statement brings it meanwhile.
-    async fn check_new_keys(&self, writes: &[Write], abandoned: &CancellationToken) -> Result<()> {
-        let mut checks = Vec::new();
-        for Write { partition, rows, .. } in writes.iter().filter(|it| it.needs_new_keys) {
-            checks.push(async move {
-                let (members, call) =
-                    (GroupMembers::from(&**partition), HasTakenKey(partition.id, rows.clone()));
-                match self.leaders.ask_unless(Some(abandoned), &members, &call).await {
-                    Ok(true) => Err(Expectation::Absent.error()),
-                    other => other.map(drop).map_err(|it| it.error),
-                }
-            });
+    /// Opens the rows' windows, and makes one write for each of their partitions.
+    async fn split(&self, stamp: Stamp, table: TableId, rows: Gathered) -> Result<Vec<Write>> {
+        let now = self.catalog.copy.get().time.at(stamp);
+        let (entry, rows) = self.opener.open_for(table, rows, (stamp, now)).await?;
+        let trashed = entry.trashed_times();
+        let writes = if rows.rows() < ENCODE_IN_PLACE_BELOW && rows.earlier.is_empty() {
+            encode(&entry, rows, now)?
+        } else {
+            blocking(move || encode(&entry, rows, now)).await?
+        };
+        let catalog = self.catalog.copy.get();
+        let has_expired = |it: &Write| trashed.iter().any(|time| time.overlaps(it.partition.time));
+        if writes.iter().any(|it| (it.has_values || !catalog.has_format_17()) && has_expired(it)) {
+            return Err(trefoil_catalog::window_has_expired());
         }
-        futures::stream::iter(checks).buffer_unordered(WRITES_AT_ONCE).try_collect().await
+        Ok(writes)
     }
 
     /// Has `most` bytes on their way at a time, or one write.
@@ -245,8 +247,7 @@ impl Writer {
         let call = GetVerdict(partition.id, id, logged.index);
         let asking = Box::pin(call.ask(&self.leaders.peers, &nodes));
         let verdict = abandoned.run_until_cancelled(asking).await;
-        match verdict.unwrap_or_else(|| Err(ErrorKind::Cancelled.error("the statement has ended")))
-        {
+        match verdict.unwrap_or_else(|| Err(statement_has_ended())) {
             Ok(verdict) => Ok((verdict, recovered)),
             Err(error) => Err(Unconfirmed { maybe_done: true, error }),
         }
@@ -368,6 +369,10 @@ fn keeps_too_much_text() -> Error {
         .with_hint(format!("Send fewer rows at a time. Write a row whole if it has over {most} MiB of such text."))
 }
 
+fn statement_has_ended() -> Error {
+    ErrorKind::Cancelled.error("the statement has ended")
+}
+
 fn saved_before_a_recovery() -> Error {
     ErrorKind::Unavailable.error("a forced recovery may have undone what was confirmed before it")
 }
@@ -394,6 +399,8 @@ struct Write {
     needs_new_keys: bool,
     /// Whether it does more than delete.
     has_values: bool,
+    /// How many of its last parts only delete, and their rows.
+    removals: (usize, usize),
     partition: Arc<Partition>,
     count: usize,
     rows: Parts,
@@ -416,6 +423,23 @@ impl Write {
             || self.expectation.is_some()
     }
 
+    /// Makes a write of its own of the deletions that follow its values.
+    fn split_off_removals(&mut self) -> Result<Option<Self>> {
+        let (parts, count) = std::mem::take(&mut self.removals);
+        if !self.has_values || parts == 0 {
+            return Ok(None);
+        }
+        let mut removals = Self { count, ..Self::empty(self.partition.clone()) };
+        // The stamp is in each part. Here it only says which error is meant.
+        removals.expectation = Some(Expectation::AsRead(Stamp::default()));
+        let kept = self.rows.len() - parts;
+        for (at, part) in std::mem::take(&mut self.rows).into_iter().enumerate() {
+            if at < kept { &mut self.rows } else { &mut removals.rows }.push(part)?;
+        }
+        self.count -= count;
+        Ok(Some(removals))
+    }
+
     fn empty(partition: Arc<Partition>) -> Self {
         let (count, rows, may_be_duplicates, values) = Default::default();
         let (counts_new_rows, may_be_refused, skips_collisions) = Default::default();
@@ -428,6 +452,7 @@ impl Write {
             counts_new_rows,
             needs_new_keys: false,
             has_values: false,
+            removals: (0, 0),
             may_be_refused,
             skips_collisions,
             expectation: None,
@@ -462,9 +487,13 @@ fn encode(entry: &TableEntry, rows: Gathered, now: i64) -> Result<Vec<Write>> {
             write.skips_collisions |= rows.rounded.skips_collisions;
             write.expectation = write.expectation.or(rows.on_conflict.expectation());
             write.needs_new_keys |= rows.on_conflict == OnConflict::Fail;
-            write.has_values |= !matches!(rows.on_conflict, OnConflict::DeleteAsRead(_));
+            let deletes = matches!(rows.on_conflict, OnConflict::DeleteAsRead(_));
+            write.has_values |= !deletes;
+            let (parts, count) = write.removals;
+            write.removals = if deletes { (parts + 1, count + rows.len()) } else { (0, 0) };
             write.values = rows.values.len();
-            write.counts_new_rows = rows.on_conflict == OnConflict::Nothing;
+            write.counts_new_rows = rows.on_conflict == OnConflict::Nothing
+                && (write.counts_new_rows || write.rows.len() == 1);
         }
         Ok(())
     };

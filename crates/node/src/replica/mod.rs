@@ -40,6 +40,7 @@ pub(crate) mod delete;
 pub(crate) mod departure;
 mod eviction;
 mod footprint;
+pub(crate) mod foresight;
 pub(crate) mod holding;
 pub(crate) mod lead;
 pub(crate) mod local;

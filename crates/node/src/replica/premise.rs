@@ -5,15 +5,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::Catalog;
-use trefoil_model::{
-    Author, ErrorKind, OnConflict, PartitionId, Parts, Result, Stamp, TableId, Term,
-};
+use trefoil_model::{Author, ErrorKind, PartitionId, Result, Stamp, TableId, Term};
 
 use super::Replica;
-use super::lead::{APPLYING_PATIENCE, Save};
+use super::lead::APPLYING_PATIENCE;
 use super::local::LocalReplicas;
 use crate::net::call::{Call, Handlers};
-use crate::net::connection::TrafficClass;
 use crate::net::leaders::{LeaderError, leading_term};
 
 /// For how long after it is sent a write may be logged: enough for an election in its partition, and one in the catalog.
@@ -87,31 +84,8 @@ impl Call for LastOthersWrite {
     const TIMEOUT: Duration = Duration::from_secs(30);
 }
 
-/// Asks a leader whether its partition has the key of a row that must be new. Since format 17.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct HasTakenKey(pub PartitionId, pub Parts);
-
-impl Call for HasTakenKey {
-    type Reply = Result<bool, LeaderError>;
-    const NAME: &'static str = "has-taken-key";
-    const TRAFFIC_CLASS: TrafficClass = Save::TRAFFIC_CLASS;
-    const TIMEOUT: Duration = Save::TIMEOUT;
-}
-
 pub(super) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
-    handlers.serve(local, |local, HasTakenKey(partition, parts)| async move {
-        let replica = local.member_of(partition)?;
-        leading_term(&replica.group)?;
-        // The write itself is judged in any case.
-        let Some(view) = replica.up_to_date_view().await else { return Ok(false) };
-        let look_up = move || {
-            parts.iter().try_fold(false, |is_taken, part| -> Result<bool> {
-                let rows = part.decode()?;
-                Ok(is_taken || rows.on_conflict == OnConflict::Fail && view.has_any_key(&rows)?)
-            })
-        };
-        Ok(local.context.comparisons.run(look_up).await.unwrap_or(false))
-    });
+    super::foresight::serve(local, handlers);
     handlers.serve(local, |local, LastOthersWrite(partition, author)| async move {
         let replica = local.member_of(partition)?;
         leading_term(&replica.group)?;

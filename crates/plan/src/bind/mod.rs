@@ -32,6 +32,7 @@ mod set_function;
 mod stored;
 mod subquery;
 mod timescale;
+mod unsaved;
 mod uses;
 mod window;
 

@@ -145,7 +145,7 @@ impl Arguments {
             |time| Some(ScalarValue::TimestampMicrosecond(Some(time), Some(self.zone.clone())));
         match (placeholder.id.as_str(), parameters::position(placeholder)) {
             ("$now", _) => time(self.now),
-            ("$statement_timestamp", _) => time(snapshot.now()),
+            ("$statement_timestamp", _) => time(snapshot.now().max(self.now)),
             ("$trefoil_snapshot", _) => Some(snapshot.id().0.into()),
             (_, Some(at)) => self.parameters.get(at).cloned(),
             _ => blanks::read(placeholder, &self.literals, self.style)

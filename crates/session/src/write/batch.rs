@@ -63,6 +63,11 @@ impl Batch {
         self.load.deferred.is_some()
     }
 
+    /// Whether it must be saved by its one statement, which may then have to [run again](super::dating).
+    pub fn is_dated(&self) -> bool {
+        self.load.may_have_to_run_again()
+    }
+
     /// Leaves it without rows.
     pub fn give_up(&mut self) {
         (self.rows, self.statements, self.is_whole) = (0, 1, false);

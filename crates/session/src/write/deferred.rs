@@ -1,72 +1,36 @@
 //! The changes of rows that wait for their transaction's end.
 //!
 //! Most writes are saved at once. A deletion waits, so that a transaction which fails before it has put other rows in
-//! their place loses none. So do rows for columns that a rollback would change, and whatever follows either in the
-//! same table. They are then saved as one write in each partition.
+//! their place loses none. So do rows for columns that a rollback would change, and whatever follows either,
+//! in any table. They are then saved table by table.
 //!
-//! No query can see them. So a table's are saved early if a statement reads it, or if they outgrow their memory.
+//! The transaction's own queries are [shown](Unsaved) them. All are saved early if they are too many for that, or for their memory.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::hash::{BuildHasher, Hash, Hasher};
 use std::sync::Arc;
+use std::time::Duration;
 
-use foldhash::HashMap;
 use parking_lot::Mutex;
-use tokio::sync::OwnedSemaphorePermit;
 use trefoil_catalog::table_was_dropped;
-use trefoil_cluster::{Cluster, Counted, Recency, Snapshot, recency};
+use trefoil_cluster::{Cluster, Counted, Recency, Snapshot, Unsaved, recency};
 use trefoil_model::{
-    Deletion, EncodedRows, Error, ErrorKind, Expectation, Gathered, OnConflict, PART_BYTES, Result,
-    Rows, Sender, Stamp, Table, TableId, TableKind,
+    Deletion, EncodedRows, Error, ErrorKind, Expectation, Gathered, OnConflict, Result, Rows,
+    Sender, Stamp, TableId,
 };
 use trefoil_sql::off_the_reactor;
 
+use super::waiting::{Waiting, only};
 use super::{Budget, Progress, collisions};
 use crate::effects::{Effect, Moment};
 use crate::modification::expired;
 
-/// With one more batch, a table's changes must still fit in one write.
-const MOST_BYTES: usize = 48 << 20;
-const KEY_BYTES: usize = 2 * size_of::<(KeyHash, Moment)>();
-const STEP_BYTES: usize = 256;
-
-pub(super) type KeyHash = [u64; 2];
-
-pub(super) fn key_hash(rows: &Rows, place: (usize, usize)) -> KeyHash {
-    [1, 2].map(|seed| {
-        let mut hasher = foldhash::quality::FixedState::with_seed(seed).build_hasher();
-        rows.keys.times[place.0].hash(&mut hasher);
-        (0..rows.keys.tags.len()).for_each(|tag| rows.keys.tag(tag, place).hash(&mut hasher));
-        hasher.finish()
-    })
-}
-
-/// What waits for one table.
-struct Waiting {
-    /// The snapshot of its first statement, and the table's committed definition then.
-    seen: (Stamp, Arc<Table>),
-    columns: BTreeSet<usize>,
-    /// A deletion of too many rows to list their keys. It comes before the steps, and is a write of its own.
-    series: Option<(Moment, Counted)>,
-    steps: Vec<Step>,
-    /// The deletions of whole series that have yet to reach its expired windows.
-    trash: Vec<(Moment, Arc<Deletion>)>,
-    bytes: usize,
-    deleted: HashMap<KeyHash, Moment>,
-    /// Only if the table refuses a key that it has.
-    added: HashMap<KeyHash, Moment>,
-}
-
-struct Step {
-    at: Moment,
-    effect: Effect,
-    rows: EncodedRows,
-    _room: Option<OwnedSemaphorePermit>,
-}
+/// Replicas can compare rows only with those of the last ten minutes.
+const VERIFY_EVERY: Duration = Duration::from_secs(60);
 
 /// What came of [`Deferred::add`].
 pub(super) struct Added {
-    /// The rows that were left out, since an earlier statement has deleted them.
+    /// The rows that were left out, since an earlier statement has deleted them, or by `DO NOTHING`.
     pub gone: usize,
     pub has_room: bool,
 }
@@ -91,9 +55,40 @@ impl Deferred {
         Self { cluster, sender, progress, recency, memory, tables: Mutex::default() }
     }
 
-    /// The tables that have any: one at most, since a write to another first saves them.
+    /// The tables that have any, in the order of their saving. That has a copy saved before its source loses anything.
     pub fn tables(&self) -> Vec<TableId> {
-        self.tables.lock().keys().copied().collect()
+        let tables = self.tables.lock();
+        let (mut next, mut order, mut seen) =
+            (Vec::from_iter(tables.keys().copied()), Vec::new(), BTreeSet::new());
+        next.sort_by_cached_key(|id| {
+            Reverse((tables[id].only_deletes(), tables[id].first_change()))
+        });
+        while let Some(id) = next.pop() {
+            if seen.insert(id) {
+                next.push(id);
+                next.extend(
+                    tables[&id]
+                        .copies
+                        .iter()
+                        .filter(|it| tables.contains_key(it) && !seen.contains(it)),
+                );
+            } else if !order.contains(&id) {
+                order.push(id);
+            }
+        }
+        order
+    }
+
+    /// A table's changes for a statement to read, unless they are too many. That may copy rows to a `target`.
+    pub fn show(&self, table: TableId, target: Option<TableId>) -> Option<Unsaved> {
+        let mut tables = self.tables.lock();
+        let waiting = tables.get_mut(&table)?;
+        waiting.copies.extend(target);
+        waiting.shown(table)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.tables.lock().is_empty()
     }
 
     /// Those of them that do not only lose rows.
@@ -101,8 +96,9 @@ impl Deferred {
         self.tables().into_iter().filter(|id| !self.tables.lock()[id].only_deletes()).collect()
     }
 
+    /// Whether any that a query would see wait for a table.
     pub fn has(&self, table: TableId) -> bool {
-        self.tables.lock().contains_key(&table)
+        self.tables.lock().get(&table).is_some_and(|it| it.first_change().is_some())
     }
 
     /// Whether the table's rows are the stored ones, but for some whose keys are listed.
@@ -117,14 +113,16 @@ impl Deferred {
     /// Gives up all from this moment on.
     pub fn roll_back(&self, to: Moment) {
         self.tables.lock().retain(|_, it| {
-            it.series.take_if(|series| series.0 >= to);
-            it.steps.retain(|step| step.at < to);
-            it.bytes = it.steps.iter().map(|step| step.rows.size()).sum();
-            it.deleted.retain(|_, at| *at < to);
-            it.added.retain(|_, at| *at < to);
-            it.trash.retain(|it| it.0 < to);
-            it.series.is_some() || !it.steps.is_empty() || !it.trash.is_empty()
+            if it.began < to {
+                off_the_reactor(it.bytes, || it.roll_back(to));
+            }
+            it.began < to
         });
+    }
+
+    /// Has the writes that follow a deletion wait, even if that finds no row.
+    pub fn begin(&self, table: TableId, seen: Stamp) -> Result<()> {
+        self.change((table, seen), |_, _| Ok(()))
     }
 
     fn change<T>(
@@ -136,11 +134,9 @@ impl Deferred {
         let entry = catalog.tables.get(&table).ok_or_else(table_was_dropped)?;
         let now = self.progress.lock().effects.now;
         let mut tables = self.tables.lock();
-        let waiting = tables.entry(table).or_insert_with(|| {
-            let (columns, series, steps, trash, bytes, deleted, added) = Default::default();
-            let seen = (seen, entry.table_as_of(seen));
-            Waiting { seen, columns, series, steps, trash, bytes, deleted, added }
-        });
+        let waiting = tables
+            .entry(table)
+            .or_insert_with(|| Waiting::new(now, (seen, entry.table_as_of(seen))));
         change(waiting, now)
     }
 
@@ -187,23 +183,75 @@ impl Deferred {
     }
 
     /// Keeps a batch of a statement whose snapshot is `seen`.
-    pub(super) fn add(&self, effect: Effect, seen: Stamp, rows: Gathered) -> Result<Added> {
-        self.change((effect.table().expect("rows have a table"), seen), |waiting, at| {
-            let mut added = Added { gone: rows.rows(), has_room: true };
-            waiting.columns.extend(&rows.columns);
-            for part in rows.earlier.iter().map(EncodedRows::decode).chain(rows.last.map(Ok)) {
-                for rows in waiting.follow(part?, effect, at)?.iter().filter(|it| !it.is_empty()) {
-                    added.gone -= rows.len();
-                    let keys = if waiting.lists_keys_of(effect) { rows.len() } else { 0 };
-                    let rows = rows.encode()?;
-                    let room = self.memory.try_keep(STEP_BYTES + rows.size() + keys * KEY_BYTES);
-                    waiting.bytes += rows.size();
-                    added.has_room &= room.is_some() && waiting.bytes <= MOST_BYTES;
-                    waiting.steps.push(Step { at, effect, rows, _room: room });
-                }
+    pub(super) async fn add(&self, effect: Effect, seen: Stamp, rows: Gathered) -> Result<Added> {
+        let table = (effect.table().expect("rows have a table"), seen);
+        let mut added = Added { gone: rows.rows(), has_room: true };
+        let decode = |part: EncodedRows| off_the_reactor(part.size(), || part.decode());
+        for part in rows.earlier.into_iter().map(decode).chain(rows.last.map(Ok)) {
+            let part = self.sift(table, effect, part?).await?;
+            added.gone -= part.len();
+            added.has_room &= self.change(table, |waiting, at| {
+                waiting.columns.extend(&rows.columns);
+                off_the_reactor(part.len() + waiting.bytes, || {
+                    waiting.push(&part, (effect, at), &self.memory)
+                })
+            })?;
+        }
+        Ok(added)
+    }
+
+    /// The rows that their statement does not pass over. Fails if one must be new, and is not.
+    async fn sift(&self, table: (TableId, Stamp), effect: Effect, rows: Rows) -> Result<Rows> {
+        if matches!(effect, Effect::Deleted(_) | Effect::Updated(_)) {
+            return self
+                .change(table, |it, _| Ok(off_the_reactor(rows.len(), || it.not_deleted(&rows))));
+        } else if !matches!(rows.on_conflict, OnConflict::Fail | OnConflict::Nothing) {
+            return Ok(rows);
+        }
+        let known = self.change(table, |it, _| {
+            Ok(off_the_reactor(rows.len() + it.bytes, || it.are_taken(&rows)))
+        })?;
+        let unknown =
+            only(&Rows::new(rows.keys.clone(), Vec::new()), |(_, row)| known[row].is_none());
+        let stored = match unknown.is_empty() || !self.cluster.catalog().has_format_17() {
+            true => Vec::new(),
+            false => self.cluster.find_stored(table.1, table.0, &unknown).await?,
+        };
+        let mut stored = stored.into_iter();
+        let new = only(&rows, |(_, row)| known[row].or_else(|| stored.next()) != Some(true));
+        match rows.on_conflict {
+            OnConflict::Fail if new.len() < rows.len() => Err(Expectation::Absent.error()),
+            _ => Ok(new),
+        }
+    }
+
+    /// Fails if others have written what would have a partition refuse its share. Nothing is saved yet.
+    pub async fn verify(&self) -> Result<()> {
+        for table in self.tables() {
+            let snapshot = self.check(table).await?;
+            let of = |it: &Waiting| (it.verified, it.series.clone());
+            let (verified, mut series) = of(&self.tables.lock()[&table]);
+            if let Some((_, counted)) = &mut series {
+                *counted = self.count_again(table, counted.clone(), &snapshot).await?;
             }
-            Ok(added)
-        })
+            if self.is_written_since(table, verified, &snapshot) {
+                if !snapshot.catalog.has_format_17() {
+                    continue;
+                }
+                let of = |it: &Waiting| off_the_reactor(it.bytes, || it.expectations());
+                let keys = of(&self.tables.lock()[&table])?;
+                self.cluster.check_ahead(snapshot.stamp, table, keys).await?;
+            }
+            let note = |it: &mut Waiting| (it.verified, it.series) = (snapshot.stamp, series);
+            self.tables.lock().entry(table).and_modify(note);
+        }
+        Ok(())
+    }
+
+    /// The same, if that was last done a while before this stamp.
+    pub async fn keep_verified(&self, now: Stamp) -> Result<()> {
+        let is_due = self.tables.lock().values().any(|it| it.verified.plus(VERIFY_EVERY) < now);
+        if is_due { Box::pin(self.verify()).await } else { Ok(()) }
     }
 
     /// A fresh snapshot that has been [checked](Self::check_at), once no other transaction holds a table.
@@ -234,54 +282,81 @@ impl Deferred {
         Ok(())
     }
 
-    /// Saves a table's changes before the commit, if it has any.
-    pub async fn save_early(&self, table: TableId) -> Result<()> {
-        match self.has(table) {
-            true => Box::pin(async { self.save_at(table, self.check(table).await?).await }).await,
-            false => Ok(()),
-        }
+    /// Saves all before the commit. What stays after a failure must be the first statements, and no others.
+    pub async fn save_early(&self) -> Result<()> {
+        Box::pin(self.verify()).await?;
+        Box::pin(self.save(self.tables(), |_| false)).await
     }
 
-    /// Saves a table's changes, once they are checked. After a failure they still wait, so that no commit can pass over them.
-    pub async fn save_at(&self, table: TableId, mut snapshot: Snapshot) -> Result<()> {
-        let _pass = self.cluster.turnstile().enter(table);
-        let (series, effects, mut rows) = {
-            let waiting = &self.tables.lock()[&table];
-            let effects = Vec::from_iter(waiting.steps.iter().map(|it| (it.effect, it.at)));
-            (waiting.series.clone(), effects, off_the_reactor(waiting.bytes, || waiting.gather())?)
-        };
-        let of = |it: &Waiting| (it.seen.0, !it.added.is_empty());
-        let (seen, adds_keys) = of(&self.tables.lock()[&table]);
-        if let Some((at, counted)) = series {
-            self.delete((table, at), self.count_again(table, counted, &snapshot).await?).await?;
-            self.tables.lock().entry(table).and_modify(|it| it.series = None);
-            snapshot = self.cluster.snapshot_to_write().await?;
-        }
-        if rows.rows() > 0 {
-            rows.sender = Some(self.sender.clone());
-            let write = async {
-                match self.cluster.write(&snapshot, table, rows).await? {
-                    saved if saved.collisions.count == 0 => Ok(()),
-                    saved if saved.rows == 0 => Err(collisions::collision_with_stored()),
-                    _ => Err(ErrorKind::OutcomeUnknown
-                        .error(collisions::collision_with_stored().message)),
-                }
+    /// Saves the changes to some tables in turn. Those that the transaction has just redefined are not checked again.
+    pub async fn save(
+        &self,
+        tables: Vec<TableId>,
+        is_redefined: impl Fn(TableId) -> bool,
+    ) -> Result<()> {
+        let mut saved = Vec::new();
+        for table in tables {
+            let snapshot = match is_redefined(table) {
+                true => self.cluster.snapshot(None).await?,
+                false => self.check(table).await?,
             };
-            let is_disturbed = self.is_written_since(table, seen, &snapshot);
-            let outcome = self.accounting_for(effects, write).await;
-            // A partition does not say which of a write's expectations was not met.
-            outcome.map_err(|error| match error.kind {
-                ErrorKind::Conflict
-                    if adds_keys && !is_disturbed && seen >= snapshot.stamp.horizon() =>
-                {
-                    Expectation::Absent.error()
-                }
-                ErrorKind::Conflict if adds_keys => {
-                    Error { message: format!("{error}, or a new row's key is taken"), ..error }
-                }
-                _ => error,
-            })?;
+            let last = self.tables.lock()[&table].effects(table).pop();
+            let outcome = self.save_at(table, snapshot).await;
+            saved.extend(last.filter(|_| outcome.is_ok()));
+            // Once a table has its share, no failure is a refusal.
+            self.progress.lock().in_doubt.clone_from(&saved);
+            outcome?;
         }
+        self.progress.lock().in_doubt.clear();
+        Ok(())
+    }
+
+    /// After a failure they still wait, so that no commit can pass over them.
+    async fn save_at(&self, table: TableId, snapshot: Snapshot) -> Result<()> {
+        let pass = self.cluster.turnstile().enter(table);
+        let (series, effects, rows) = {
+            let waiting = &self.tables.lock()[&table];
+            let rows = off_the_reactor(waiting.bytes, || waiting.gather())?;
+            (waiting.series.clone(), waiting.effects(table), rows)
+        };
+        let of = |it: &Waiting| (it.verified, it.adds_keys());
+        let (verified, adds_keys) = of(&self.tables.lock()[&table]);
+        // Before format 17, no key has been looked up.
+        let blames_keys =
+            !snapshot.catalog.has_format_17() && !self.is_written_since(table, verified, &snapshot);
+        let (cluster, sender) = (self.cluster.clone(), self.sender.clone());
+        let outcome = match series {
+            None => {
+                self.accounting_for(effects, write(&*cluster, &snapshot, (table, rows), sender))
+                    .await
+            }
+            Some((_, counted)) => {
+                let counted = self.count_again(table, counted, &snapshot).await?;
+                // Neither a cancel nor a hang-up may come between the two.
+                let replacing = tokio::spawn(async move {
+                    let (_pass, unhurried) = (pass, Sender::new(sender.author));
+                    cluster.delete(Counted { sender: Some(unhurried.clone()), ..counted }).await?;
+                    let refill = async {
+                        let snapshot = cluster.snapshot_to_write().await?;
+                        write(&*cluster, &snapshot, (table, rows), unhurried).await
+                    };
+                    refill.await.map_err(|error| {
+                        ErrorKind::OutcomeUnknown
+                            .error(format!("{error}; the old rows are deleted"))
+                    })
+                });
+                let ended = |_| Err(ErrorKind::OutcomeUnknown.error("the commit was broken off"));
+                self.accounting_for(effects, async { replacing.await.unwrap_or_else(ended) }).await
+            }
+        };
+        // A partition does not say which of a write's expectations was not met.
+        outcome.map_err(|error| match error.kind {
+            ErrorKind::Conflict if adds_keys && blames_keys => Expectation::Absent.error(),
+            ErrorKind::Conflict if adds_keys => {
+                Error { message: format!("{error}, or a new row's key is taken"), ..error }
+            }
+            _ => error,
+        })?;
         let saved = self.tables.lock().remove(&table);
         for (at, rows) in saved.map(|it| it.trash).unwrap_or_default() {
             let deleted = expired::delete_series(&*self.cluster, table, &rows);
@@ -330,7 +405,9 @@ impl Deferred {
             self.cluster.count_to_delete(now, table, Deletion::clone(&counted.rows)).await?;
         let contents =
             |it: &Counted| BTreeMap::from_iter(it.partitions.iter().map(|it| (it.0.id, it.1)));
-        match contents(&again) == contents(&counted) {
+        let is_repeated =
+            now.catalog.has_format_17() && self.cluster.may_have_repeated(&counted).await?;
+        match contents(&again) == contents(&counted) && !is_repeated {
             true => Ok(again),
             false => Err(ErrorKind::Conflict
                 .error("others have written meanwhile among the rows that are being deleted")
@@ -339,61 +416,19 @@ impl Deferred {
     }
 }
 
-impl Waiting {
-    fn only_deletes(&self) -> bool {
-        // No deletion follows a step of another kind.
-        self.steps.last().is_none_or(|it| matches!(it.effect, Effect::Deleted(_)))
+async fn write(
+    cluster: &dyn Cluster,
+    snapshot: &Snapshot,
+    (table, mut rows): (TableId, Gathered),
+    sender: Sender,
+) -> Result<()> {
+    if rows.rows() == 0 {
+        return Ok(());
     }
-
-    fn lists_keys_of(&self, effect: Effect) -> bool {
-        matches!(effect, Effect::Deleted(_)) || self.seen.1.declaration.kind == TableKind::Keyed
-    }
-
-    /// Makes rows fit to follow the steps so far. A partition holds each part of a write against what it had before them all.
-    fn follow(&mut self, rows: Rows, effect: Effect, at: Moment) -> Result<Vec<Rows>> {
-        let (mut others, mut deleted) = (Vec::new(), Vec::new());
-        for place in rows.keys.rows() {
-            let key = key_hash(&rows, place);
-            if self.deleted.contains_key(&key) { &mut deleted } else { &mut others }
-                .push(place.1 as u32);
-            match effect {
-                Effect::Deleted(_) => _ = self.deleted.entry(key).or_insert(at),
-                Effect::Updated(_) => {}
-                _ if rows.on_conflict == OnConflict::Fail && self.added.contains_key(&key) => {
-                    return Err(Expectation::Absent.error());
-                }
-                _ if self.lists_keys_of(effect) => _ = self.added.entry(key).or_insert(at),
-                _ => {}
-            }
-        }
-        if deleted.is_empty() {
-            return Ok(vec![rows]);
-        } else if matches!(effect, Effect::Deleted(_) | Effect::Updated(_)) {
-            return Ok(vec![rows.select(others)]);
-        }
-        let mut heirs = Rows { rounded: Default::default(), ..rows.select(deleted) };
-        if heirs.on_conflict == OnConflict::Fail {
-            heirs.on_conflict = OnConflict::Replace;
-        }
-        Ok(vec![rows.select(others), heirs])
-    }
-
-    /// The steps as one write, in which those of small statements are joined.
-    fn gather(&self) -> Result<Gathered> {
-        let (mut all, mut run, mut bytes) = (Gathered::default(), Vec::<Rows>::new(), 0);
-        for Step { rows: part, .. } in &self.steps {
-            let rows = part.decode()?;
-            bytes += part.decoded_bytes();
-            if run.last().is_some_and(|last| bytes > PART_BYTES || !last.can_join(&rows)) {
-                all.push(&Rows::join(std::mem::take(&mut run))?)?;
-                bytes = part.decoded_bytes();
-            }
-            run.push(rows);
-        }
-        if !run.is_empty() {
-            all.push(&Rows::join(run)?)?;
-        }
-        all.columns = self.columns.iter().copied().collect();
-        Ok(all)
+    rows.sender = Some(sender);
+    match cluster.write(snapshot, table, rows).await? {
+        saved if saved.collisions.count == 0 => Ok(()),
+        saved if saved.rows == 0 => Err(collisions::collision_with_stored()),
+        _ => Err(ErrorKind::OutcomeUnknown.error(collisions::collision_with_stored().message)),
     }
 }

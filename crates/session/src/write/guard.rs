@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use parking_lot::Mutex;
 use trefoil_model::{OnConflict, Rows, Stamp, TableId};
 
-use super::deferred::key_hash;
+use super::waiting::key_hash;
 
 /// To write a key again that came after so many is taken for a conflict.
 const MAX_OWN_KEYS: usize = 100_000;

@@ -388,5 +388,12 @@ async fn save(
 
 /// The settings, with the load's snapshot unless they have their transaction's.
 pub(super) fn at_snapshot_of(load: &Load, settings: &Settings) -> Settings {
-    Settings { snapshot: settings.snapshot.or(Some(load.snapshot.id())), ..settings.clone() }
+    Settings {
+        snapshot: settings.snapshot.or(Some(load.snapshot.id())),
+        transaction_time: load
+            .has_own_time
+            .then(|| load.snapshot.now())
+            .or(settings.transaction_time),
+        ..settings.clone()
+    }
 }

@@ -17,6 +17,7 @@ mod collisions;
 mod conflict;
 mod conform;
 mod copy;
+mod dating;
 mod declared;
 mod deferred;
 mod delimited;
@@ -34,6 +35,7 @@ mod rights;
 mod rounding;
 mod rounds;
 mod slices;
+mod waiting;
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -45,6 +47,7 @@ pub(crate) use buckets::store_buckets;
 use chrono::DateTime;
 pub use conform::convert;
 pub use copy::CopyIn;
+pub(super) use dating::{Dated, time_is_taken};
 pub(super) use deferred::Deferred;
 pub(super) use guard::Guard;
 pub use ingest::Ingest;
@@ -207,6 +210,10 @@ pub(super) struct Load {
     guard: Option<Arc<Guard>>,
     /// If it has one, the keys of the rows that are held.
     guarded_keys: Vec<u64>,
+    dating: Option<dating::Dating>,
+    dated_keys: Vec<(TableId, u64)>,
+    /// Whether its `now()` is the time of its own snapshot, although it is in a transaction.
+    has_own_time: bool,
     memory: Reservation,
     /// The rows that are checked and not yet saved, and the time and the number of the oldest of them.
     held: Gathered,
@@ -268,6 +275,9 @@ impl Load {
             on_conflict: OnConflict::Replace,
             guard: session.guard(),
             guarded_keys: Vec::new(),
+            dating: None,
+            dated_keys: Vec::new(),
+            has_own_time: false,
             memory: session.loads.reservation(),
             held: Gathered::default(),
             oldest: None,
@@ -306,7 +316,7 @@ impl Load {
     }
 
     /// What it must wait for, if another transaction holds its table.
-    pub fn next_turn(&self) -> Option<impl Future<Output = ()> + use<>> {
+    pub fn next_turn(&self) -> Option<impl Future<Output = Pass> + use<>> {
         let (turnstile, id, author) = (self.cluster.turnstile(), self.id, self.sender.author);
         let is_closed = turnstile.is_closed(id, author);
         is_closed.then(|| Box::pin(async move { turnstile.until_open(id, author).await }))
@@ -319,8 +329,7 @@ impl Load {
             && let Some(turn) = self.next_turn()
         {
             self.pass = None;
-            turn.await;
-            self.pass = Some((self.cluster.turnstile().enter(self.id), began));
+            self.pass = Some((turn.await, began));
             self.refresh().await?;
         }
         Ok(())
@@ -357,8 +366,9 @@ impl Load {
 
     /// The same, for an `UPDATE` or a `DELETE` of this session's.
     pub fn deferring_in(mut self, session: &Session) -> Self {
-        let deletes = matches!(self.effect(), Effect::Deleted(_)) && self.table.query().is_none();
-        let waits = session.deferred.has(self.id) || deletes && session.defers_deletions(self.id);
+        let waits = (matches!(self.effect(), Effect::Deleted(_)) || session.defers_all())
+            && self.table.query().is_none()
+            && session.defers_deletions(self.id);
         self.deferred = waits.then(|| session.deferred.clone());
         self
     }
@@ -414,7 +424,7 @@ impl Load {
     /// Refuses the next rows if one has the key of another in its batch.
     fn check_unique(&mut self, rows: &Rows) -> Result<()> {
         for place in rows.keys.rows() {
-            if !self.keys.insert(deferred::key_hash(rows, place)) {
+            if !self.keys.insert(waiting::key_hash(rows, place)) {
                 return Err(self
                     .numbering
                     .locate(Expectation::Absent.error(), self.next_row() + place.1));
@@ -535,6 +545,9 @@ impl Load {
             && let Some(row) = off_the_reactor(bytes, || rows.first_longer_than(most))
         {
             return Err(self.numbering.locate(too_much_text(), self.next_row() + row));
+        }
+        if self.dating.is_some() {
+            off_the_reactor(rows.len(), || self.check_dates(rows))?;
         }
         self.trace(rows)?;
         if self.collisions.is_none() {
@@ -678,13 +691,13 @@ impl Load {
     }
 
     async fn defer(&mut self, deferred: &Deferred, rows: Gathered) -> Result<()> {
-        if self.on_conflict == OnConflict::Nothing {
+        if self.on_conflict == OnConflict::Nothing && !self.snapshot.catalog.has_format_17() {
             // Only saving them tells how many are new.
             self.stop_deferring(deferred).await?;
             return self.write(rows).await;
         }
         let (count, effect) = (rows.rows(), self.effect());
-        let added = off_the_reactor(count, || deferred.add(effect, self.snapshot.stamp, rows))?;
+        let added = deferred.add(effect, self.snapshot.stamp, rows).await?;
         self.saved += count;
         self.waiting += count;
         self.skipped += added.gone;
@@ -695,7 +708,7 @@ impl Load {
     }
 
     async fn stop_deferring(&mut self, deferred: &Deferred) -> Result<()> {
-        deferred.save_early(self.id).await?;
+        deferred.save_early().await?;
         // A guard would take the transaction's own deletions for another's.
         (self.deferred, self.waiting, self.guard, self.is_batch) = (None, 0, None, false);
         self.record(0);
@@ -741,6 +754,7 @@ impl Load {
     /// Saves the last batch, and returns the number of rows in all of them that were not passed over.
     async fn finish(mut self, rows: Rows) -> Result<usize> {
         self.save(rows).await?;
+        self.end_dating();
         let mut progress = self.progress.lock();
         progress.unfinished = None;
         progress.effects.advance();

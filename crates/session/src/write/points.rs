@@ -89,12 +89,12 @@ impl Session {
     /// An error is about the request as a whole, and good points may then be unsaved.
     pub async fn write_points(&mut self, text: &[u8], precision: Precision) -> Result<Refusals> {
         self.check_writable()?;
-        let (mut growth, mut readings) = (Growth::new(self), 0);
+        let (mut growth, mut readings, mut pass) = (Growth::new(self), 0, None);
         let (targets, mut refusals, mut memory) = loop {
             let read = self.read_points(text, precision, &mut growth).await?;
             if let Some(turn) = read.0.iter().find_map(|target| target.load.next_turn()) {
-                drop(read);
-                turn.await;
+                drop((read, pass.take()));
+                pass = Some(turn.await);
                 growth = Growth::new(self);
                 continue;
             }
@@ -110,6 +110,15 @@ impl Session {
         for mut target in targets {
             let rows = off_the_reactor(text.len() / 8, || target.take(&mut refusals))?;
             let mut load = target.load;
+            // A null leaves its column as it is, so that column may be dropped meanwhile.
+            let unused = load
+                .table
+                .values
+                .iter()
+                .zip(&rows.values)
+                .filter(|it| trefoil_model::is_all_null(it.1));
+            let unused = Vec::from_iter(unused.map(|it| *it.0));
+            load.columns.retain(|it| !unused.contains(it));
             (load.saved, load.numbering) = (refusals.saved, Numbering::Rows);
             // Or else the load could wait for an overdraft that this request holds.
             std::mem::swap(&mut load.memory, &mut memory);

@@ -61,6 +61,8 @@ pub struct Change {
     joined: bool,
     added: (u64, Digest),
     touches: Touches,
+    /// Whether it was logged without its rows, since all were there already.
+    is_emptied: bool,
     /// What its gateway may ask about.
     pub verdict: Option<Verdict>,
     /// The rows of a part, if they keep so much text that they must be applied in [slices](super::slices).
@@ -113,6 +115,7 @@ impl Applier {
         if !self.writers.admit(write.id) {
             return Ok(change);
         }
+        change.is_emptied = write.rows.is_empty();
 
         if is_whole && !self.meets_expectation(version, &write.rows, write.stamp)? {
             return Ok(Change { verdict: Some(Verdict::Unexpected), ..change });
@@ -210,19 +213,11 @@ impl Applier {
 
     fn meets_expectation(&self, version: &Version, rows: &Rows, stamp: Stamp) -> Result<bool> {
         let Some(expected) = rows.on_conflict.expectation() else { return Ok(true) };
-        let (picked, series): (_, Vec<_>) = self.that_may_exist(version, rows).unzip();
-        let mut keys = Rows::new(rows.select(picked).keys, Vec::new());
-        let mut content_at = |stamp| {
-            keys.on_conflict = OnConflict::DeleteAsRead(stamp);
-            look_up_all(version, &keys, series.clone(), usize::MAX).map(|found| found.removed)
-        };
-        Ok(match expected {
-            Expectation::Absent => content_at(Visibility::NEVER)?.0 == 0,
-            // A replica's own horizon is never later than this, but may differ from its peers'.
-            Expectation::AsRead(read) => {
-                read >= stamp.horizon() && content_at(read)? == content_at(Visibility::NEVER)?
-            }
-        })
+        // A replica's own horizon is never later than this, but may differ from its peers'.
+        if matches!(expected, Expectation::AsRead(read) if read < stamp.horizon()) {
+            return Ok(false);
+        }
+        is_as_expected(version, rows, self.that_may_exist(version, rows).unzip(), expected)
     }
 
     /// Whether these rows would keep more text than one part may.
@@ -301,6 +296,8 @@ impl Change {
     /// Makes the change, in the version that it was worked out from.
     pub fn commit(self, version: &mut Version, stamp: Stamp) {
         version.changes.record(version.applied.stamp, stamp, self.touches);
+        let repeats = (!self.is_emptied).then_some(self.found.repeats);
+        version.repeats.record(version.applied.stamp, stamp, repeats);
         for (at, replacements) in self.found.chunk_replacements {
             version.memtable[at].replacements.add(replacements);
         }
@@ -338,15 +335,25 @@ impl View {
         Ok(bytes)
     }
 
-    /// Whether a live row has the key of any of these.
-    pub fn has_any_key(&self, rows: &Rows) -> Result<bool> {
+    /// Whether the stored rows are now as these expect.
+    pub fn meets_expectation(&self, rows: &Rows) -> Result<bool> {
+        let Some(expected) = rows.on_conflict.expectation() else { return Ok(true) };
         let version = &self.0.awake()?;
-        let known = (0..).zip(version.dictionary.find_each(rows));
-        let (picked, series) = known.filter_map(|(row, id)| Some((row, id?))).unzip();
-        let mut keys = Rows::new(rows.select(picked).keys, Vec::new());
-        keys.on_conflict = OnConflict::DeleteAsRead(Visibility::NEVER);
-        let found = look_up_all(version, &keys, series, usize::MAX);
-        found.map(|it| it.removed.0 > 0).inspect_err(|error| version.alarm.note(error))
+        if matches!(expected, Expectation::AsRead(read) if read < self.last_write().horizon()) {
+            return Ok(false);
+        }
+        is_as_expected(version, rows, of_known_series(version, rows), expected)
+            .inspect_err(|error| version.alarm.note(error))
+    }
+
+    /// The positions of the rows that have the key of a live row. No key may come twice.
+    pub fn stored_among(&self, rows: &Rows) -> Result<impl Iterator<Item = usize> + use<>> {
+        let version = &self.0.awake()?;
+        let (picked, series) = of_known_series(version, rows);
+        let known = Rows { on_conflict: OnConflict::Nothing, ..rows.select(picked.clone()) };
+        let found = look_up_all(version, &known, series, usize::MAX);
+        let dropped = found.inspect_err(|error| version.alarm.note(error))?.dropped;
+        Ok(picked.into_iter().zip(dropped).filter(|it| it.1).map(|it| it.0 as usize))
     }
 
     /// Whether writing `rows` now would change nothing. It takes as long as applying them would if
@@ -366,6 +373,30 @@ impl View {
         let outcome = holds(&last).and_then(|has_last| Ok(has_last && holds(rows)?));
         outcome.inspect_err(|error| version.alarm.note(error))
     }
+}
+
+/// The positions of the rows whose series the replica has, and those series.
+fn of_known_series(version: &Version, rows: &Rows) -> (Vec<u32>, Vec<u32>) {
+    let known = (0..).zip(version.dictionary.find_each(rows));
+    known.filter_map(|(row, id)| Some((row, id?))).unzip()
+}
+
+/// Whether the stored rows with the keys of the `picked` ones are as expected.
+fn is_as_expected(
+    version: &Version,
+    rows: &Rows,
+    (picked, series): (Vec<u32>, Vec<u32>),
+    expected: Expectation,
+) -> Result<bool> {
+    let mut keys = Rows::new(rows.select(picked).keys, Vec::new());
+    let mut content_at = |stamp| {
+        keys.on_conflict = OnConflict::DeleteAsRead(stamp);
+        look_up_all(version, &keys, series.clone(), usize::MAX).map(|found| found.removed)
+    };
+    Ok(match expected {
+        Expectation::Absent => content_at(Visibility::NEVER)?.0 == 0,
+        Expectation::AsRead(read) => content_at(read)? == content_at(Visibility::NEVER)?,
+    })
 }
 
 /// Looks up rows that are not going to be applied.

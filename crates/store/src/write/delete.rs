@@ -59,7 +59,7 @@ impl View {
     }
 }
 
-fn predicate_of(version: &Version, rows: &Deletion, stamp: Stamp) -> Result<Predicate> {
+pub(super) fn predicate_of(version: &Version, rows: &Deletion, stamp: Stamp) -> Result<Predicate> {
     let tag_of = |&column: &usize| match version.table.role(column) {
         ColumnRole::Tag(tag) => Ok(tag),
         _ => Err(ErrorKind::Internal.error("a deletion names a column that is not a tag")),

@@ -11,6 +11,7 @@ use std::ops::Range;
 use trefoil_exact::Digest;
 use trefoil_model::{Assignment, OnConflict, Result, Stamp, TimeRange};
 
+use super::repeats::Repeat;
 use crate::changes::{Cells, Edit};
 use crate::predicate::Predicate;
 use crate::replacements::Batch;
@@ -37,6 +38,8 @@ pub struct Findings {
     pub overwriting: Vec<u32>,
     /// If the write is described by [edits](Edit): its rows that replace one, each with that one's values.
     pub replaced: Option<Vec<(usize, Cells)>>,
+    /// The stored rows that it leaves as they are.
+    pub repeats: Vec<Repeat>,
 }
 
 impl Findings {
@@ -44,6 +47,7 @@ impl Findings {
     pub fn add(&mut self, other: Self) {
         self.chunk_replacements.extend(other.chunk_replacements);
         self.segment_replacements.extend(other.segment_replacements);
+        self.repeats.extend(other.repeats);
         self.removed.0 += other.removed.0;
         self.removed.1 += other.removed.1;
     }
@@ -270,6 +274,7 @@ impl Lookup<'_> {
             // Both the run and its series' suspects are in order of time, and the last of a time wins.
             let suspects = self.index.of_series(found.series[run.start]);
             let mut at = suspects.partition_point(|&(time, _)| time < found.times[run.start]);
+            let (series, mut repeated) = (found.series[run.start], None);
             for (old, &time) in run.clone().zip(&found.times[run]) {
                 at += suspects[at..].iter().take_while(|suspect| suspect.0 <= time).count();
                 let Some(&(_, new)) = suspects[..at].last().filter(|last| last.0 == time) else {
@@ -284,6 +289,7 @@ impl Lookup<'_> {
                     replaced.push(old);
                 } else if !self.rows.changes(new, stored, self.rule) {
                     findings.dropped[new] = true;
+                    repeated.get_or_insert(TimeRange { first: time, last: time }).last = time;
                 } else if self.stamp == Visibility::NEVER {
                     if self.rows.overwrites(new, stored, self.rule) {
                         let of_key = suspects[..at].iter().rev().take_while(|it| it.0 == time);
@@ -298,6 +304,9 @@ impl Lookup<'_> {
                     }
                     replaced.push(old);
                 }
+            }
+            if let Some(time) = repeated.filter(|_| self.stamp != Visibility::NEVER) {
+                findings.repeats.push((self.version.dictionary.read().hash(series) as u64, time));
             }
         }
         findings.removed.0 += replaced.len() as u64;

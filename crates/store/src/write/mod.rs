@@ -4,5 +4,6 @@ pub(crate) mod apply;
 pub(crate) mod conflict;
 pub(crate) mod delete;
 pub(crate) mod lookup;
+pub(crate) mod repeats;
 mod slices;
 pub(crate) mod writers;

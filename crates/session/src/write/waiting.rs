@@ -1,0 +1,320 @@
+//! The changes that [wait](super::Deferred) for one table, and the one write that they come to.
+//!
+//! A partition applies the parts of a write in turn, but holds the expectations of each against what it had before them all.
+
+use std::collections::BTreeSet;
+use std::hash::{BuildHasher, Hash, Hasher};
+use std::sync::Arc;
+
+use foldhash::{HashMap, HashSet};
+use tokio::sync::OwnedSemaphorePermit;
+use trefoil_cluster::{Counted, Unsaved};
+use trefoil_model::{
+    Assignment, Deletion, EncodedRows, Expectation, Gathered, OnConflict, PART_BYTES, Result, Rows,
+    Stamp, Table, TableId, TableKind,
+};
+
+use super::{Budget, collisions};
+use crate::effects::{Effect, Moment};
+
+/// With one more batch, a table's changes must still fit in one write.
+const MOST_BYTES: usize = 48 << 20;
+const KEY_BYTES: usize = 2 * size_of::<(KeyHash, Fate)>();
+const STEP_BYTES: usize = 256;
+/// Each query that is shown them must decode them all, and hold them in its worker.
+const MOST_SHOWN_BYTES: usize = 16 << 20;
+const MOST_SHOWN_STEPS: usize = 2000;
+const MOST_SHOWN_RANGES: usize = 100;
+
+pub(super) type KeyHash = [u64; 2];
+
+pub(super) fn key_hash(rows: &Rows, place: (usize, usize)) -> KeyHash {
+    [1, 2].map(|seed| {
+        let mut hasher = foldhash::quality::FixedState::with_seed(seed).build_hasher();
+        rows.keys.times[place.0].hash(&mut hasher);
+        (0..rows.keys.tags.len()).for_each(|tag| rows.keys.tag(tag, place).hash(&mut hasher));
+        hasher.finish()
+    })
+}
+
+/// The rows at the places that pass a test.
+pub(super) fn only(rows: &Rows, mut test: impl FnMut((usize, usize)) -> bool) -> Rows {
+    let picked = Vec::from_iter(rows.keys.rows().filter(|&it| test(it)).map(|it| it.1 as u32));
+    if picked.len() == rows.len() { rows.clone() } else { rows.select(picked) }
+}
+
+pub(super) struct Waiting {
+    pub began: Moment,
+    /// The snapshot of its first statement, and the table's committed definition then.
+    pub seen: (Stamp, Arc<Table>),
+    /// The stored rows that it changes were as it had read them until this stamp at least.
+    pub verified: Stamp,
+    pub columns: BTreeSet<usize>,
+    /// A deletion of too many rows to list their keys. It comes before the steps, and is a write of its own.
+    pub series: Option<(Moment, Counted)>,
+    steps: Vec<Step>,
+    /// The deletions of whole series that have yet to reach its expired windows.
+    pub trash: Vec<(Moment, Arc<Deletion>)>,
+    pub bytes: usize,
+    /// The tables that were written from it since its first change.
+    pub copies: BTreeSet<TableId>,
+    /// Those that the steps have deleted. The others are listed only once a statement has needed them.
+    keys: HashMap<KeyHash, Fate>,
+    lists_all_keys: bool,
+    /// How many of them the steps have room for.
+    paid_keys: usize,
+}
+
+struct Step {
+    at: Moment,
+    effect: Effect,
+    rows: EncodedRows,
+    /// Whether what it does to a value depends on that value.
+    fills_nulls: bool,
+    _room: Option<OwnedSemaphorePermit>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Fate {
+    Written,
+    Deleted,
+    /// Deleted, and then written.
+    Replaced,
+}
+
+impl Waiting {
+    pub fn new(began: Moment, seen: (Stamp, Arc<Table>)) -> Self {
+        let (columns, series, steps, trash, bytes, keys, lists_all_keys, paid_keys) =
+            Default::default();
+        let verified = seen.0;
+        Self {
+            began,
+            seen,
+            verified,
+            copies: BTreeSet::new(),
+            columns,
+            series,
+            steps,
+            trash,
+            bytes,
+            keys,
+            lists_all_keys,
+            paid_keys,
+        }
+    }
+
+    pub fn only_deletes(&self) -> bool {
+        self.steps.iter().rev().all(|it| matches!(it.effect, Effect::Deleted(_)))
+    }
+
+    pub fn first_change(&self) -> Option<Moment> {
+        self.series.as_ref().map(|it| it.0).or(self.steps.first().map(|it| it.at))
+    }
+
+    pub fn effects(&self, table: TableId) -> Vec<(Effect, Moment)> {
+        let series = self.series.iter().map(|it| (Effect::Deleted(table), it.0));
+        series.chain(self.steps.iter().map(|it| (it.effect, it.at))).collect()
+    }
+
+    /// Whether it may have rows that must be new.
+    pub fn adds_keys(&self) -> bool {
+        self.lists_all_keys && self.seen.1.declaration.kind == TableKind::Keyed
+    }
+
+    /// What a query needs to see them, unless they are too many.
+    pub fn shown(&self, table: TableId) -> Option<Unsaved> {
+        let series = self.series.as_ref().map(|it| &*it.1.rows);
+        let is_plain = |it: &Deletion| {
+            it.listed.is_empty()
+                && it.tags.values().map(|it| it.0.len()).sum::<usize>() <= MOST_SHOWN_RANGES
+        };
+        let fits = self.steps.len() <= MOST_SHOWN_STEPS
+            && self.steps.iter().map(|it| it.rows.decoded_bytes()).sum::<usize>()
+                <= MOST_SHOWN_BYTES
+            && !self.steps.iter().any(|it| it.fills_nulls)
+            && series.is_none_or(is_plain);
+        let parts = self.steps.iter().map(|it| it.rows.clone());
+        fits.then(|| Unsaved { table, series: series.cloned(), parts: parts.collect() })
+    }
+
+    /// Gives up all from this moment on.
+    pub fn roll_back(&mut self, to: Moment) {
+        self.series.take_if(|series| series.0 >= to);
+        self.trash.retain(|it| it.0 < to);
+        if self.steps.last().is_some_and(|step| step.at >= to) {
+            self.steps.retain(|step| step.at < to);
+            self.bytes = self.steps.iter().map(|step| step.rows.size()).sum();
+            self.list_keys_anew();
+            self.paid_keys = self.keys.len();
+        }
+    }
+
+    fn list_keys_anew(&mut self) {
+        self.keys.clear();
+        for at in 0..self.steps.len() {
+            self.list_keys(&self.steps[at].rows.decode().expect("they were encoded here"));
+        }
+    }
+
+    fn list_all_keys(&mut self) {
+        if !std::mem::replace(&mut self.lists_all_keys, true) {
+            self.list_keys_anew();
+        }
+    }
+
+    fn list_keys(&mut self, rows: &Rows) {
+        for key in rows.keys.rows().map(|place| key_hash(rows, place)) {
+            match self.keys.get(&key) {
+                _ if is_deletion(rows) => self.keys.insert(key, Fate::Deleted),
+                Some(Fate::Deleted) => self.keys.insert(key, Fate::Replaced),
+                None if self.lists_all_keys => self.keys.insert(key, Fate::Written),
+                _ => None,
+            };
+        }
+    }
+
+    fn fate(&self, rows: &Rows, place: (usize, usize)) -> Option<Fate> {
+        self.keys.get(&key_hash(rows, place)).copied()
+    }
+
+    /// Tells whether the deletion of whole series covers the row at some place.
+    fn is_in_series<'a>(&'a self, rows: &'a Rows) -> impl Fn((usize, usize)) -> bool + 'a {
+        let covers = self.series.as_ref().map(|it| it.1.rows.coverage(&self.seen.1, &rows.keys));
+        move |place| covers.as_ref().is_some_and(|covers| covers(place))
+    }
+
+    pub fn not_deleted(&self, rows: &Rows) -> Rows {
+        only(rows, |place| self.fate(rows, place) != Some(Fate::Deleted))
+    }
+
+    /// For each row, whether its key is taken, unless that depends on the stored rows.
+    pub fn are_taken(&mut self, rows: &Rows) -> Vec<Option<bool>> {
+        self.list_all_keys();
+        let (is_in_series, mut own) = (self.is_in_series(rows), HashSet::default());
+        let is_taken = |place| match self.fate(rows, place) {
+            _ if !own.insert(key_hash(rows, place)) => Some(true),
+            Some(fate) => Some(fate != Fate::Deleted),
+            None => is_in_series(place).then_some(false),
+        };
+        rows.keys.rows().map(is_taken).collect()
+    }
+
+    /// Keeps rows that follow the steps so far. Says whether they are within the limits on memory.
+    pub fn push(
+        &mut self,
+        rows: &Rows,
+        (effect, at): (Effect, Moment),
+        memory: &Budget,
+    ) -> Result<bool> {
+        if !rows.rounded.is_empty() {
+            self.check_collisions(rows)?;
+        }
+        let is_heir = |place| self.fate(rows, place).is_some_and(|it| it != Fate::Written);
+        let mut heirs = Rows { rounded: Default::default(), ..only(rows, is_heir) };
+        if heirs.on_conflict == OnConflict::Fail {
+            heirs.on_conflict = OnConflict::Replace;
+        }
+        let (others, mut has_room) = (only(rows, |place| !is_heir(place)), true);
+        self.list_keys(rows);
+        if let Some(Expectation::AsRead(read)) = rows.on_conflict.expectation() {
+            // It may be that of the transaction's snapshot.
+            self.verified = self.verified.min(read);
+        }
+        for rows in [others, heirs].iter().filter(|it| !it.is_empty()) {
+            let keys = self.keys.len() - std::mem::replace(&mut self.paid_keys, self.keys.len());
+            let fills_nulls = (0..rows.values.len())
+                .any(|it| rows.on_conflict.of(it) == Assignment::OldUnlessNull);
+            let rows = rows.encode()?;
+            let room = memory.try_keep(STEP_BYTES + rows.size() + keys * KEY_BYTES);
+            self.bytes += rows.size();
+            has_room &= room.is_some() && self.bytes <= MOST_BYTES;
+            self.steps.push(Step { at, effect, rows, fills_nulls, _room: room });
+        }
+        Ok(has_room)
+    }
+
+    /// Fails if a [rounded](trefoil_model::Rounded) row would change a value that waits.
+    fn check_collisions(&mut self, rows: &Rows) -> Result<()> {
+        self.list_all_keys();
+        let is_suspect = |&place: &(usize, usize)| {
+            rows.rounded.numbers[place.1] != 0
+                && self.fate(rows, place).is_some_and(|it| it != Fate::Deleted)
+        };
+        let suspects = rows.keys.rows().filter(is_suspect).map(|it| (key_hash(rows, it), it.1));
+        let (suspects, mut colliding) = (HashMap::from_iter(suspects), HashSet::default());
+        for step in self.steps.iter().take_while(|_| !suspects.is_empty()) {
+            let earlier = step.rows.decode()?;
+            for place @ (_, old) in earlier.keys.rows() {
+                let key = key_hash(&earlier, place);
+                let Some(&new) = suspects.get(&key) else { continue };
+                let mut values = earlier.values.iter().zip(&rows.values).enumerate();
+                if is_deletion(&earlier) {
+                    colliding.remove(&key);
+                } else if values.any(|(value, (theirs, own))| {
+                    theirs.is_valid(old)
+                        && !rows.on_conflict.of(value).keeps(false, own.is_null(new))
+                        && *theirs.slice(old, 1) != *own.slice(new, 1)
+                }) {
+                    colliding.insert(key);
+                }
+            }
+        }
+        if colliding.is_empty() { Ok(()) } else { Err(collisions::collision_with_stored()) }
+    }
+
+    /// The rows of each step, which expect the stored ones to be as when they were last verified.
+    fn parts(&self) -> impl Iterator<Item = Result<Rows>> {
+        use OnConflict::{DeleteAsRead, UpdateAsRead};
+        self.steps.iter().map(|step| {
+            let mut rows = step.rows.decode()?;
+            if let DeleteAsRead(read) | UpdateAsRead(read, _) = &mut rows.on_conflict {
+                *read = self.verified.max(*read);
+            }
+            Ok(rows)
+        })
+    }
+
+    /// The keys of the rows that expect anything of the table as it is before the commit.
+    pub fn expectations(&self) -> Result<Gathered> {
+        joined(self.parts().map(|rows| {
+            let keys = Rows { values: Vec::new(), rounded: Default::default(), ..rows? };
+            let is_in_series = self.is_in_series(&keys);
+            Ok(only(&keys, |place| {
+                keys.on_conflict.expectation().is_some() && !is_in_series(place)
+            }))
+        }))
+    }
+
+    /// The steps as one write. Its last parts delete the rows that nothing replaces, and can be saved after the others.
+    pub fn gather(&self) -> Result<Gathered> {
+        let is_gone = |rows: &Rows, place| self.fate(rows, place) == Some(Fate::Deleted);
+        let kept = self.parts().map(|it| it.map(|rows| only(&rows, |at| !is_gone(&rows, at))));
+        let deletions = self.parts().filter(|it| it.as_ref().map_or(true, is_deletion));
+        let removals = deletions.map(|it| it.map(|rows| only(&rows, |at| is_gone(&rows, at))));
+        let mut all = joined(kept.chain(removals))?;
+        all.columns = self.columns.iter().copied().collect();
+        Ok(all)
+    }
+}
+
+pub(super) fn is_deletion(rows: &Rows) -> bool {
+    matches!(rows.on_conflict, OnConflict::DeleteAsRead(_))
+}
+
+/// Joins the rows of small statements.
+fn joined(parts: impl Iterator<Item = Result<Rows>>) -> Result<Gathered> {
+    let (mut all, mut run, mut bytes) = (Gathered::default(), Vec::<Rows>::new(), 0);
+    for rows in parts.filter(|it| !it.as_ref().is_ok_and(Rows::is_empty)) {
+        let rows = rows?;
+        bytes += rows.bytes();
+        if run.last().is_some_and(|last| bytes > PART_BYTES || !last.can_join(&rows)) {
+            all.push(&Rows::join(std::mem::take(&mut run))?)?;
+            bytes = rows.bytes();
+        }
+        run.push(rows);
+    }
+    if !run.is_empty() {
+        all.push(&Rows::join(run)?)?;
+    }
+    Ok(all)
+}

@@ -1,0 +1,11 @@
+# A deletion was saved by the next write to another table, or by a read
+
+Found by independent tests of transactions and of the clients. `DELETE a; INSERT a; DELETE b; INSERT b` that failed left `a` changed. The same cause had `REPEATABLE READ` conflict with its own deletion, and an `UPDATE` fail on rows that were deleted.
+
+**Cause.** Changes waited for one table only, and no query could see them.
+
+**Fix.** All writes after a deletion wait. A query gets the table's changes with its settings, and the binder joins them to the scan. That costs it the shortcuts. A new key is looked up when it is written, so a duplicate fails its own statement and `DO NOTHING` can wait too. Writes before the first read of an isolated transaction now wait as well, since the snapshot after them could hold others' later changes. To save early and undo afterwards was rejected: a node that dies undoes nothing.
+
+**Still open.** A refresh, and changes that are too large, still save early. They would need rows on replicas that only one transaction sees.
+
+**Test.** `tests/test_waiting_writes.py`, and the expected failure `test_a_deletion_that_a_refresh_has_read_is_undone_by_a_hang_up`.
