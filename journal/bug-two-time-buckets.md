@@ -10,6 +10,6 @@ A null origin made all buckets null. Zones, a `timestamp` with a zone, months wi
 **Cost.** The old meaning stays beside the new, for a plan's call of just three arguments. Replicas of 0.2.0 compute it, so zones and offsets change only with `FINISH UPGRADE`.
 An aggregate whose calendar was listed before then keeps it for good, or its buckets would no longer fit those that are stored. New aggregates refuse abbreviations, whose meaning can depend on the connection.
 
-**What the fix broke.** An independent test of aggregates found that cached plans kept the old meaning after `FINISH UPGRADE`, that dates changed type before it, that a zone could no longer come from a column, and that an interval as a zone had the wrong sign. Those are mended. A pinned snapshot and a plain view still get the new meaning.
+**What the fix broke.** An independent test of aggregates found that cached plans kept the old meaning after `FINISH UPGRADE`, that dates changed type before it, that a zone could no longer come from a column, and that an interval as a zone had the wrong sign. Those are mended. So are [pins and plain views](bug-upgrade-changed-buckets.md).
 
 **Test.** `tests/test_buckets.py`.

@@ -1,5 +1,6 @@
 """Nothing of a row that a user may not read reaches that user, and no such row can be changed."""
 
+import contextlib
 import itertools
 import struct
 from concurrent.futures import ThreadPoolExecutor
@@ -373,6 +374,38 @@ def test_nor_does_a_policy_or_a_role_open_an_earlier_snapshot(secure, user, open
         assert names_at(user, now(secure), table) == [("ann",)]
         with refused("42501"):
             names_at(user, pin, table)
+
+
+@pytest.mark.parametrize(
+    "meanwhile, is_open",
+    [
+        ("SELECT 1", True),
+        ("INSERT INTO t VALUES ('2026-01-01 00:01Z', 2, 0); CHECKPOINT", True),
+        ("DELETE FROM t WHERE k = 3", True),
+        ("DELETE FROM t WHERE k = 2", False),
+        ("UPDATE t SET v = 0", False),
+        ("UPDATE t SET v = 0; CHECKPOINT", False),
+        ("CHECKPOINT; DELETE FROM t WHERE v = 20; INSERT INTO t VALUES ('2026-01-01 00:01Z', 2, 0)", False),
+        ("TRUNCATE t", False),
+        ("ALTER TABLE t DROP v CASCADE", False),
+    ],
+)
+def test_a_pin_follows_a_new_policy_unless_its_rows_were_gone_by_then(up, meanwhile, is_open):
+    cluster = up(1, secure=True)
+    user = new_user(cluster, "reader", node=1)
+    cluster.sql("""CREATE TABLE t (time timestamptz, k int, v int, PRIMARY KEY (time, k));
+        INSERT INTO t SELECT '2026-01-01Z', k, 10 * k FROM generate_series(1, 3) k;
+        CREATE POLICY one ON t USING (k = 1); ALTER TABLE t ENABLE ROW LEVEL SECURITY""")
+    cluster.sql("""CREATE MATERIALIZED VIEW hourly WITH (timescaledb.continuous) AS
+        SELECT time_bucket('1 hour', time), k, sum(v) AS v FROM t GROUP BY 1, 2""")
+    cluster.sql("REFRESH MATERIALIZED VIEW hourly")
+    with user.postgres() as db:
+        db.execute(f"SET trefoil.snapshot = {now(cluster)}")
+        for step in [*meanwhile.split(";"), "DROP POLICY one ON t; CREATE POLICY two ON t USING (k = 2)"]:
+            cluster.sql(step)
+        for table in "t", "hourly":
+            with contextlib.nullcontext() if is_open else refused("42501"):
+                assert db.execute(f"SELECT v FROM {table}").fetchall() == [(20,)]
 
 
 def test_replacing_a_view_fails_no_query_of_another_table(secure, user):

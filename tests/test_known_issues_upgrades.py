@@ -30,13 +30,3 @@ def test_a_batch_that_is_sent_again_across_the_upgrade_is_saved_once(unfinished)
     send(3)
     if unfinished.value("SELECT count(*) FROM t") != 1:
         raise StillBroken("the row is there twice")
-
-
-@known_issue("a view is bound anew by each query")
-def test_a_view_keeps_its_days_through_the_upgrade(unfinished):
-    unfinished.sql("CREATE TABLE t (time timestamptz PRIMARY KEY); INSERT INTO t VALUES ('2026-07-01 12:00Z')")
-    unfinished.sql("CREATE VIEW days AS SELECT time_bucket('1 day', time, '+02:00') FROM t")
-    before = unfinished.sql("TABLE days")
-    releases.finish_upgrade(unfinished)
-    if unfinished.sql("TABLE days") != before:
-        raise StillBroken("its days begin at another hour")

@@ -30,7 +30,7 @@ pub struct Lineage {
     /// The rows that it was filled with, which any table may have.
     pub(crate) fillings: Fillings,
     /// When format 17 began, in any table that is older.
-    upgraded: Option<Stamp>,
+    pub upgraded: Option<Stamp>,
 }
 
 /// A table whose rows may count in a materialized view, as a backup knows it.

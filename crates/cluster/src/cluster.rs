@@ -230,6 +230,16 @@ pub trait Cluster: Send + Sync + 'static {
         rows: Gathered,
     ) -> BoxFuture<'a, Result<Saved>>;
 
+    /// Whether a value that a table had within a filter at the first stamp may be gone at the second.
+    fn may_lose<'a>(
+        &'a self,
+        _: TableId,
+        _: &'a trefoil_model::Filter,
+        _: [Stamp; 2],
+    ) -> BoxFuture<'a, Result<bool>> {
+        Box::pin(async { Ok(true) })
+    }
+
     /// Counts the rows that a deletion would remove at a fresh snapshot. It changes nothing.
     fn count_to_delete<'a>(
         &'a self,

@@ -7,9 +7,11 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::{Catalog, TableEntry};
 use trefoil_model::{
-    Client, Error, ErrorKind, Holder, Privilege, Result, Rights, Role, Scope, Stamp, Table,
+    Client, Error, ErrorKind, Filter, Holder, Privilege, Result, Rights, Role, Scope, Stamp, Table,
     TableId, TableKind,
 };
+
+use crate::Cluster;
 
 /// The client's user, if that still exists.
 pub fn holder<'a>(catalog: &Catalog, client: &'a Client) -> Result<Holder<'a>> {
@@ -259,14 +261,26 @@ impl Clearance {
         self.granted().is_none_or(|all| all.contains_key(&table))
     }
 
-    /// Fails if a table's policies now show it rows that they hid at `stamp`.
-    pub fn check_policies_reach(&self, entry: &TableEntry, stamp: Stamp) -> Result<()> {
-        let mut times = self.0.iter().filter_map(|it| it.narrower.get(&entry.id)).flatten();
-        match times.any(|it| it.contains(&stamp)) {
-            true => Err(denied(&entry.table)
-                .with_hint("Your policies have been widened since this snapshot. Take a new one.")),
-            false => Ok(()),
+    /// Fails if a scan could show it what was hidden at `stamp`, and was removed before its policies came to give that.
+    pub async fn check_policies_reach(
+        &self,
+        cluster: &dyn Cluster,
+        entry: &TableEntry,
+        filter: &Filter,
+        stamp: Stamp,
+    ) -> Result<()> {
+        let times = self.0.iter().filter_map(|it| it.narrower.get(&entry.id)).flatten();
+        let widened = times.filter(|it| it.contains(&stamp)).map(|it| it.end).max();
+        let Some(widened) = widened else { return Ok(()) };
+        // A stored bucket outlasts the deletion of its rows for a while.
+        let (raw, all) = (entry.table.continuous().and_then(|it| it.source), Filter::default());
+        for (table, filter) in [(entry.id, filter)].into_iter().chain(raw.zip(Some(&all))) {
+            if cluster.may_lose(table, filter, [stamp, widened]).await? {
+                let hint = "Rows were changed or removed after this snapshot, and before your policies gave them. Take a new one.";
+                return Err(denied(&entry.table).with_hint(hint));
+            }
         }
+        Ok(())
     }
 
     /// Whether a snapshot is too old for one of its grants or policies.

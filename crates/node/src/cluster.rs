@@ -250,6 +250,15 @@ impl Cluster for ClusterHandle {
         Box::pin(self.writer.may_have_repeated(counted))
     }
 
+    fn may_lose<'a>(
+        &'a self,
+        table: TableId,
+        filter: &'a trefoil_model::Filter,
+        stamps: [Stamp; 2],
+    ) -> BoxFuture<'a, Result<bool>> {
+        Box::pin(self.find_losses(table, filter, stamps))
+    }
+
     fn count_to_delete<'a>(
         &'a self,
         snapshot: &'a Snapshot,

@@ -133,7 +133,6 @@ impl Host for Statement {
             let catalog = self.engine.cluster().catalog();
             self.settings.check_clearance(&catalog)?;
             self.settings.clearance.check_not_withheld(entry)?;
-            self.settings.clearance.check_policies_reach(entry, stamp)?;
             if !self.settings.clearance.is_granted(entry.id) {
                 self.reads_ungranted.store(true, Relaxed);
                 // A plan shows the results of a view's subqueries, and the keys of its joins.
@@ -148,6 +147,10 @@ impl Host for Statement {
                 .map(|it| narrowed(&entry.table, filter, it, catalog.has_format_17()))
                 .transpose()?;
             let filter = shown.as_ref().unwrap_or(filter);
+            self.settings
+                .clearance
+                .check_policies_reach(&**self.engine.cluster(), entry, filter, stamp)
+                .await?;
             let whole = self.settings.with_expired.filter(|&id| id == entry.id);
             let whole = whole.and_then(|id| Some(catalog.tables.get(&id)?.with_expired()));
             let whole = whole.map(|it| {

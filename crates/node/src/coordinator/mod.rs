@@ -2,6 +2,7 @@
 
 pub(crate) mod delete;
 pub(crate) mod fence;
+mod losses;
 pub(crate) mod replace;
 pub(crate) mod stale_snapshots;
 pub(crate) mod verify;

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
-use trefoil_model::{Content, Deletion, PartitionId, Result, Stamp, Threshold};
+use trefoil_model::{Content, Deletion, Filter, PartitionId, Result, Stamp, Threshold};
 use trefoil_store::Delete;
 
 use super::lead::Payload;
@@ -32,6 +32,22 @@ impl Call for Count {
     const NAME: &'static str = "count-to-delete";
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Bulk;
     const TIMEOUT: Duration = Duration::from_secs(6 * 3600);
+}
+
+/// Asks a replica whether a filter's rows at one stamp [may be gone](trefoil_store::View::may_lose) at another. Since format 17.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FindLosses {
+    pub partition: PartitionId,
+    pub filter: Filter,
+    pub stamps: [Stamp; 2],
+    pub threshold: Threshold,
+}
+
+impl Call for FindLosses {
+    type Reply = Result<bool>;
+    const NAME: &'static str = "find-losses";
+    const TRAFFIC_CLASS: TrafficClass = Count::TRAFFIC_CLASS;
+    const TIMEOUT: Duration = Count::TIMEOUT;
 }
 
 /// Has a leader log a deletion. The reply comes once a majority holds it durably.
@@ -69,6 +85,12 @@ pub(crate) fn serve(local: &Arc<LocalReplicas>, leaders: &Arc<Leaders>, handlers
         let _until_dropped = hung_up.clone().drop_guard();
         let count = move || view.content_of(&rows, stamp, || !hung_up.is_cancelled());
         local.context.counts.run(count).await
+    });
+    handlers.serve(&both, |both, FindLosses { partition, filter, stamps, threshold }| async move {
+        let (local, leaders) = &*both;
+        let replica = local.counted_replica(partition).await?;
+        let view = replica.view_at(threshold, leaders, CATCH_UP_TIMEOUT).await?;
+        local.context.counts.run(move || view.may_lose(&filter, stamps)).await
     });
     handlers.serve(local, |local, delete| log(local, delete, None));
     handlers.serve(local, |local, LogDeleteIf(premise, delete)| log(local, delete, Some(premise)));

@@ -133,6 +133,31 @@ impl Version {
         })
     }
 
+    /// Whether a row that a predicate passes may have been deleted or replaced by a `later` stamp, in a version that is awake.
+    pub fn may_lose(&self, mut predicate: Predicate, later: Stamp) -> Result<bool> {
+        let earlier = predicate.stamp;
+        for holder in self.holders() {
+            let (replacements, absorbed) = match holder {
+                Holder::Chunk(it) => (&it.replacements, earlier),
+                Holder::Segment(it) => (&it.replacements, it.data.index.last_replaced),
+            };
+            let replaced = replacements.within(predicate.time).map(|it| it.until);
+            let deleted = replacements.tombstones.iter().map(|it| it.until);
+            if replaced.chain(deleted).chain([absorbed]).all(|until| until <= earlier) {
+                continue;
+            }
+            let mut content_at = |stamp| {
+                predicate.stamp = stamp;
+                holder.content(self, &predicate)
+            };
+            let before = content_at(earlier)?;
+            if before.rows > 0 && before != content_at(later)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// What must be added to the content of a predicate's rows at `earlier` to give that at the predicate's own
     /// stamp. The version must be awake, and readable at both.
     pub fn change_since(&self, earlier: Stamp, predicate: &Predicate) -> Result<Content> {

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trefoil_exact::Digest;
-use trefoil_model::{ColumnRole, Content, Deletion, ErrorKind, Result, Stamp, WriteId};
+use trefoil_model::{ColumnRole, Content, Deletion, ErrorKind, Filter, Result, Stamp, WriteId};
 
 use crate::View;
 use crate::changes::Touches;
@@ -42,6 +42,14 @@ impl View {
         let version = self.0.awake()?;
         let content = version.content_of(&predicate_of(&version, rows, stamp)?, is_wanted);
         content.inspect_err(|error| version.alarm.note(error))
+    }
+
+    /// Whether one of the rows that a filter passes at the first stamp may be gone, or changed, at the second.
+    pub fn may_lose(&self, filter: &Filter, [earlier, later]: [Stamp; 2]) -> Result<bool> {
+        self.0.check_readable(earlier)?;
+        let version = self.0.awake()?;
+        let outcome = version.may_lose(Predicate::new(&version, earlier, filter), later);
+        outcome.inspect_err(|error| version.alarm.note(error))
     }
 
     /// The stamp from which a write would move the horizon past the last deletion, if merging is waiting
