@@ -152,6 +152,12 @@ def test_a_restored_view_reads_no_renamed_column_of_a_new_table(db, renames):
         db.execute("RESTORE TABLE v")
 
 
+def test_a_new_table_does_not_share_its_keys_name_with_the_old_one(db):
+    for step in "CREATE TABLE r (k int CONSTRAINT r_pkey PRIMARY KEY)", "ALTER TABLE r RENAME TO old", "CREATE TABLE r (k int PRIMARY KEY)":
+        db.execute(step)
+    assert rows(db, "SELECT count(DISTINCT conname) FROM pg_constraint WHERE conrelid IN ('r'::regclass, 'old'::regclass)") == [(2,)]
+
+
 def test_a_materialized_view_comes_back_with_the_values_of_a_dropped_column(db):
     db.execute("CREATE TABLE t AS SELECT 1 AS k, 1500 AS kw; CREATE MATERIALIZED VIEW m AS SELECT kw FROM t")
     db.execute("ALTER TABLE t DROP kw CASCADE, ADD kw int")

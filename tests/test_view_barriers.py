@@ -41,6 +41,13 @@ PROBES = [
     "SELECT 3000 * k::int FROM v ORDER BY note::int, time LIMIT 1",
     "SELECT DISTINCT 3000 * k::int FROM v",
 ]
+#: Only a hidden row would reach what fails in these.
+CONSTANTS = [
+    "n = 1 OR 1 / {} = 1",
+    "k = 'x' AND n < 1 / {}",
+    "coalesce(nullif(n < 1, true), 1 / {} = 1)",
+    "CASE WHEN n < 1 THEN (SELECT true FROM generate_series({}, 1)) END",
+]
 
 
 @pytest.mark.parametrize("view", VIEWS)
@@ -58,4 +65,20 @@ def test_a_row_that_a_view_hides_fails_no_query(shared_secure_cluster, view):
                 assert db.execute(probe).fetchall() == [(3000,)], probe
             except psycopg.DataError as error:
                 wrong[probe] = error.sqlstate
+        for probe in CONSTANTS:
+            for divisor in 0, 1, 1, 1, 1, 0:
+                try:
+                    db.execute(f"SELECT count(*) FROM v WHERE {probe.format(divisor)}")
+                except psycopg.Error as error:
+                    wrong[probe] = error.sqlstate
     assert not wrong
+
+
+def test_a_list_of_tags_still_narrows_the_scan(shared_secure_cluster):
+    user = new_user(shared_secure_cluster)
+    shared_secure_cluster.sql(f"""CREATE SCHEMA {user.name}; SET search_path = {user.name}; {ROWS};
+        CREATE VIEW v AS {VIEWS["value"]}; GRANT SELECT ON v TO {user.name}""")
+    shared_secure_cluster.sql("CHECKPOINT")
+    with user.postgres() as db:
+        db.execute(f"SELECT n FROM {user.name}.v WHERE k = ANY(%s)", [["y", "z"]])
+        assert db.execute("SELECT blocks FROM system.queries WHERE sql LIKE 'SELECT n %'").fetchall() == [(0,)]

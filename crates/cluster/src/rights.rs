@@ -273,8 +273,12 @@ impl Clearance {
         let widened = times.filter(|it| it.contains(&stamp)).map(|it| it.end).max();
         let Some(widened) = widened else { return Ok(()) };
         // A stored bucket outlasts the deletion of its rows for a while.
-        let (raw, all) = (entry.table.continuous().and_then(|it| it.source), Filter::default());
-        for (table, filter) in [(entry.id, filter)].into_iter().chain(raw.zip(Some(&all))) {
+        let raw = entry.table.continuous().and_then(|it| it.source);
+        let in_scope = match raw.and_then(|it| self.scope(it)).map(|it| &it.0[..]) {
+            Some([tags]) => Filter { tags: tags.clone(), ..Filter::default() },
+            _ => Filter::default(),
+        };
+        for (table, filter) in [(entry.id, filter)].into_iter().chain(raw.zip(Some(&in_scope))) {
             if cluster.may_lose(table, filter, [stamp, widened]).await? {
                 let hint = "Rows were changed or removed after this snapshot, and before your policies gave them. Take a new one.";
                 return Err(denied(&entry.table).with_hint(hint));

@@ -9,10 +9,10 @@ use arrow::datatypes::{DataType, Field};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, ExprSchema, Result};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
-use datafusion::logical_expr::{Expr, Filter, LogicalPlan};
+use datafusion::logical_expr::{Expr, Filter, LogicalPlan, Volatility};
 
 use super::rule::{Inner, Rewritten};
-use crate::{CANONICAL, POSITION, RANK};
+use crate::{CANONICAL, POSITION, RANK, called};
 
 /// The barrier around a whole view, which stops the reader's own calls.
 const OUTER: &str = "view";
@@ -81,13 +81,29 @@ fn filtered(plan: LogicalPlan, conditions: Vec<Expr>) -> Result<LogicalPlan> {
 fn can_fail(condition: &Expr) -> bool {
     let is_unsafe = |expr: &Expr| match expr {
         Expr::ScalarFunction(call) => {
-            ![&CANONICAL, &RANK, &POSITION].iter().any(|it| it.name() == call.name())
-                && (expr.any_column_refs() || expr.is_volatile())
+            !([&CANONICAL, &RANK, &POSITION].iter().any(|it| it.name() == call.name())
+                || compares_with_array(expr)
+                || is_filled_in(expr))
         }
         Expr::Like(like) => like.pattern.any_column_refs(),
-        // A branch can fail for just the rows that take it, even if it reads no column.
-        Expr::Case(_) => expr.any_column_refs(),
         _ => false,
     };
     condition.exists(|it| Ok(is_unsafe(it))).unwrap_or(true)
+}
+
+fn compares_with_array(call: &Expr) -> bool {
+    let Some(("any" | "all", [_, _, operator])) = called(call) else { return false };
+    matches!(operator.as_literal().and_then(|it| it.try_as_str()?), Some("=" | "<>"))
+}
+
+/// Whether a template works a call out before it reads a row. Any other constant call has failed to be folded,
+/// and fails the query only if some row reaches it.
+fn is_filled_in(call: &Expr) -> bool {
+    let varies = |it: &Expr| match it {
+        Expr::ScalarFunction(it) => it.func.signature().volatility == Volatility::Stable,
+        _ => matches!(it, Expr::Placeholder(_)),
+    };
+    !call.any_column_refs()
+        && !call.is_volatile()
+        && matches!(call.exists(|it| Ok(varies(it))), Ok(true))
 }

@@ -70,8 +70,11 @@ impl Session {
             let mut beside = all.filter(|it| it.schema() == schema_of(&name));
             key == &*name || beside.any(|it| it.own_name() == key || it.key_name() == key)
         };
+        // The usual one follows a rename, and so leaves room for that of a new table.
         let key_name = &mut std::sync::Arc::make_mut(&mut table.declaration).key_name;
-        key_name.take_if(|it| !catalog.has_format_17() || is_taken(it));
+        key_name.take_if(|it| {
+            !catalog.has_format_17() || is_taken(it) || it.strip_suffix("_pkey") == Some(&name)
+        });
         for (at, column) in table.declared().into_iter().filter(|it| it.1.default.is_some()) {
             let default = self.fixed_default(&column).await?;
             table = table.edited(&Edit::Column(at, ColumnEdit::Default(default)))?;

@@ -136,11 +136,18 @@ impl Version {
     /// Whether a row that a predicate passes may have been deleted or replaced by a `later` stamp, in a version that is awake.
     pub fn may_lose(&self, mut predicate: Predicate, later: Stamp) -> Result<bool> {
         let earlier = predicate.stamp;
-        for holder in self.holders() {
-            let (replacements, absorbed) = match holder {
-                Holder::Chunk(it) => (&it.replacements, earlier),
-                Holder::Segment(it) => (&it.replacements, it.data.index.last_replaced),
-            };
+        predicate.stamp = later;
+        for chunk in self.memtable.iter().filter(|it| it.may_match(&predicate)) {
+            let mut rows = RowSet::new(&self.table);
+            chunk.read_stored(&predicate, &mut rows)?;
+            let mut each = (0..rows.len()).map(|row| rows.visibility_of(row));
+            if each.any(|it| it.covers(earlier) && !it.covers(later)) {
+                return Ok(true);
+            }
+        }
+        for segment in self.segments.iter() {
+            let (replacements, absorbed) =
+                (&segment.replacements, segment.data.index.last_replaced);
             let replaced = replacements.within(predicate.time).map(|it| it.until);
             let deleted = replacements.tombstones.iter().map(|it| it.until);
             if replaced.chain(deleted).chain([absorbed]).all(|until| until <= earlier) {
@@ -148,7 +155,7 @@ impl Version {
             }
             let mut content_at = |stamp| {
                 predicate.stamp = stamp;
-                holder.content(self, &predicate)
+                Holder::Segment(segment).content(self, &predicate)
             };
             let before = content_at(earlier)?;
             if before.rows > 0 && before != content_at(later)? {
