@@ -4,6 +4,6 @@ Found by an independent test of tables. `TRUNCATE a, b`, `PREPARE ... AS UPDATE`
 
 **Cause.** Nothing recognised them.
 
-**Fix.** `PREPARE` takes an `UPDATE`. The others get `0A000`.
+**Fix.** `PREPARE` takes an `UPDATE`. The others get `0A000`, as does a column called `trefoil_row`. A read-only transaction, which got `25006`, may change a temporary table's rows.
 
 **Test.** `test_a_statement_that_postgresql_takes_fails_only_as_unsupported` and `test_an_update_can_be_prepared`.

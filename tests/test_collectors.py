@@ -70,6 +70,19 @@ def test_dropped_tables_leave_room_for_new_measurements(up):
     assert send(node, "afterwards n=1 60") == (204, {})
 
 
+STEM = "x" * 63
+
+
+def test_a_line_with_a_name_that_is_cut_changes_no_other_lines_value(node):
+    assert send(node, f"{STEM} {STEM}=1 60")[0] == 204
+    for line in f"{STEM} {STEM}b=2 60", f"{STEM}b {STEM}=2 60":
+        status, error = send(node, line)
+        assert status == 400 and "63 bytes" in error["message"]
+    assert send(node, f"{STEM} {STEM}b=3 61")[0] == send(node, f"{STEM} {STEM}b=3 61")[0] == 204
+    assert send(node, f"{STEM} {STEM}a=4 62", f"{STEM} {STEM}b=5 62")[0] == 422
+    assert node.sql(f"SELECT {STEM} FROM {STEM} ORDER BY time") == [(1,), (3,), (4,)]
+
+
 def test_only_an_admins_lines_change_tables_and_the_audit_log_has_that(node):
     node.sql("CREATE USER collector PASSWORD 'only for a test' IN ROLE writer")
     lines, writer = ["guarded,k=x a=1 60", "guarded,k=x b=1i 60"], {"Authorization": "Token collector:only for a test"}

@@ -14,6 +14,7 @@ from psycopg import errors
 from harness import PATIENCE, eventually, wait_until
 from harness.relays import Relays
 from harness.wire import Wire, message, query
+from test_http import post
 
 
 @pytest.fixture
@@ -85,6 +86,63 @@ def test_a_replacement_commits_only_if_nobody_else_has_written(one, other, repla
     assert other.sql("SELECT k, v FROM t ORDER BY k") == [(1, 10), (2, 20)]
 
 
+@pytest.mark.parametrize(
+    "replace",
+    [
+        *SWAPS,
+        "INSERT INTO old SELECT * FROM shown; DROP TABLE t CASCADE",
+        "UPDATE t SET w = v; ALTER TABLE t DROP v",
+    ],
+)
+def test_a_replacement_fails_if_a_row_was_written_just_after_its_copy(one, other, replace):
+    one.execute("ALTER TABLE t ADD w int")
+    copy, rest = replace.split(";", 1)
+    one.execute("BEGIN")
+    if "shown" in copy:
+        one.execute("CREATE TABLE old (k int, v int); CREATE VIEW shown AS SELECT k, v FROM t")
+    one.execute(copy)
+    other.sql("INSERT INTO t (k, v) VALUES (2, 20)")
+    with pytest.raises(errors.SerializationFailure):
+        one.execute(f"{rest}; COMMIT")
+    assert other.sql("SELECT k, v FROM t ORDER BY k") == [(1, 10), (2, 20)]
+
+
+def test_a_copy_of_other_columns_does_not_fail_the_drop_of_one(one, other):
+    one.execute("BEGIN; CREATE TABLE u AS SELECT k FROM t")
+    other.sql("INSERT INTO t VALUES (2, 20)")
+    one.execute("ALTER TABLE t DROP v; COMMIT")
+    assert other.sql("SELECT * FROM t ORDER BY k") == [(1,), (2,)]
+
+
+@pytest.mark.parametrize("change", ["DELETE FROM u WHERE k = 0", "ALTER TABLE u RENAME w TO x"])
+@pytest.mark.parametrize("write", ["INSERT INTO u VALUES (now(), 1, 1)", "UPDATE u SET v = 2", "DELETE FROM u WHERE k = 1", "line"])
+def test_a_writer_does_not_wait_for_transactions_that_began_after_it(one, shared_cluster, other, change, write):
+    one.execute("CREATE TABLE u (time timestamptz, k int, v int, w int, PRIMARY KEY (time, k))")
+    one.execute("INSERT INTO u VALUES (now(), 0)")
+    ended, done = [], threading.Event()
+
+    def hold(node):
+        with node.connect() as connection:
+            while not done.is_set() and len(ended) < 200:
+                connection.execute(f"BEGIN; {change}")
+                time.sleep(0.2 + 0.07 * node.number)
+                ended.append(connection.execute("ROLLBACK"))
+
+    with ThreadPoolExecutor() as pool:
+        holders = [pool.submit(hold, node) for node in shared_cluster.nodes]
+        try:
+            wait_until(lambda: len(ended) > 3, "the transactions are under way")
+            for _ in range(5):
+                if write == "line":
+                    assert post(other, "/api/v2/write", b"u,k=1 v=1i")[0] == 204
+                else:
+                    other.sql(write)
+            assert len(ended) < 200
+        finally:
+            done.set()
+    assert [holder.result() for holder in holders]
+
+
 def test_a_column_that_the_client_has_copied_is_not_dropped_with_anothers_value(one, other):
     one.execute("BEGIN; ALTER TABLE t ADD w int; TABLE t")
     other.sql("INSERT INTO t VALUES (2, 20)")
@@ -143,6 +201,23 @@ def test_a_portal_reads_the_snapshot_of_its_binding(one, other):
         one.execute("DELETE FROM t")
         wire.send(message(b"E", b"c\0" + struct.pack("!I", 0)), message(b"S"))
         assert wire.tags() == b"DCZ"
+
+
+@pytest.mark.parametrize("time", ["to_timestamp(1772323200)", "timestamptz '2026-03-01'"])
+def test_a_bound_portal_keeps_its_snapshot_and_its_meaning_in_another_zone(one, other, time):
+    sql = f"SELECT concat(v, ' at ', {time}) FROM t".encode()
+    with Wire(other) as wire:
+        wire.send(query("BEGIN"))
+        wire.tags()
+        wire.send(message(b"P", b"\0" + sql + b"\0\0\0"), message(b"B", b"c\0\0" + bytes(6)), message(b"S"))
+        assert wire.tags() == b"12Z"
+        one.execute("DELETE FROM t")
+        wire.send(query("SET TIME ZONE 'Asia/Tokyo'"))
+        wire.tags()
+        wire.send(message(b"E", b"c\0" + struct.pack("!I", 0)), message(b"S"))
+        tag, body = wire.until(b"Z")[0]
+        is_refused = "'" in time and b"0A000" in body
+        assert is_refused or (tag, body[6:]) == (b"D", b"10 at 2026-03-01 09:00:00+09")
 
 
 @pytest.mark.parametrize("change", ["UPDATE u SET v = 2", "DELETE FROM u WHERE v = 1"])
@@ -236,3 +311,16 @@ def test_a_write_does_not_land_once_its_node_has_given_it_up(unstarted):
         eventually(lambda: leader.sql(write("corrected")))
         relays.goes_on.set()
         assert {eventually(lambda: leader.value("SELECT v FROM t")) for _ in range(20)} == {"corrected"}
+
+
+@pytest.mark.parametrize("dropped, status", [("w", 204), ("v", 503)])
+def test_lines_that_are_under_way_fail_only_for_a_dropped_column_that_they_give(unstarted, dropped, status):
+    cluster = unstarted()
+    with Relays(cluster) as relays, ThreadPoolExecutor() as pool:
+        leader, sender = leader_and_sender(cluster)
+        relays.held_from = b"stuck"
+        sending = pool.submit(post, sender, "/api/v2/write?precision=s", b't v="stuck" 1772323201')
+        assert relays.has_held.wait(PATIENCE)
+        leader.sql(f"ALTER TABLE t DROP {dropped}")
+        relays.goes_on.set()
+        assert sending.result()[0] == status

@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import test_identities
+from harness import wait_until
 from test_identities import rows
 from test_users import refused
 
@@ -74,3 +75,21 @@ def test_refreshes_at_once_all_succeed_and_have_their_clients_rows(shared_cluste
     with ThreadPoolExecutor(6) as pool:
         assert list(pool.map(write_and_refresh, range(12))) == [[(n,)] for n in range(12)]
     shared_cluster.sql("DROP TABLE counted CASCADE")
+
+
+def test_a_refresh_that_a_power_cut_overtakes_is_not_told_of_a_pin(up):
+    cluster = up()
+    first, *others = cluster.nodes
+    cluster.sql("CREATE TABLE t (k int PRIMARY KEY) WITH (shards = 3); INSERT INTO t SELECT generate_series(1, 100)")
+    slow = "SELECT min(length(md5(x::text))) FROM generate_series(1, 3000000) AS x(x)"
+    cluster.sql(f"CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t WHERE k > ({slow}) WITH NO DATA")
+    running = "SELECT 1 FROM system.queries WHERE state = 'running' AND sql LIKE 'SELECT * FROM%'"
+    with ThreadPoolExecutor() as pool:
+        refresh = pool.submit(first.sql, "REFRESH MATERIALIZED VIEW v")
+        wait_until(lambda: refresh.done() or first.sql(running), "the refresh runs")
+        with first.paused():
+            cluster.kill(others)
+            for node in others:
+                node.forget_mark()
+                node.start()
+    assert refresh.exception() is None or refresh.exception().sqlstate in ("57P03", "53000", "40003")

@@ -491,6 +491,9 @@ def test_a_keyword_with_a_unicode_escape_hides_the_strings_of_its_query(shared_c
         "CREATE VIEW spare.v AS SELECT current_setting('app.tenant', true)",
         "UPDATE masts SET n = length(current_setting('TimeZone'))",
         "WITH x AS (SELECT 1) INSERT INTO spare.masts VALUES (DEFAULT)",
+        "CREATE TABLE spare.u (trefoil_row int)",
+        "CREATE TABLE spare.u (trefoil_writer int)",
+        "CREATE TEMP TABLE scratch (n int); SET TRANSACTION READ ONLY; INSERT INTO scratch VALUES (1)",
     ],
 )
 def test_a_statement_that_postgresql_takes_fails_only_as_unsupported(both, sql):

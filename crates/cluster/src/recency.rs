@@ -65,6 +65,11 @@ impl Recency {
         self.0.lock().last_time.take()
     }
 
+    /// The latest snapshot that has been read at.
+    pub fn last_read(&self) -> Stamp {
+        self.0.lock().read
+    }
+
     /// To be called when a write or a change to the catalog has ended, whatever its outcome.
     pub fn note_write(&self) {
         self.0.lock().written = Some(Instant::now());

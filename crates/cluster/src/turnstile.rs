@@ -42,14 +42,44 @@ struct State {
     /// Each with its end.
     holds: Vec<(Hold, Instant)>,
     passes: BTreeMap<TableId, Weak<()>>,
-    /// The writers that have had their wait, for as long as they keep its pass.
-    admitted: Vec<Weak<(TableId, Author)>>,
+    places: Vec<Weak<Place>>,
+}
+
+/// A writer's place in the queue for a table. Later holds wait for it, and not it for them, so they cannot starve it.
+struct Place {
+    table: TableId,
+    author: Author,
+    /// The ids of the holds that it found.
+    ahead: Vec<u64>,
 }
 
 /// Stands for a write that is under way.
 pub struct Pass {
-    _counted: Arc<()>,
-    _admitted: Option<Arc<(TableId, Author)>>,
+    _kept: Arc<dyn Send + Sync>,
+}
+
+impl State {
+    /// Other connections' holds on a table.
+    fn rivals(&self, table: TableId, author: Author) -> impl Iterator<Item = &(Hold, Instant)> {
+        let is_rival = move |it: &Hold| it.author != author && it.tables.contains(&table);
+        self.holds.iter().filter(move |it| is_rival(&it.0) && it.1 > Instant::now())
+    }
+
+    fn last_place(&self, table: TableId, author: Author) -> Place {
+        Place { table, author, ahead: self.rivals(table, author).map(|it| it.0.id).collect() }
+    }
+
+    fn ahead_of(&self, place: &Place) -> impl Iterator<Item = &(Hold, Instant)> {
+        self.rivals(place.table, place.author).filter(|it| place.ahead.contains(&it.0.id))
+    }
+
+    fn is_closed(&self, table: TableId, author: Author) -> bool {
+        let mut places = self.places.iter().filter_map(Weak::upgrade);
+        self.rivals(table, author).next().is_some()
+            // Or two transactions could wait for one another.
+            && !self.holds.iter().any(|it| it.0.author == author && it.1 > Instant::now())
+            && !places.any(|it| (it.table, it.author) == (table, author))
+    }
 }
 
 impl Turnstile {
@@ -62,62 +92,54 @@ impl Turnstile {
             passes.insert(table, Arc::downgrade(&first));
             first
         });
-        Pass { _counted: counted, _admitted: None }
+        Pass { _kept: counted }
     }
 
     /// Whether a connection's writes to a table should wait.
     pub fn is_closed(&self, table: TableId, author: Author) -> bool {
-        self.closed_until(table, author).is_some()
+        self.state.lock().is_closed(table, author)
     }
 
     /// Whether another connection has a hold on a table.
     pub fn is_contested(&self, table: TableId, author: Author) -> bool {
-        self.contested_until(table, author).is_some()
+        self.state.lock().rivals(table, author).next().is_some()
     }
 
-    fn contested_until(&self, table: TableId, author: Author) -> Option<Instant> {
-        let holds = &mut self.state.lock().holds;
-        holds.retain(|it| it.1 > Instant::now());
-        let is_rival = |it: &Hold| it.author != author && it.tables.contains(&table);
-        holds.iter().filter(|it| is_rival(&it.0)).map(|it| it.1).max()
-    }
-
-    fn closed_until(&self, table: TableId, author: Author) -> Option<Instant> {
-        let (end, state) = (self.contested_until(table, author)?, self.state.lock());
-        // Or two transactions could wait for one another.
-        let holds_any = state.holds.iter().any(|it| it.0.author == author);
-        let has_waited =
-            state.admitted.iter().filter_map(Weak::upgrade).any(|it| *it == (table, author));
-        (!holds_any && !has_waited).then_some(end)
-    }
-
-    /// Waits until a connection's writes need not. The next hold waits for the pass, so that holds cannot starve a writer.
+    /// Waits until a connection's writes need not. That lasts for as long as it keeps the pass.
     pub async fn until_open(&self, table: TableId, author: Author) -> Pass {
-        self.until(|| self.closed_until(table, author)).await;
-        let (pass, own) = (self.enter(table), Arc::new((table, author)));
-        let admitted = &mut self.state.lock().admitted;
-        admitted.retain(|it| it.strong_count() > 0);
-        admitted.push(Arc::downgrade(&own));
-        Pass { _admitted: Some(own), ..pass }
+        let (place, is_closed) = {
+            let state = &mut *self.state.lock();
+            let (place, is_closed) =
+                (Arc::new(state.last_place(table, author)), state.is_closed(table, author));
+            state.places.retain(|it| it.strong_count() > 0);
+            state.places.push(Arc::downgrade(&place));
+            (place, is_closed)
+        };
+        if is_closed {
+            self.until_first(&place).await;
+        }
+        Pass { _kept: place }
     }
 
-    /// Waits until no other connection holds a table. If this one holds any, that may take for ever.
+    /// Waits for the end of the holds that other connections now have on a table. If this one holds any, that may take for ever.
     pub async fn until_uncontested(&self, table: TableId, author: Author) {
-        self.until(|| self.contested_until(table, author)).await;
+        let place = self.state.lock().last_place(table, author);
+        self.until_first(&place).await;
     }
 
-    async fn until(&self, end: impl Fn() -> Option<Instant>) {
+    async fn until_first(&self, place: &Place) {
         loop {
             let released = self.released.notified();
-            let Some(end) = end() else { return };
+            let Some(end) = self.state.lock().ahead_of(place).map(|it| it.1).max() else { return };
             let _ = tokio::time::timeout_at(end, released).await;
         }
     }
 
     /// Begins, renews or ends a hold. A new one waits a while for the writes that are under way.
     pub async fn hold(&self, hold: Hold) {
-        let under_way: Vec<_> = {
-            let State { holds, passes, .. } = &mut *self.state.lock();
+        let under_way: Vec<Weak<dyn Send + Sync>> = {
+            let state = &mut *self.state.lock();
+            let holds = &mut state.holds;
             let is_new = holds.iter().all(|it| it.0.id != hold.id);
             holds.retain(|it| it.0.id != hold.id && it.1 > Instant::now());
             if hold.tables.is_empty() {
@@ -125,7 +147,20 @@ impl Turnstile {
             }
             let draining = if is_new { DRAIN_PATIENCE } else { Duration::ZERO };
             holds.push((hold.clone(), Instant::now() + draining + HOLD_LASTS));
-            hold.tables.iter().filter(|_| is_new).filter_map(|it| passes.get(it).cloned()).collect()
+            if !is_new {
+                return;
+            }
+            let goes_first = |it: &Arc<Place>| {
+                hold.tables.contains(&it.table)
+                    && it.author != hold.author
+                    && state.ahead_of(it).all(|ahead| ahead.0.author != hold.author)
+            };
+            let queued = state.places.iter().filter_map(Weak::upgrade).filter(goes_first);
+            let passes = hold.tables.iter().filter_map(|it| state.passes.get(it));
+            passes
+                .map(|it| it.clone() as _)
+                .chain(queued.map(|it| Arc::downgrade(&it) as _))
+                .collect()
         };
         let began = Instant::now();
         while under_way.iter().any(|it| it.strong_count() > 0) && began.elapsed() < DRAIN_PATIENCE {

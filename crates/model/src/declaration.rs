@@ -233,6 +233,11 @@ impl TableDefinition {
         if self.time_window.or(self.retention).or(self.max_ahead).is_some() {
             return Err(needs_a_time());
         }
+        let is_own = |name: &str| name == ROW || name == WRITER && self.primary_key.is_empty();
+        if let Some(Column { name, .. }) = self.columns.iter().find(|it| is_own(&it.name)) {
+            let message = format!("a column called \"{name}\" is not supported in this table");
+            return Err(ErrorKind::Unsupported.error(message).with_hint("Give it another name."));
+        }
         self.declaration.kind = TableKind::Keyed;
         if self.primary_key.is_empty() {
             self.declaration.kind = TableKind::Keyless;

@@ -13,6 +13,7 @@ mod message;
 mod modification;
 mod parameters;
 mod replacements;
+mod rerun;
 mod rights;
 mod setting_functions;
 mod transaction;
@@ -34,6 +35,7 @@ use futures::{StreamExt, TryStreamExt};
 use parameters::coerce;
 use parking_lot::Mutex;
 use replacements::Replacements;
+pub use rerun::Rerun;
 use rights::Access;
 use transaction::Transaction;
 pub use transaction::TransactionStatus;
@@ -396,7 +398,7 @@ impl Session {
             }
             // Some drivers lose their place in the protocol if a COPY fails only when it is executed.
             Command::CopyIn(target, ..) => {
-                self.check_writable()?;
+                self.check_may_change(&target.table)?;
                 write::check_target(&self.fresh_snapshot().await?, settings, target)?;
                 (as_declared(), None)
             }
@@ -434,7 +436,9 @@ impl Session {
         if self.is_isolated() {
             Box::pin(self.isolate(statement)).await?;
         }
-        self.note_copy(&statement.0);
+        if self.note_copy(&statement.0) {
+            Box::pin(self.note_sources(statement)).await?;
+        }
         let outcome = loop {
             let outcome = match &*statement.0 {
                 Command::Query(query) => {
@@ -527,6 +531,9 @@ impl Session {
         };
         // Recording has brought the catalog up to date too.
         let outcome = match self.authorize(statement) {
+            Ok(_) if self.variables.settings.snapshot.is_none() => {
+                self.command(statement, parameters, types).await.map_err(recency::for_unpinned)
+            }
             Ok(_) => self.command(statement, parameters, types).await,
             Err(error) => Err(error),
         };
@@ -774,7 +781,7 @@ impl Session {
     }
 
     async fn load(&self, table: &TableName, statement: Option<&Statement>) -> Result<Load> {
-        self.check_writable()?;
+        self.check_may_change(table)?;
         self.load_in_turn(table, Privilege::Insert)
             .await?
             .dating_in(self, statement)
@@ -812,6 +819,12 @@ impl Session {
         let snapshot = self.engine.cluster().snapshot_to_write().await?;
         let changes = [self.variables.settings.uncommitted.clone(), shown].concat();
         Ok(Load::begin(self, snapshot, table, changes)?.unrecorded())
+    }
+
+    /// This node's copy of the catalog, as the transaction sees it.
+    fn latest_known(&self) -> Snapshot {
+        let catalog = self.engine.cluster().catalog();
+        self.variables.settings.view(Snapshot { stamp: catalog.changed, catalog })
     }
 
     /// A fresh snapshot, as the transaction sees it.
@@ -898,6 +911,20 @@ impl Session {
                 .with_hint("End it, and check default_transaction_read_only."));
         }
         Ok(())
+    }
+
+    /// The same for a table's rows. A read-only transaction may change those of a temporary one.
+    fn check_may_change(&self, table: &TableName) -> Result<()> {
+        self.check_writable().or_else(|error| {
+            let is_temporary = self
+                .find_as(&self.latest_known(), table, None)
+                .is_ok_and(|it| it.table.schema() == trefoil_model::TEMPORARY);
+            if is_temporary && self.variables.settings.snapshot.is_none() {
+                Ok(())
+            } else {
+                Err(error)
+            }
+        })
     }
 
     async fn set(&mut self, name: &str, value: &str, local: bool) -> Result<()> {

@@ -42,7 +42,7 @@ impl Session {
         statement: &Modification,
         parameters: Vec<ScalarValue>,
     ) -> Result<Outcome> {
-        self.check_writable()?;
+        self.check_may_change(&statement.table)?;
         let is_update = !statement.assignments.is_empty();
         let (mut settings, before) =
             Box::pin(self.settings_to_modify(statement, &parameters)).await?;

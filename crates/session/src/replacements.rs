@@ -4,15 +4,16 @@
 //! Here they are [held back](super::holding) only for a while, and the commit fails if one got through. A drop or a renaming
 //! that puts nothing in its place needs no such care: the outcome is that of the writes having come first.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use trefoil_catalog::{Catalog, Redefinition};
-use trefoil_cluster::Cluster;
 use trefoil_cluster::turnstile::HOLD_LASTS;
-use trefoil_model::{Author, ColumnEdit, Edit, Result, Stamp, TableId};
-use trefoil_sql::statement::Command;
+use trefoil_cluster::{Cluster, Snapshot};
+use trefoil_model::{Author, ColumnEdit, Edit, Result, Stamp, TableId, cut_name};
+use trefoil_sql::lexer::{Lexer, Token};
+use trefoil_sql::statement::{Command, Definition, Statement};
 
 use super::Session;
 use super::holding::Holding;
@@ -28,6 +29,8 @@ pub(super) struct Replacements {
     since: BTreeMap<TableId, Stamp>,
     /// Whether the transaction has written rows that may come from a table.
     has_copied: bool,
+    /// A stamp from before its first statement that may have copied a table, or just one of its columns.
+    copied: BTreeMap<(TableId, Option<usize>), Stamp>,
     /// Whether its client may have been told of a change before the commit.
     pub is_interactive: bool,
     holding: Holding,
@@ -54,23 +57,25 @@ impl Replacements {
         }
         let now = Stamp(before.changed.0 + 1);
         let after = before.with_uncommitted(changes, now);
-        let is_replaced = |id: &TableId| {
-            let entry = before.tables.get(id).filter(|it| it.table.query().is_none())?;
+        let replaced = |(&id, &since): (&TableId, &Stamp)| {
+            let since = |column| self.copied.get(&(id, column)).map_or(since, |it| since.min(*it));
+            let entry = before.tables.get(&id).filter(|it| it.table.query().is_none())?;
             let heir = after.table_at(entry.name_at(now)?, now);
-            if heir.is_some_and(|it| it.id != *id) {
-                return Some(true);
+            if heir.is_some_and(|it| it.id != id) {
+                return Some((id, since(None)));
             }
-            let Some(kept) = after.tables.get(id).filter(|it| it.dropped.is_none()) else {
-                return Some(self.has_copied);
+            let Some(kept) = after.tables.get(&id).filter(|it| it.dropped.is_none()) else {
+                return self.has_copied.then(|| (id, since(None)));
             };
-            let mut columns = entry.table.declared().into_iter();
-            Some(columns.any(|(at, column)| match kept.table.declared_named(&column.name) {
-                Ok(heir) => heir != at,
-                Err(_) => self.has_copied && kept.table.hides(at),
-            }))
+            let columns = entry.table.declared().into_iter();
+            let lost =
+                columns.filter(|(at, column)| match kept.table.declared_named(&column.name) {
+                    Ok(heir) => heir != *at,
+                    Err(_) => self.has_copied && kept.table.hides(*at),
+                });
+            lost.map(|it| (id, since(Some(it.0)))).min()
         };
-        let replaced = self.since.iter().filter(|it| is_replaced(it.0) == Some(true));
-        replaced.map(|(&id, &since)| (id, since)).collect()
+        self.since.iter().filter_map(replaced).collect()
     }
 }
 
@@ -85,9 +90,57 @@ fn may_replace(change: &Redefinition) -> bool {
     }
 }
 
+/// The tables that a query may read, also through views, and the columns.
+fn named_in(
+    query: &str,
+    Snapshot { stamp, catalog }: &Snapshot,
+) -> BTreeSet<(TableId, Option<usize>)> {
+    let names = BTreeSet::from_iter(Lexer::new(query).names().map(|it| cut_name(&it).to_owned()));
+    let has_all = names.contains("table") || has_star(query);
+    let mut next = Vec::from_iter(
+        catalog.tables_at(*stamp).filter(|it| names.contains(cut_name(it.table.own_name()))),
+    );
+    let mut found = BTreeSet::new();
+    for entry in &next {
+        let named = entry
+            .table
+            .declared()
+            .into_iter()
+            .filter(|it| has_all || names.contains(cut_name(&it.1.name)));
+        found.extend(named.map(|it| (entry.id, Some(it.0))));
+    }
+    while let Some(entry) = next.pop() {
+        let is_new = found.insert((entry.id, None));
+        for source in entry.table.view().filter(|_| is_new).into_iter().flat_map(|it| &it.sources) {
+            if let Some(read) = catalog.table_at(&source.table, *stamp) {
+                found.extend(source.used.iter().map(|&at| (read.id, Some(at))));
+                next.push(read);
+            }
+        }
+    }
+    found
+}
+
+/// Whether a query has a `*` that stands for columns.
+fn has_star(query: &str) -> bool {
+    let mut lexer = Lexer::new(query);
+    loop {
+        if lexer.any_of(&["select", "distinct", "all"]).is_some()
+            || lexer.symbol(b',')
+            || lexer.symbol(b'.')
+        {
+            if lexer.symbol(b'*') {
+                return true;
+            }
+        } else if !lexer.next().is_ok_and(|it| it != Token::End) {
+            return false;
+        }
+    }
+}
+
 impl Session {
-    /// Takes note of a statement that may write rows which were read from a table.
-    pub(super) fn note_copy(&mut self, command: &Command) {
+    /// Takes note of a statement that may write rows which were read from a table. Says whether it may read them itself.
+    pub(super) fn note_copy(&mut self, command: &Command) -> bool {
         let may_copy = match command {
             Command::InsertQuery(..) => true,
             // The client may have fetched them.
@@ -98,9 +151,41 @@ impl Session {
             Command::Define(it) => it.query().is_some(),
             _ => false,
         };
-        if may_copy && self.defers() {
-            self.current().replacements.has_copied = true;
+        if !may_copy || !self.defers() {
+            return false;
         }
+        self.current().replacements.has_copied = true;
+        match command {
+            Command::Define(it) => !matches!(**it, Definition::CreateView { .. }),
+            _ => matches!(command, Command::InsertQuery(..) | Command::Modify(_)),
+        }
+    }
+
+    /// Notes what such a statement names. Its writers are not held back, since most copies replace nothing.
+    pub(super) async fn note_sources(&mut self, statement: &Statement) -> Result<()> {
+        let (query, only_updates) = match &*statement.0 {
+            Command::Modify(it) => (Some(&it.rows), !it.reads_more()),
+            Command::InsertQuery(_, query) => (Some(query), false),
+            Command::Define(it) => (it.query(), false),
+            _ => (None, false),
+        };
+        let Some(query) = query else { return Ok(()) };
+        let sources = |snapshot: &Snapshot| {
+            let mut sources = named_in(&query.text, snapshot);
+            sources.retain(|it| it.1.is_some() || !only_updates);
+            sources
+        };
+        let known = sources(&self.latest_known());
+        // This node may not have heard of a new table.
+        if known.is_empty()
+            || known.iter().any(|it| !self.current().replacements.copied.contains_key(it))
+        {
+            let snapshot = self.fresh_snapshot().await?;
+            let stamp = self.guard().map_or(snapshot.stamp, |it| it.read_at);
+            let copied = &mut self.current().replacements.copied;
+            sources(&snapshot).into_iter().for_each(|it| _ = copied.entry(it).or_insert(stamp));
+        }
+        Ok(())
     }
 
     /// Holds back others' writes to the tables of changes that will wait for their commit.

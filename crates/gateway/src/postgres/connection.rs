@@ -253,7 +253,22 @@ impl<'a> Connection<'a> {
         let starting = Box::pin(self.start(statement, &parameters, Some(&prepared)));
         let answer = supervise(starting, time_out).await?.expect("it is a query");
         let cursor = Cursor::new(answer, schema, self.session.zone())?;
-        self.portals.get(name)?.stage = Stage::Reading(cursor);
+        let rerun = self.session.keep_for_rerun(&parameters, &prepared.signature.parameters)?;
+        let portal = self.portals.get(name)?;
+        (portal.stage, portal.rerun) = (Stage::Reading(cursor), Some(rerun.into()));
+        Ok(())
+    }
+
+    /// Starts such a query again if `TimeZone` has changed before its portal is first read.
+    pub async fn follow_zone(&mut self, name: &str) -> Result<()> {
+        let portal = self.portals.get(name)?;
+        if let Some(rerun) = portal.rerun.take()
+            && let Some(query) = portal.prepared.statement.as_ref().and_then(Statement::query)
+            && let Some(schema) = &portal.prepared.signature.schema
+            && let Some(answer) = Box::pin(self.session.rerun(query, *rerun)).await?
+        {
+            portal.stage = Stage::Reading(Cursor::new(answer, schema, self.session.zone())?);
+        }
         Ok(())
     }
 
@@ -313,6 +328,7 @@ impl<'a> Connection<'a> {
     }
 
     async fn execute(&mut self, name: &str, limit: Option<usize>) -> Result<()> {
+        self.follow_zone(name).await?;
         let portal = self.portals.get(name)?;
         let (prepared, formats) = (portal.prepared.clone(), portal.formats.clone());
         if prepared.statement.is_none() && matches!(portal.stage, Stage::Bound(_)) {

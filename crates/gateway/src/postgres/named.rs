@@ -120,6 +120,7 @@ impl Connection<'_> {
         formats: Option<&Formats>,
     ) -> Result<()> {
         self.session.check_fetch().await?;
+        self.follow_zone(name).await?;
         let portal = self.portals.get(name)?;
         if let Stage::Reading(cursor) = &mut portal.stage {
             cursor.show_in(self.session.zone())?;

@@ -233,6 +233,8 @@ pub(super) struct Portal {
     pub prepared: Arc<Prepared>,
     pub formats: Formats,
     pub stage: Stage,
+    /// From when its query is begun until it is first read.
+    pub rerun: Option<Box<trefoil_session::Rerun>>,
     /// Whether it is a cursor that was declared to outlive its transaction.
     pub hold: bool,
     /// Its [number](Session::cursors_declared) if it was declared, and otherwise 0.
@@ -279,7 +281,15 @@ impl Portal {
         let bytes = bind.parameters.iter().flatten().map(|bytes| bytes.len()).sum();
         let values = off_the_reactor(bytes, || (0..given).map(decode).collect::<Result<_>>())?;
         let (formats, stage) = (bind.result_formats, Stage::Bound(values));
-        Ok(Self { prepared, formats, stage, hold: false, number: 0, created: inventory::now() })
+        Ok(Self {
+            prepared,
+            formats,
+            stage,
+            rerun: None,
+            hold: false,
+            number: 0,
+            created: inventory::now(),
+        })
     }
 
     /// The portal of a query that `DECLARE` has started.
@@ -298,6 +308,7 @@ impl Portal {
             prepared,
             formats,
             stage,
+            rerun: None,
             hold: declaration.hold,
             number,
             created: inventory::now(),

@@ -71,7 +71,7 @@ pub(crate) struct Unwritten {
 pub(crate) fn was_written_meanwhile() -> Error {
     ErrorKind::Conflict
         .error("others may have written meanwhile to a table or a column that is being replaced")
-        .with_hint("No definition has changed. Stop those writers, and run the transaction again.")
+        .with_hint("No definition has changed. Stop those writers, or rename the table before you copy it, and run the transaction again.")
 }
 
 /// A request for consecutive stamps: first some to read at, and then those for writes.

@@ -12,7 +12,7 @@ const MAX_OWN_KEYS: usize = 100_000;
 
 /// A transaction's snapshot, and the keys that it has written since.
 pub(crate) struct Guard {
-    pub(super) read_at: Stamp,
+    pub read_at: Stamp,
     /// Each with a stamp from the end of its last write.
     own_keys: Mutex<foldhash::HashMap<(TableId, u64), Stamp>>,
 }

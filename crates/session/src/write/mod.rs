@@ -329,7 +329,8 @@ impl Load {
             && let Some(turn) = self.next_turn()
         {
             self.pass = None;
-            self.pass = Some((turn.await, began));
+            let _turn = turn.await;
+            self.pass = Some((self.cluster.turnstile().enter(self.id), began));
             self.refresh().await?;
         }
         Ok(())

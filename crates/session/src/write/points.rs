@@ -10,8 +10,8 @@ use std::hash::BuildHasher;
 use foldhash::HashMap;
 use trefoil_cluster::{Snapshot, find_table, recency};
 use trefoil_model::{
-    Assignment, Collisions, Error, ErrorKind, MAX_PART_BYTES, OnConflict, Privilege, Result,
-    Rounded, Rows, Table, TableKind,
+    Assignment, Collisions, Error, ErrorKind, MAX_PART_BYTES, NAME_BYTES, OnConflict, Privilege,
+    Result, Rounded, Rows, Table, TableKind,
 };
 use trefoil_resources::Budget;
 use trefoil_sql::literal::excerpt;
@@ -47,6 +47,8 @@ struct Origin {
     nanoseconds: i16,
     /// Tells its tags that name value columns from those of other lines. It is 0 if it has none.
     loose_tags: i16,
+    /// Whether one of its names was cut to a table's or a column's, as another name may be too.
+    has_cut_name: bool,
     is_refused: bool,
 }
 
@@ -61,6 +63,8 @@ struct Target {
     rows: RowsBuilder,
     /// The column of each tag and field of the line before, which the next most likely repeats.
     columns: Vec<usize>,
+    /// The name by which the request has given each column.
+    names: Vec<Option<String>>,
     /// Which columns the current line has filled.
     filled: Vec<bool>,
     /// One for each of `rows`.
@@ -89,12 +93,12 @@ impl Session {
     /// An error is about the request as a whole, and good points may then be unsaved.
     pub async fn write_points(&mut self, text: &[u8], precision: Precision) -> Result<Refusals> {
         self.check_writable()?;
-        let (mut growth, mut readings, mut pass) = (Growth::new(self), 0, None);
+        let (mut growth, mut readings, mut passes) = (Growth::new(self), 0, Vec::new());
         let (targets, mut refusals, mut memory) = loop {
             let read = self.read_points(text, precision, &mut growth).await?;
             if let Some(turn) = read.0.iter().find_map(|target| target.load.next_turn()) {
-                drop((read, pass.take()));
-                pass = Some(turn.await);
+                drop(read);
+                passes.push(turn.await);
                 growth = Growth::new(self);
                 continue;
             }
@@ -108,6 +112,9 @@ impl Session {
 
         // Each load carries on the count of the one before, so that a failure reports all that was saved.
         for mut target in targets {
+            let cut = Vec::from_iter(
+                target.origins.iter().filter(|it| it.has_cut_name).map(|it| it.line as usize),
+            );
             let rows = off_the_reactor(text.len() / 8, || target.take(&mut refusals))?;
             let mut load = target.load;
             // A null leaves its column as it is, so that column may be dropped meanwhile.
@@ -127,6 +134,9 @@ impl Session {
             refusals.refused += count - first.len();
             for line in first.into_iter().map(|line| line as usize) {
                 let error = || match load.collision() {
+                    it if it.kind == ErrorKind::BadData && cut.contains(&line) => {
+                        shares_a_name("another field's")
+                    }
                     it if it.kind == ErrorKind::BadData && !target.loose_tags.is_empty() => {
                         would_replace("a stored row")
                     }
@@ -225,6 +235,7 @@ impl Request<'_> {
                         if matches!(
                             error.kind,
                             ErrorKind::UndefinedTable
+                                | ErrorKind::BadData
                                 | ErrorKind::Unsupported
                                 | ErrorKind::WrongObjectType
                                 | ErrorKind::Forbidden
@@ -278,6 +289,9 @@ impl Request<'_> {
                 let message = format!("table \"{name}\" has no key, which a point needs");
                 return Err(ErrorKind::Unsupported.error(message).with_hint("Use INSERT or COPY."));
             }
+            if self.targets.iter().any(|it| it.load.id == target.load.id) {
+                return Err(shares_a_name("another line's"));
+            }
             self.targets.push(target);
         }
         Ok(known.unwrap_or(self.targets.len() - 1))
@@ -299,6 +313,7 @@ impl Target {
             load,
             rows,
             columns: Vec::new(),
+            names: vec![None; all.len()],
             filled,
             origins: Vec::new(),
             loose_tags: HashMap::default(),
@@ -325,8 +340,18 @@ impl Target {
         let (line, is_refused) = (line as u32, outcome.is_err());
         let loose_tags =
             if is_refused || self.is_ordinary() { 0 } else { self.number_loose_tags(point) };
-        self.origins.push(Origin { line, nanoseconds, loose_tags, is_refused });
+        let has_cut_name = !is_refused
+            && self
+                .is_any_cut(point.pairs.iter().map(|it| &*it.0).zip(self.columns.iter().copied()));
+        self.origins.push(Origin { line, nanoseconds, loose_tags, has_cut_name, is_refused });
         outcome
+    }
+
+    /// Whether the measurement is longer than its table's name, or one of these than its column's.
+    fn is_any_cut<'a>(&self, mut names: impl Iterator<Item = (&'a str, usize)>) -> bool {
+        let table = &self.load.table;
+        self.measurement.len() > table.name.len()
+            || names.any(|(name, at)| name.len() > table.columns[at].name.len())
     }
 
     fn is_ordinary(&self) -> bool {
@@ -351,7 +376,8 @@ impl Target {
     fn take(&mut self, refusals: &mut Refusals) -> Result<Rows> {
         let (mut rows, mut origins) = (self.rows.take(), std::mem::take(&mut self.origins));
         // Such a row may be another reading than the one that has its key, and so must change nothing of that.
-        let is_doubtful = |it: &Origin| (it.nanoseconds, it.loose_tags) != (0, 0);
+        let is_doubtful =
+            |it: &Origin| (it.nanoseconds, it.loose_tags) != (0, 0) || it.has_cut_name;
         if origins.iter().any(is_doubtful) {
             let numbers = origins.iter().map(|it| if is_doubtful(it) { it.line } else { 0 });
             rows.rounded = Rounded { numbers: numbers.collect(), skips_collisions: true };
@@ -398,6 +424,11 @@ impl Target {
             if self.filled[*column] {
                 return Err(in_column(ErrorKind::BadData.error("the line gives it twice"), name));
             }
+            if name.len() + char::MAX.len_utf8() > NAME_BYTES
+                && *self.names[*column].get_or_insert_with(|| name.to_string()) != *name
+            {
+                return Err(shares_a_name("another line's"));
+            }
             self.rows.push(*column, value.as_field())?;
             self.filled[*column] = true;
         }
@@ -440,6 +471,14 @@ fn would_replace(other: &str) -> Error {
     ErrorKind::BadData
         .error(format!("it would replace {other}, since a tag is not in the table's key"))
         .with_hint("Make a table whose key has every tag, or send that one as a field.")
+}
+
+fn shares_a_name(whose: &str) -> Error {
+    ErrorKind::BadData
+        .error(format!(
+            "it could replace {whose} value, since only {NAME_BYTES} bytes of a name count"
+        ))
+        .with_hint("Send shorter names.")
 }
 
 fn at_line(error: Error, line: usize) -> Error {

@@ -1,0 +1,53 @@
+//! Begins a query again in another time zone. PostgreSQL takes a portal's snapshot when it is bound, and computes its rows when it is run.
+
+use std::borrow::Cow;
+
+use arrow::datatypes::DataType;
+use datafusion::common::ScalarValue;
+use trefoil_cluster::{Answer, Settings};
+use trefoil_model::Result;
+use trefoil_sql::Query;
+use trefoil_sql::lexer::{Lexer, Token};
+
+use super::parameters::coerce;
+use super::{Session, setting_functions};
+
+/// How a query was begun.
+pub struct Rerun {
+    settings: Settings,
+    parameters: Vec<ScalarValue>,
+}
+
+impl Session {
+    /// For the query that has just been begun, with these parameters.
+    pub fn keep_for_rerun(&self, parameters: &[ScalarValue], types: &[DataType]) -> Result<Rerun> {
+        let mut settings =
+            self.at_held_snapshot(Cow::Borrowed(&self.variables.settings)).into_owned();
+        let read = self.engine.cluster().catalog().snapshot_id(settings.recency.last_read());
+        settings.snapshot.get_or_insert(read);
+        Ok(Rerun { parameters: coerce(parameters, types, &settings)?, settings })
+    }
+
+    /// That query's answer in the connection's zone, if that has changed, and the query still means the same.
+    pub async fn rerun(&self, query: &Query, first: Rerun) -> Result<Option<Answer>> {
+        let (Rerun { mut settings, parameters }, now) = (first, &self.variables.settings);
+        if settings.time_zone == now.time_zone || may_have_a_literal_time(query) {
+            return Ok(None);
+        }
+        self.check_fetch().await?;
+        (settings.time_zone, settings.variables) = (now.time_zone.clone(), now.variables.clone());
+        settings.clear_by(&self.engine.cluster().catalog());
+        let answered = setting_functions::answer(query, &self.variables, Some(&parameters))?;
+        self.engine.run_coded(&answered.query, parameters, &settings).await.map(Some)
+    }
+}
+
+fn may_have_a_literal_time(query: &Query) -> bool {
+    let may_be_one = |text: &str| {
+        text.bytes().filter(u8::is_ascii_digit).count() > 2
+            || ["today", "tomorrow", "yesterday"].iter().any(|it| text.to_lowercase().contains(it))
+    };
+    let mut lexer = Lexer::new(&query.text);
+    let mut tokens = std::iter::from_fn(|| lexer.next().ok().filter(|it| *it != Token::End));
+    tokens.any(|it| matches!(it, Token::Text(text) if may_be_one(&text)))
+}

@@ -1,0 +1,40 @@
+"""Open bugs of names and definitions. docs/known-issues.md describes each."""
+
+from psycopg import errors
+
+from test_collectors import send
+from test_known_issues_disks import StillBroken, known_issue
+
+
+@known_issue("a column does not remember the name that was cut to its own")
+def test_a_field_of_63_bytes_replaces_no_value_of_a_longer_one(shared_cluster):
+    node, name = shared_cluster.node(1), "x" * 63
+    assert send(node, f"cut {name}=1 60")[0] == 204
+    statuses = [send(node, f"cut {field} 61")[0] for field in (f"{name}b=2", f"{name}=3")]
+    if statuses == [204, 204] and not any(2 in row for row in node.sql("TABLE cut")):
+        raise StillBroken("the longer field's value is gone")
+
+
+@known_issue("a transaction reserves its columns at once, and may have written to them")
+def test_columns_that_were_rolled_back_leave_their_room(shared_cluster):
+    add = "ALTER TABLE widened " + ", ".join(f"ADD sensor{at} float8" for at in range(130))
+    with shared_cluster.connect() as connection:
+        connection.execute("CREATE TABLE widened (k int PRIMARY KEY)")
+        connection.execute(f"BEGIN; {add}; ROLLBACK")
+        try:
+            connection.execute(add)
+        except errors.DatabaseError as error:
+            assert "256" in str(error)
+            raise StillBroken(error) from error
+
+
+@known_issue("only a refresh outside a transaction is tried again")
+def test_a_transactions_refresh_commits_although_another_has_ended_first(shared_cluster):
+    shared_cluster.sql("CREATE MATERIALIZED VIEW refreshed AS SELECT 1 AS n")
+    with shared_cluster.connect() as connection:
+        connection.execute("BEGIN; REFRESH MATERIALIZED VIEW refreshed")
+        shared_cluster.sql("REFRESH MATERIALIZED VIEW refreshed")
+        try:
+            connection.execute("COMMIT")
+        except errors.SerializationFailure as error:
+            raise StillBroken(error) from error
