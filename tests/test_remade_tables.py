@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from test_final_buckets import LATE, QUERY, READINGS, create, refreshed, rows, run
+from test_final_buckets import LATE, QUERY, READINGS, create, expire, refreshed, rows, run
 
 RAW = QUERY.format("'1 day', time")
 SWAP = ["DROP TABLE r CASCADE", "ALTER TABLE r2 RENAME TO r", "RESTORE TABLE daily"]
@@ -68,6 +68,28 @@ def test_a_deletion_shows_although_it_comes_while_the_new_table_is_being_compare
         db.execute("DELETE FROM r WHERE turbine = 'T2'")
         restoring.result()
     assert rows(db) == refreshed(db) == rows(db, RAW)
+
+
+def test_buckets_in_the_aggregates_own_trash_are_compared_too(db):
+    before = create(db, options=", time_window = '1 day'")
+    expire(db, "daily")
+    copy(db)
+    run(db, *SWAP)
+    assert rows(db) == before
+    db.execute(LATE)
+    assert rows(db) == rows(db, RAW)
+
+
+def test_a_window_with_many_groups_is_compared_in_little_memory(up):
+    with up(1, query_memory="32MiB").connect() as db:
+        series = "generate_series(0, 143) m, generate_series(1, 5000) t"
+        run(db, READINGS, f"INSERT INTO r SELECT timestamptz '2026-01-01 00:00Z' + m * interval '10 min', 'T' || t, m FROM {series}")
+        db.execute(f"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS {RAW.replace('1 day', '10 min')}")
+        db.execute("CALL refresh_continuous_aggregate('daily', NULL, NULL)")
+        copy(db, condition="turbine <> 'T999' OR kw <> 6")
+        run(db, *SWAP)
+        finals = "SELECT range_start::text, range_end::text FROM system.continuous_aggregates WHERE state = 'final'"
+        assert rows(db, finals) == [("2026-01-01 01:00:00+00", "2026-01-01 01:10:00+00")]
 
 
 @pytest.mark.xfail(strict=True, raises=psycopg.errors.NotNullViolation, reason="it stores that key as a tag")

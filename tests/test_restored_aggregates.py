@@ -189,3 +189,29 @@ def test_an_aggregate_from_a_backup_finds_its_columns_by_their_last_names(db, to
     tool("restore", "--table", "daily")
     db.execute(f"INSERT INTO r (time, turbine, {power}) VALUES (now(), 'T1', 100)")
     assert rows(db, "SELECT total FROM daily") == [(1,), (100,)]
+
+
+def test_an_aggregate_from_a_backup_knows_a_copy_of_a_copy_of_its_table(db, node, tool, tmp_path):
+    create(db)
+    trefoil("backup", tmp_path / "older", "--url", node.url)
+    for _ in range(2):
+        tool("backup")
+        db.execute("DROP TABLE r CASCADE")
+        tool("restore")
+    run(db, "UPDATE r SET kw = 0", "DROP MATERIALIZED VIEW daily")
+    trefoil("restore", tmp_path / "older", "--url", node.url, "--table", "daily")
+    assert_live(db)
+
+
+@pytest.mark.parametrize("early", [[], ["RESTORE TABLE daily", "PURGE TRASH"]], ids=["table", "aggregate"])
+def test_final_buckets_keep_the_rows_that_came_after_their_tables_backup(db, tool, early):
+    create(db)
+    tool("backup")
+    db.execute(LATE)
+    before = refreshed(db)
+    expire(db)
+    run(db, "DROP TABLE r CASCADE", *early)
+    tool("restore", "--table", "r")
+    if not early:
+        db.execute("RESTORE TABLE daily")
+    assert rows(db) == refreshed(db) == before

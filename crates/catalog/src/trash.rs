@@ -127,6 +127,13 @@ impl Catalog {
     }
 
     pub(crate) fn purge(&mut self, key: &TrashKey) {
+        let goes = |it: &Arc<TableEntry>| it.dropped == Some(key.trashed) && !it.is_purged();
+        if self.has_format_17()
+            && key.window.is_none()
+            && self.tables.get(&key.table).is_some_and(goes)
+        {
+            self.give_up_expired_of(key.table);
+        }
         let Some(entry) = self.tables.get_mut(&key.table).map(Arc::make_mut) else { return };
         let trash = &mut entry.trash;
         match key.window {

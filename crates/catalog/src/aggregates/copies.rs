@@ -19,6 +19,8 @@ pub struct Original {
     table: Identity,
     /// The same, unless that was itself restored from a backup.
     first: Identity,
+    /// The time of the backup that was taken of that one, if it is another.
+    parted: Option<i64>,
     /// Windows that were opened after the backup have higher ids.
     last_id: u64,
 }
@@ -53,7 +55,8 @@ impl Catalog {
         let raw = self.tables.get(&id)?;
         let first =
             raw.lineage.restored.and_then(|it| it.original).map_or(raw.identity(), |it| it.first);
-        Some(Original { table: raw.identity(), first, last_id: self.last_id })
+        let parted = raw.lineage.restored.and_then(|it| it.original?.parted.or(Some(it.time)));
+        Some(Original { table: raw.identity(), first, parted, last_id: self.last_id })
     }
 
     /// The same for an aggregate in a backup that 0.2.0 took of this cluster, as far as that can still be told.
@@ -66,7 +69,7 @@ impl Catalog {
             true => self.last_id,
             false => self.tables.values().rfind(|it| is_earlier(it.created))?.id.0,
         };
-        Some(Original { table: raw.identity(), first: raw.identity(), last_id })
+        Some(Original { table: raw.identity(), first: raw.identity(), parted: None, last_id })
     }
 
     pub(crate) fn note_originals(&mut self, request: u64, time: i64, all: &[Option<Original>]) {
@@ -78,7 +81,8 @@ impl Catalog {
     }
 
     /// The times at which an aggregate's raw table has the windows of a `former` one, or the same of a third. An
-    /// aggregate that was restored alone is its own former table. Buckets that began after the backup are left out.
+    /// aggregate that was restored alone is its own former table. Buckets that began after the backup are left out,
+    /// and so are those that had become final by expiry.
     pub(super) fn copied_times(
         &self,
         aggregate: &Continuous,
@@ -87,6 +91,7 @@ impl Catalog {
     ) -> TimeSet {
         let is_last = aggregate.source.is_none_or(|it| it == former);
         let former = self.tables.get(&former);
+        let is_itself = former.is_some_and(|it| it.table.continuous().is_some());
         let theirs = former.and_then(|it| it.lineage.restored);
         let their_original = theirs.and_then(|it| it.original);
         let is_copy = |own: &Restored| match own.original.zip(former) {
@@ -97,12 +102,24 @@ impl Catalog {
             None => is_last,
         };
         let end = |it: Restored| aggregate.holdings.grid.bucket(it.time).last;
-        match (theirs.zip(their_original), raw.lineage.restored.filter(is_copy)) {
+        let as_copy_of_first = |own: Restored| {
+            let Original { first, parted, .. } = own.original?;
+            let is_theirs = first == former?.identity() || their_original?.table == first;
+            is_theirs.then_some(Restored { time: parted?, ..own })
+        };
+        let own = raw.lineage.restored;
+        let copied = match (
+            theirs.zip(their_original),
+            own.filter(is_copy).or_else(|| as_copy_of_first(own?)),
+        ) {
             (Some((theirs, original)), _) if original.table == raw.identity() => {
                 raw.windows_until(original.last_id, end(theirs))
             }
             (_, Some(own)) => raw.windows_until(own.last_id, end(own)),
             _ => TimeSet::default(),
-        }
+        };
+        copied.without(
+            &former.map(|it| it.trashed_times()).filter(|_| !is_itself).unwrap_or_default(),
+        )
     }
 }

@@ -119,8 +119,7 @@ impl Catalog {
             let Continuous { holdings, source, .. } =
                 entry.table.continuous().filter(|it| it.is_following)?;
             let raw = self.tables.get(&(*source)?)?;
-            let replaced = holdings.replaced_by(raw.id, &raw.live_times());
-            Some(replaced.without(&holdings.stored_in(&entry.trashed_times())))
+            Some(holdings.replaced_by(raw.id, &raw.live_times()))
         };
         self.has_format_17().then(found).flatten().unwrap_or_default()
     }

@@ -47,6 +47,13 @@ impl Catalog {
         Some((raw.id, raw.trash.expiries().filter(is_missed).map(|it| it.0.first).collect()))
     }
 
+    /// Must come before a table is purged whole, after which nothing tells which of its windows had expired.
+    pub(crate) fn give_up_expired_of(&mut self, raw: TableId) {
+        let Some(live) = self.tables.get(&raw).map(|it| it.live_times()) else { return };
+        let windows = |id| if id == raw { live.clone() } else { TimeSet::all() };
+        self.change_aggregates(|this, _, it| it.holdings.forget_purged(this.changed, windows));
+    }
+
     /// Runs once, as format 17 begins.
     pub(crate) fn upgrade_aggregates(&mut self, stamp: Stamp) {
         self.change_aggregates(|this, entry, aggregate| {

@@ -3,6 +3,7 @@
 //! A *job* has the catalog give it some buckets, deletes what is stored for them, and stores its query's rows a
 //! piece at a time. Each piece may have a snapshot of its own, since a write in between takes its bucket from the job.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -32,7 +33,7 @@ const PIECE_BUCKETS: i64 = 4096;
 const MANY_PIECES: i64 = 16;
 
 /// The first and the last value of a key.
-type Values<'a> = Option<(GroupKey, [&'a ScalarValue; 2])>;
+pub(super) type Values<'a> = Option<(GroupKey, [&'a ScalarValue; 2])>;
 
 /// Works on one aggregate.
 pub(crate) struct Filler {
@@ -41,8 +42,15 @@ pub(crate) struct Filler {
     pub(super) id: TableId,
 }
 
+/// What is done with the groups of each piece.
+pub(super) enum Work<'a> {
+    Store(Job),
+    /// Takes the stored rows that are among them off these counts, by the start of their bucket.
+    Compare(&'a mut BTreeMap<i64, i64>),
+}
+
 #[derive(Clone, Copy)]
-struct Job {
+pub(super) struct Job {
     number: u64,
     time: TimeRange,
 }
@@ -61,10 +69,7 @@ impl Filler {
 
     /// Stores the buckets of some time that have ended, but for those that others write or store meanwhile.
     pub async fn fill_now(&self, time: TimeRange) -> Result<()> {
-        self.revive()
-            .await
-            .map_err(crate::definitions::never_seen)
-            .map_err(recency::for_unpinned)?;
+        let revived = self.revive().await;
         // Those that another job has are left to the last, by when it has probably finished.
         for takes_over in [false, true] {
             let wanted = |aggregate: &Table, snapshot: &Snapshot| {
@@ -77,7 +82,7 @@ impl Filler {
             let outcome = self.fill(wanted, Duration::MAX, &mut TimeRange::default()).await;
             outcome.map_err(crate::definitions::never_seen).map_err(recency::for_unpinned)?;
         }
-        Ok(())
+        revived.map_err(crate::definitions::never_seen).map_err(recency::for_unpinned)
     }
 
     /// Stores the buckets that are `wanted`, in one pass over the time that is `left`. It begins no job after its `turn`.
@@ -138,19 +143,31 @@ impl Filler {
         let look = self.look_for(job).await?;
         let stale = Deletion { time: job.time, ..Deletion::default() };
         cluster.delete(cluster.count_to_delete(&look.snapshot, self.id, stale).await?).await?;
+        self.in_pieces(&mut Work::Store(job), job.time).await?;
+        cluster.change(Change::Upkeep(Upkeep::Finish(self.id, job.number))).await
+    }
 
-        let look = self.look_for(job).await?;
+    async fn look_at(&self, work: &Work<'_>) -> Result<Look> {
+        match *work {
+            Work::Store(job) => self.look_for(job).await,
+            Work::Compare(_) => self.look().await?.ok_or_else(taken_over),
+        }
+    }
+
+    /// Computes the groups of some buckets, a few at a time.
+    pub(super) async fn in_pieces(&self, work: &mut Work<'_>, time: TimeRange) -> Result<()> {
+        let look = self.look_at(work).await?;
         let key = look.key_to_cut_by();
-        let census = self.census(&look, job.time, key).await?;
+        let census = self.census(&look, time, key).await?;
         let (mut left, mut at_once) = (&census[..], 1);
         while !left.is_empty() {
             let some = left.split_off(..at_once.min(left.len())).expect("there are as many");
-            let times = TimeSet::from_iter(some.iter().map(|it| it.1)).hull().unwrap_or(job.time);
+            let times = TimeSet::from_iter(some.iter().map(|it| it.1)).hull().unwrap_or(time);
             let values = key.map(|key| (key, [&some[0].0, &some[some.len() - 1].0]));
-            let most = self.store_pieces(job, times, values).await?;
+            let most = self.pieces_of(work, times, values).await?;
             at_once = (at_once * PIECE_ROWS / most).clamp(1, 16 * at_once);
         }
-        cluster.change(Change::Upkeep(Upkeep::Finish(self.id, job.number))).await
+        Ok(())
     }
 
     /// The values of a key among the raw rows of some time, in order, each with the times of its rows. Without a key, there is one for all.
@@ -178,16 +195,21 @@ impl Filler {
         Ok(rows_of(answer).await?.into_iter().filter_map(value).collect())
     }
 
-    /// Stores the groups of the raw rows of some time, and returns how many the largest piece had, or 1.
-    async fn store_pieces(&self, job: Job, time: TimeRange, values: Values<'_>) -> Result<usize> {
-        let grid = self.look_for(job).await?.grid().clone();
+    /// Works on the groups of the raw rows of some time, and returns how many the largest piece had, or 1.
+    async fn pieces_of(
+        &self,
+        work: &mut Work<'_>,
+        time: TimeRange,
+        values: Values<'_>,
+    ) -> Result<usize> {
+        let grid = self.look_at(work).await?.grid().clone();
         let (mut left, mut most) = (vec![time], 1);
         while let Some(mut time) = left.pop() {
             let mut length =
                 (grid.bucket(time.first).length() as i64).saturating_mul(PIECE_BUCKETS);
             let mut is_piece = true;
             if (time.last - time.first) / MANY_PIECES > length {
-                let Some((rows, hull)) = self.count(job, time, values).await? else { continue };
+                let Some((rows, hull)) = self.count(work, time, values).await? else { continue };
                 (time, is_piece) = (hull, rows <= PIECE_ROWS);
                 length = time.last - grid.bucket(time.first).first + 1;
                 length -= if is_piece { 0 } else { length / 2 };
@@ -197,7 +219,13 @@ impl Filler {
             left.extend((last < time.last).then(|| TimeRange { first: last + 1, ..time }));
             match is_piece {
                 true => {
-                    most = most.max(self.store_piece(job, TimeRange { first, last }, values).await?)
+                    let (look, time) = (self.look_at(work).await?, TimeRange { first, last });
+                    most = most.max(match work {
+                        Work::Store(_) => self.store_piece(&look, time, values).await?,
+                        Work::Compare(unmet) => {
+                            self.compare_piece(&look, time, values, unmet).await?
+                        }
+                    });
                 }
                 false => left.push(TimeRange { first, last }),
             }
@@ -208,12 +236,12 @@ impl Filler {
     /// The number and the times of some raw rows, if there are any.
     async fn count(
         &self,
-        job: Job,
+        work: &Work<'_>,
         time: TimeRange,
         values: Values<'_>,
     ) -> Result<Option<(usize, TimeRange)>> {
         use ScalarValue::{Int64, TimestampMicrosecond as Time};
-        let look = self.look_for(job).await?;
+        let look = self.look_at(work).await?;
         let raw = &look.raw.table_as_of(look.snapshot.stamp);
         let (table, at) = (sql_name(raw), column_name(raw, raw.time));
         let mut sql = format!(
@@ -234,8 +262,7 @@ impl Filler {
     }
 
     /// Stores the groups of some buckets whose key lies between two values, and returns how many there are.
-    async fn store_piece(&self, job: Job, time: TimeRange, values: Values<'_>) -> Result<usize> {
-        let look = self.look_for(job).await?;
+    async fn store_piece(&self, look: &Look, time: TimeRange, values: Values<'_>) -> Result<usize> {
         let table = &look.snapshot.catalog.tables[&self.id].table_as_of(look.snapshot.stamp);
         let keys = table.continuous().iter().flat_map(|it| it.keys.clone()).collect::<Vec<_>>();
         // A tag is never null, and has at most 4 KiB.

@@ -4,6 +4,7 @@
 //! table that has one stray row there. So the buckets are computed, and must give every row that is stored for them.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
 use parking_lot::Mutex;
@@ -12,10 +13,11 @@ use trefoil_cluster::Settings;
 use trefoil_model::{AggregatePart, Result, Stamp, TableId, TimeRange, TimeSet};
 use trefoil_sql::Query;
 
-use super::filler::{Filler, Look, column_name, ends_of, rows_of, sql_name};
+use super::filler::{Filler, Look, Values, Work, column_name, ends_of, rows_of, sql_name};
 
 /// The buckets that stay final among those of one window form at most so many ranges, since a query pays for each.
 const MAX_RANGES: usize = 8;
+const BUCKETS_AT_ONCE: usize = 1000;
 
 /// All that a comparison rests on. Final buckets take no rows, so one that has failed needs no second try until this changes.
 #[derive(PartialEq)]
@@ -40,8 +42,9 @@ impl Candidates {
     }
 }
 
-/// Those of each aggregate that this node has last compared.
-static TRIED: Mutex<BTreeMap<TableId, Candidates>> = Mutex::new(BTreeMap::new());
+/// Those of each aggregate that this node has last compared. The lock is held during a comparison.
+static TRIED: Mutex<BTreeMap<TableId, Arc<tokio::sync::Mutex<Option<Candidates>>>>> =
+    Mutex::new(BTreeMap::new());
 
 pub(super) fn forget_dropped(catalog: &Catalog) {
     TRIED.lock().retain(|id, _| catalog.tables.contains_key(id));
@@ -50,10 +53,12 @@ pub(super) fn forget_dropped(catalog: &Catalog) {
 impl Filler {
     /// [Revives](Self::revive) buckets, unless this node has tried just the same.
     pub(super) async fn revive_once(&self) -> Result<()> {
+        let tried = TRIED.lock().entry(self.id).or_default().clone();
+        let mut tried = tried.lock().await;
         let candidates = Candidates::of(&self.engine.cluster().catalog(), self.id);
-        if let Some(new) = candidates.filter(|it| TRIED.lock().get(&self.id) != Some(it)) {
+        if candidates.is_some() && candidates != *tried {
             self.revive().await?;
-            TRIED.lock().insert(self.id, new);
+            *tried = candidates;
         }
         Ok(())
     }
@@ -81,24 +86,84 @@ impl Filler {
     pub(super) async fn irreplaceable(&self, look: &Look, time: TimeRange) -> Result<TimeSet> {
         let table = &look.aggregate;
         let (name, start) = (sql_name(table), column_name(table, table.time));
-        let (mut texts, mut keys) = (String::new(), String::new());
+        let counts = Query::new(&format!(
+            "SELECT {start}, count(*) FROM {name} WHERE {start} BETWEEN $1 AND $2 GROUP BY 1 ORDER BY 1 LIMIT {BUCKETS_AT_ONCE}"
+        ));
+        let (mut left, mut kept) = (time, TimeSet::default());
+        while !left.is_empty() {
+            let Some(look) = self.look().await? else { return Ok(time.into()) };
+            let answer = self.engine.run(&counts, ends_of(left), &self.with_trash(&look)).await?;
+            let mut unmet =
+                BTreeMap::from_iter(rows_of(answer).await?.iter().map(|it| counted(it)));
+            let last = unmet
+                .keys()
+                .nth(BUCKETS_AT_ONCE - 1)
+                .map_or(left.last, |&it| look.grid().bucket(it).last);
+            Box::pin(self.in_pieces(&mut Work::Compare(&mut unmet), TimeRange { last, ..left }))
+                .await?;
+            let unmet = unmet.into_iter().filter(|it| it.1 != 0).map(|it| look.grid().bucket(it.0));
+            kept = kept.iter().chain(unmet).collect();
+            let Some(next) = last.checked_add(1) else { break };
+            left.first = next;
+        }
+        Ok(kept)
+    }
+
+    /// Returns how many groups the piece has.
+    pub(super) async fn compare_piece(
+        &self,
+        look: &Look,
+        time: TimeRange,
+        values: Values<'_>,
+        unmet: &mut BTreeMap<i64, i64>,
+    ) -> Result<usize> {
+        let table = &look.aggregate;
+        let (name, start) = (sql_name(table), column_name(table, table.time));
+        let (mut columns, mut keys) = (String::new(), String::new());
         for (at, _) in table.declared() {
-            texts += &format!(", CAST({} AS text) AS c{at}", column_name(table, at));
+            // Not every type can be grouped by.
+            let cast = if table.converted(at).is_some() { "::text" } else { "" };
+            columns += &format!(", {}{cast} AS c{at}", column_name(table, at));
             keys += &format!(", c{at}");
+        }
+        let (mut parameters, mut is_own) = (ends_of(time), "true".to_owned());
+        if let Some((key, values)) = values {
+            is_own = format!("{} BETWEEN $3 AND $4", column_name(table, key.column));
+            parameters.extend(values.map(ScalarValue::clone));
         }
         // The part applies to the first mention of the aggregate alone.
         let sql = format!(
-            "SELECT DISTINCT bucket FROM (SELECT false AS is_stored, {start} AS bucket{texts} FROM {name} \
-             UNION ALL SELECT true, {start}{texts} FROM {name} WHERE {start} BETWEEN $1 AND $2) AS found \
-             GROUP BY bucket{keys} HAVING bool_and(is_stored)"
+            "SELECT bucket, count(*) FILTER (WHERE sides = 3), count(*) FROM (SELECT bucket, min(side) + max(side) AS sides FROM \
+             (SELECT 1 AS side, {start} AS bucket{columns} FROM {name} WHERE {is_own} UNION ALL \
+             SELECT 2, {start}{columns} FROM {name} WHERE {is_own} AND {start} BETWEEN $1 AND $2) AS found \
+             GROUP BY bucket{keys}) AS groups GROUP BY bucket"
         );
         let aggregate_part = Some((self.id, AggregatePart::Computed(time)));
-        let settings = Settings { aggregate_part, ..look.settings() };
-        let answer = self.engine.run(&Query::new(&sql), ends_of(time), &settings).await?;
-        let bucket = |row: Vec<ScalarValue>| match row[..] {
-            [ScalarValue::TimestampMicrosecond(Some(start), _)] => look.grid().bucket(start),
-            _ => time,
-        };
-        Ok(rows_of(answer).await?.into_iter().map(bucket).collect())
+        let settings = Settings { aggregate_part, ..self.with_trash(look) };
+        let (answer, mut groups) =
+            (self.engine.run(&Query::new(&sql), parameters, &settings).await?, 0);
+        for row in rows_of(answer).await? {
+            let (bucket, met) = counted(&row);
+            unmet.entry(bucket).and_modify(|it| *it -= met);
+            groups += if let ScalarValue::Int64(Some(all)) = row[2] { all as usize } else { 0 };
+        }
+        Ok(groups)
+    }
+
+    /// The aggregate's own windows may come back from the trash, with their rows.
+    fn with_trash(&self, look: &Look) -> Settings {
+        Settings { with_expired: Some(self.id), ..look.settings() }
+    }
+}
+
+/// The start of a bucket, and a count.
+fn counted(row: &[ScalarValue]) -> (i64, i64) {
+    match *row {
+        [
+            ScalarValue::TimestampMicrosecond(Some(start), _),
+            ScalarValue::Int64(Some(count)),
+            ..,
+        ] => (start, count),
+        _ => unreachable!("the queries begin with these"),
     }
 }
