@@ -14,6 +14,7 @@ and one that is larger than the share keeps it until its leader has applied it. 
 A second attempt [ended what loads left behind](bug-loads-in-a-row-added-up.md), and the copies that buffers made as they grew. A node by itself now takes the largest entry in 495 MiB, which is three copies and no margin.
 A leader with followers also copies it into a packet for each, and again if it resends one: entries of 60 MiB took it to 500 MiB. Packets that share the entry's memory would bring that down to the same three copies, and were not built.
 A lower limit on entries would refuse an ordinary `COPY` of 64 MiB. The log would have to take an entry in pieces.
+A limit of a fifth of the budget is the least that refuses no such load, and would not be enough: writes of 100 MiB through all three nodes at once took one to 554 MiB.
 
 **The tests.** `test_the_longest_rows_fit_the_smallest_node`, `test_a_small_node_takes_only_as_many_connections_as_it_has_memory_for` and `the_memory_of_a_write_that_outlives_its_statement_stays_reserved`.
 `test_the_largest_writes_fit_three_of_the_smallest_nodes` is expected to fail.
