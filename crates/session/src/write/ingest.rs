@@ -11,12 +11,14 @@ use std::collections::VecDeque;
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::datatypes::TimestampMicrosecondType;
-use trefoil_model::{ErrorKind, Gathered, Nulls, PART_BYTES, Result, Rows};
+use trefoil_model::{ErrorKind, Expectation, Nulls, OnConflict, PART_BYTES, Result, Rows};
+use trefoil_resources::Budget;
 use trefoil_sql::off_the_reactor;
 
 use super::builder::in_column;
 use super::conform::conform;
 use super::slices::slices;
+use super::waiting::{KeyHash, key_hash};
 use super::{BATCH_BYTES, Load, target_columns};
 
 /// What an array costs however short it is.
@@ -24,6 +26,8 @@ const ARRAY_BYTES: usize = 256;
 /// The most that a query's answer may come to, and still be one write although it is longer than a batch.
 const MOST_WHOLE_BYTES: usize = 1 << 30;
 const MOST_WHOLE_ROWS: usize = 4_000_000;
+/// Of a longer answer, one key is remembered for so many bytes of `--memory`.
+const BUDGET_FOR_A_KEY: u64 = 1024;
 
 /// A write that is waiting for its Arrow batches. Dropping it saves nothing that is not yet saved.
 pub struct Ingest {
@@ -150,27 +154,64 @@ impl Ingest {
         sent_bytes > BATCH_BYTES && !(self.keeps_whole && fits)
     }
 
-    /// Checks a batch in every way, and keeps nothing of it.
-    pub(super) fn check(&mut self, batch: &RecordBatch) -> Result<()> {
+    /// Checks a batch in every way, and keeps only its keys.
+    pub(super) async fn check(&mut self, batch: &RecordBatch) -> Result<()> {
         for (slice, will_take) in self.slices(batch)? {
-            self.check_times(&self.conform(&slice, self.rows, will_take)?, self.rows)?;
+            self.check_conformed(self.conform(&slice, self.rows, will_take)?, self.rows).await?;
             self.rows += slice.num_rows();
         }
         Ok(())
     }
 
-    /// Checks what has been appended, none of which may be saved yet, and forgets it.
-    pub(super) fn check_and_forget(&mut self) -> Result<()> {
+    async fn check_conformed(&mut self, batch: RecordBatch, first: usize) -> Result<()> {
+        self.check_times(&batch, first)?;
+        if self.load.on_conflict != OnConflict::Fail {
+            return Ok(());
+        }
+        let most = MOST_WHOLE_ROWS.max((Budget::current().total() / BUDGET_FOR_A_KEY) as usize);
+        let Load { table, keys, numbering, memory, .. } = &mut self.load;
+        let rows = off_the_reactor(batch.num_rows(), || Rows::from_batches(table, &[batch]))?;
+        let is_taken = |&place: &_| match key_hash(&rows, place) {
+            key if keys.len() < most => !keys.insert(key),
+            key => keys.contains(&key),
+        };
+        if let Some((_, row)) = off_the_reactor(usize::MAX, || rows.keys.rows().find(is_taken)) {
+            return Err(numbering.locate(Expectation::Absent.error(), first + row));
+        }
+        memory.grow_to(keys.capacity() * size_of::<KeyHash>()).await?;
+        self.check_unstored(&rows).await
+    }
+
+    /// Fails if a stored row has the key of one that must be new. Changes that wait may have deleted it, and then it is found later.
+    async fn check_unstored(&self, rows: &Rows) -> Result<()> {
+        let Load { cluster, snapshot, id, on_conflict, deferred, .. } = &self.load;
+        let can_tell =
+            snapshot.catalog.has_format_17() && !deferred.as_ref().is_some_and(|it| it.has(*id));
+        if *on_conflict == OnConflict::Fail
+            && can_tell
+            && cluster.find_stored(snapshot.stamp, *id, rows).await?.contains(&true)
+        {
+            return Err(Expectation::Absent.error());
+        }
+        Ok(())
+    }
+
+    /// Checks what has been appended, none of which may be saved yet, and forgets all but its keys.
+    pub(super) async fn check_and_forget(&mut self) -> Result<()> {
         let mut first = self.load.next_row();
+        let held = std::mem::take(&mut self.load.held).earlier;
+        for part in held.into_iter().filter(|_| self.load.on_conflict == OnConflict::Fail) {
+            self.check_unstored(&off_the_reactor(part.size(), || part.decode())?).await?;
+        }
         for batch in std::mem::take(&mut self.batches) {
-            self.check_times(&batch, first)?;
-            first += batch.num_rows();
+            let rows = batch.num_rows();
+            self.check_conformed(batch, first).await?;
+            first += rows;
         }
         for (slice, _) in std::mem::take(&mut self.waiting) {
-            self.check(&slice)?;
+            self.check(&slice).await?;
         }
-        (self.load.held, self.load.oldest) = (Gathered::default(), None);
-        (self.load.rounded_off, self.load.traces, self.load.keys) = Default::default();
+        (self.load.rounded_off, self.load.traces, self.load.oldest) = Default::default();
         (self.batch_bytes, self.sent_bytes) = (0, 0);
         self.load.memory.release();
         Ok(())
@@ -178,7 +219,8 @@ impl Ingest {
 
     /// Numbers the rows that follow from 1 again, and saves them in batches.
     pub(super) fn rewind(&mut self) {
-        (self.rows, self.keeps_whole) = (0, false);
+        (self.rows, self.keeps_whole, self.load.keys) = Default::default();
+        self.load.memory.release();
     }
 
     fn check_times(&self, batch: &RecordBatch, first: usize) -> Result<()> {

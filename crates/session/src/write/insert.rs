@@ -372,9 +372,9 @@ async fn save(
         let bytes = batch_bytes(&batch);
         if !too_long && ingest.would_save(bytes) {
             too_long = true;
-            ingest.check_and_forget()?;
+            ingest.check_and_forget().await?;
         }
-        if too_long { ingest.check(&batch)? } else { ingest.append(&batch, bytes).await? }
+        if too_long { ingest.check(&batch).await? } else { ingest.append(&batch, bytes).await? }
     }
     if too_long {
         ingest.rewind();
