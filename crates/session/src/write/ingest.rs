@@ -44,7 +44,8 @@ pub struct Ingest {
     sent_bytes: usize,
     /// Rows taken so far, saved or not.
     rows: usize,
-    /// Whether it goes on past [`BATCH_BYTES`] for as long as its rows fit in one write.
+    /// Whether it goes on past [`BATCH_BYTES`] for as long as its rows fit in one write. It then saves nothing
+    /// before its end, since its query may have to run again.
     pub(super) keeps_whole: bool,
 }
 
@@ -79,7 +80,7 @@ impl Ingest {
         self.make_room(0).await?;
         self.waiting.extend(self.slices(batch)?);
         self.take_in(false).await?;
-        if self.is_full_at(self.sent_bytes) {
+        if !self.keeps_whole && self.is_full_at(self.sent_bytes) {
             self.sent_bytes = 0;
             let rows = self.take()?;
             self.load.save(rows).await?;
@@ -89,7 +90,8 @@ impl Ingest {
 
     /// Brings the slices that wait to the table's types, as far as it can be told where they belong.
     async fn take_in(&mut self, ended: bool) -> Result<()> {
-        let is_long = self.load.saved > 0 || self.is_full_at(self.sent_bytes);
+        let is_long =
+            self.load.saved > 0 || (ended || !self.keeps_whole) && self.is_full_at(self.sent_bytes);
         while (is_long || ended || !self.load.held.is_nearly_full())
             && let Some((slice, will_take)) = self.waiting.pop_front()
         {
