@@ -37,8 +37,9 @@ def test_a_large_reload_whose_new_rows_are_refused_at_the_commit_keeps_the_old(o
 
 
 @known("only so many keys of a long answer are remembered")
-def test_an_insert_with_a_key_twice_after_four_million_rows_saves_nothing(one):
-    one.execute("DROP TABLE t; CREATE TABLE t (a bigint, b bigint, c bigint, PRIMARY KEY (a))")
+def test_an_insert_with_a_key_twice_after_four_million_rows_saves_nothing(up):
+    one = up(1, memory="2GiB").connect()
+    one.execute("CREATE TABLE t (a bigint, b bigint, c bigint, PRIMARY KEY (a))")
     rows = "SELECT coalesce(nullif(g, 6000000), 5900000), g, g FROM generate_series(1::bigint, 6000000) g"
     with pytest.raises((errors.UniqueViolation, errors.StatementCompletionUnknown)):
         one.execute(f"INSERT INTO t {rows}")

@@ -196,8 +196,8 @@ def test_an_insert_of_over_a_gibibyte_with_a_key_twice_saves_nothing(one, other,
 
 def test_an_insert_of_over_four_million_rows_saves_each_once(one, other):
     one.execute("CREATE TABLE u (a bigint, b bigint, c bigint)")
-    count = one.execute("INSERT INTO u SELECT g, g, g FROM generate_series(1::bigint, 6000000) g").rowcount
-    assert (count, other.value("SELECT count(*) FROM u")) == (6_000_000, 6_000_000)
+    count = one.execute("INSERT INTO u SELECT g, g, g FROM generate_series(1::bigint, 7500000) g").rowcount
+    assert (count, other.value("SELECT count(*) FROM u")) == (7_500_000, 7_500_000)
 
 
 @pytest.mark.parametrize("removal", ["DELETE FROM u; TABLE u", "UPDATE u SET v = 0", "UPDATE u SET v = 0; TABLE u"])
