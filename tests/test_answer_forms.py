@@ -148,6 +148,13 @@ def test_a_buckets_zone_may_be_a_parameter_without_a_type(both, third, prepare):
     assert both[0].execute(sql.format("%s"), [third], prepare=prepare).fetchall() == expected
 
 
+def test_so_may_that_of_filled_buckets(both):
+    sql = """SELECT time_bucket_gapfill('1 day', t, {}), count(*) FROM (VALUES (timestamptz '2026-03-01 23:30Z')) v(t)
+        WHERE t >= '2026-03-01Z' AND t < '2026-03-04Z' GROUP BY 1 ORDER BY 1"""
+    expected = both[0].execute(sql.format("'Asia/Tokyo'")).fetchall()
+    assert both[0].execute(sql.format("%s"), ["Asia/Tokyo"]).fetchall() == expected
+
+
 @pytest.mark.parametrize("sql", ["SELECT now() > %s", "SELECT %s::timestamptz", "UPDATE prices SET seen = %s"])
 def test_but_a_zone_is_no_time(both, sql):
     assert [outcome(it, sql, ["UTC"]) for it in both] == ["22007"] * 2

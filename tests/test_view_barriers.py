@@ -66,11 +66,11 @@ def test_a_row_that_a_view_hides_fails_no_query(shared_secure_cluster, view):
             except psycopg.DataError as error:
                 wrong[probe] = error.sqlstate
         for probe in CONSTANTS:
-            for divisor in 0, 1, 1, 1, 1, 0:
+            for run, divisor in enumerate([0, 1, 1, 1, 1, 0]):
                 try:
                     db.execute(f"SELECT count(*) FROM v WHERE {probe.format(divisor)}")
                 except psycopg.Error as error:
-                    wrong[probe] = error.sqlstate
+                    wrong[probe, run] = error.sqlstate
     assert not wrong
 
 

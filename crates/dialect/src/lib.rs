@@ -26,7 +26,9 @@ pub use aggregate::{
 pub use aggregate::{STEP_COUNT, STEPS, closing, from_bits, is_walk};
 pub use rewrite::{COUNTERS, ORDERED, RANKS};
 pub use rewrite::{IsTableTime, Rewritten, Rule};
-pub use rewrite::{can_be_raw, has_spellings, series_column, with_barriers, without_barriers};
+pub use rewrite::{
+    calls_to_fill, can_be_raw, has_spellings, series_column, with_barriers, without_barriers,
+};
 pub use scalar::bucket::Bucket;
 pub use scalar::builtin::called;
 pub use scalar::epoch;

@@ -43,7 +43,7 @@ pub use guards::{guard, keep_group_keys};
 pub use null_safe_joins::null_safe_joins;
 pub use rule::{Rewritten, Rule};
 pub use sorts::series_column;
-pub use view_barriers::{with_barriers, without_barriers};
+pub use view_barriers::{calls_to_fill, with_barriers, without_barriers};
 pub use {aggregates::ORDERED, windows::COUNTERS, windows::IsTableTime, windows::RANKS};
 
 #[derive(Debug)]

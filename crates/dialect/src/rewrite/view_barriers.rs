@@ -6,12 +6,13 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field};
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, ExprSchema, Result};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
-use datafusion::logical_expr::{Expr, Filter, LogicalPlan, Volatility};
+use datafusion::logical_expr::{Expr, Filter, LogicalPlan};
 
 use super::rule::{Inner, Rewritten};
+use crate::fill::has_placeholder;
 use crate::{CANONICAL, POSITION, RANK, called};
 
 /// The barrier around a whole view, which stops the reader's own calls.
@@ -41,6 +42,21 @@ pub fn without_barriers(plan: LogicalPlan) -> Result<LogicalPlan> {
         _ => Ok(Transformed::no(node)),
     })
     .data()
+}
+
+/// The calls that have passed barriers on condition that a template works them out. It must not run if one fails.
+pub fn calls_to_fill(plan: &LogicalPlan) -> Result<Vec<Expr>> {
+    let (mut calls, mut has_barrier) = (Vec::new(), false);
+    let mut note = |part: &Expr| {
+        has_barrier |= matches!(part, Expr::ScalarVariable(..));
+        if !matches!(part, Expr::ScalarFunction(_)) || !is_filled_in(part) {
+            return Ok(TreeNodeRecursion::Continue);
+        }
+        calls.push(part.clone());
+        Ok(TreeNodeRecursion::Jump)
+    };
+    plan.apply(|node| node.apply_expressions(|it| it.apply(&mut note)))?;
+    Ok(if has_barrier { calls } else { Vec::new() })
 }
 
 /// The rule that moves filters down, which takes adjacent ones in one step.
@@ -99,11 +115,5 @@ fn compares_with_array(call: &Expr) -> bool {
 /// Whether a template works a call out before it reads a row. Any other constant call has failed to be folded,
 /// and fails the query only if some row reaches it.
 fn is_filled_in(call: &Expr) -> bool {
-    let varies = |it: &Expr| match it {
-        Expr::ScalarFunction(it) => it.func.signature().volatility == Volatility::Stable,
-        _ => matches!(it, Expr::Placeholder(_)),
-    };
-    !call.any_column_refs()
-        && !call.is_volatile()
-        && matches!(call.exists(|it| Ok(varies(it))), Ok(true))
+    !call.any_column_refs() && !call.is_volatile() && has_placeholder(call)
 }

@@ -100,8 +100,17 @@ impl Binder<'_> {
         let [Some(width), Some(time), zone, start, finish] = arguments? else {
             return Err(takes(syntax, &names));
         };
+        // Here a parameter cannot be an origin.
+        let zone = match zone {
+            Some(
+                it @ ast::Expr::Value(ast::ValueWithSpan {
+                    value: ast::Value::Placeholder(_), ..
+                }),
+            ) => Some(self.zone_argument(it)?),
+            _ => zone.cloned(),
+        };
         let key =
-            self.expression(&call("time_bucket", [width, time].into_iter().chain(zone).cloned()))?;
+            self.expression(&call("time_bucket", [width, time].into_iter().chain(&zone).cloned()))?;
         let (mut bucket, ty) = (&key, self.type_of_ends(&key)?);
         let grid = loop {
             match called(bucket) {

@@ -108,7 +108,7 @@ impl Binder<'_> {
     }
 
     /// An interval counts eastwards, and a text westwards.
-    fn zone_argument(&mut self, syntax: &ast::Expr) -> Result<ast::Expr> {
+    pub(super) fn zone_argument(&mut self, syntax: &ast::Expr) -> Result<ast::Expr> {
         let bound = self.expression(syntax)?;
         let is_interval = matches!(self.type_of(&bound)?, arrow::datatypes::DataType::Interval(_));
         let zone = self.embed(bound);

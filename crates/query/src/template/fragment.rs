@@ -34,6 +34,8 @@ const NODE_BYTES: u64 = 400;
 const PART_BYTES: u64 = 150;
 
 pub(super) struct Fragment {
+    /// The constants that could tell of a view's hidden rows, if they were left to fail for those.
+    pub must_fold: Vec<Expr>,
     /// No other fragment of this process has had the same.
     id: u64,
     /// Its scans are numbered, and have no predicates.
@@ -77,7 +79,7 @@ impl Fragment {
     /// The fragment for an optimised plan, unless that is large.
     pub fn of(plan: LogicalPlan) -> Option<Self> {
         let (mut scans, mut placeholders, mut nodes, mut bytes) = (Vec::new(), Vec::new(), 0, 0);
-        let mut constants = 0;
+        let (mut constants, must_fold) = (0, trefoil_dialect::calls_to_fill(&plan).ok()?);
         let plan = trefoil_dialect::without_barriers(plan).ok()?.transform_up(|node| {
             nodes += 1;
             bytes += NODE_BYTES + PART_BYTES * node.schema().fields().len() as u64;
@@ -107,7 +109,15 @@ impl Fragment {
         };
         map_early(plan.clone(), false, &mut note).ok()?;
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
-        Some(Self { id: NEXT_ID.fetch_add(1, Relaxed), plan, scans, early, placeholders, bytes })
+        Some(Self {
+            must_fold,
+            id: NEXT_ID.fetch_add(1, Relaxed),
+            plan,
+            scans,
+            early,
+            placeholders,
+            bytes,
+        })
     }
 
     /// About the memory that it takes. So does each compiled form, beside its constants.

@@ -287,6 +287,13 @@ impl Run<'_> {
         let Arguments { snapshot, zone, .. } = &self.arguments;
         let value = |placeholder: &Placeholder| self.arguments.value(placeholder);
         let mut filler = Filler::new(&value);
+        if !fragment
+            .must_fold
+            .iter()
+            .all(|it| matches!(filler.expr(it.clone()), Ok(Expr::Literal(..))))
+        {
+            return Err(Declined::Unsuited);
+        }
         let (entries, filters, residuals) = Default::default();
         let mut scans = Scans { entries, filters, residuals };
         for Scan { table, predicates } in &fragment.scans {
