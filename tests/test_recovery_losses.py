@@ -353,6 +353,9 @@ def test_a_column_that_only_a_replica_remembers_keeps_its_place(up, flushed):
     eventually(lambda: cluster.sql("INSERT INTO t SELECT '2026-01-01', k, 777 FROM generate_series(1, 40) k"))
     cluster.settle()
     if flushed:
+        # A replica learns a column's name from a query.
+        for layout in {replica.layout for replica in cluster.replicas("t")}:
+            eventually(lambda: survivor.sql("SELECT quality FROM t", layout=layout))
         cluster.sql("CHECKPOINT")
     cluster.kill(cluster.nodes)
     # A node saves its copy of the catalog a little after its log.
