@@ -8,7 +8,7 @@
 
 **Fix.** A node notes the inode of its log's mark. If that has changed, its files are a copy, and its surveys wait for the emptied disk until peers have vouched for it or `recover --lost` names that disk.
 
-The price is that a current disk which was just moved [may wait too](bug-moved-directory-waits.md), if another is emptied at the same time. The recovery then loses nothing.
+The price is that a current disk which was just moved [waits too](bug-moved-directory-waits.md), if another is emptied at the same time. The recovery then loses nothing.
 
 Two other ways were dropped by argument. To wait after every power cut that empties a disk would need an operator for one bad disk. So would waiting whenever the third node had been away.
 

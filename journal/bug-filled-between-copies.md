@@ -8,7 +8,7 @@
 
 **Fix.** When a table takes its name, or buckets are stored, the catalog's leader notes each partition's last write in the same change. A restore compares those that came after its oldest copy. It takes a short bucket's raw windows back from the trash, so that the bucket is computed again. Any other short table refuses queries until it is made anew, or an operator gives up the rest.
 
-The leader's stamp is only an upper bound. So a partition also passes if its log reaches its seal, or if most of its replicas were copied later.
+A new leader knows only a bound for earlier writes. At first that had a whole table refused, as an independent test showed, since copying disks causes elections. So the node that sends the change asks the replicas for those writes. If too few answer, the bound stays, and a partition also passes if its log reaches its seal, or if most of its replicas were copied later.
 
 Three other ways were dropped by argument:
 

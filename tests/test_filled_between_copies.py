@@ -6,7 +6,7 @@ import shutil
 import psycopg
 import pytest
 
-from harness import eventually, trefoil, wait_until
+from harness import eventually, releases, trefoil, wait_until
 from test_recovery import back_up, restore_all, until_whole
 
 CREATE = "CREATE TABLE next (k int PRIMARY KEY) WITH (shards = {})"
@@ -73,6 +73,32 @@ def test_a_table_that_was_swapped_between_the_copies_comes_back_whole_if_the_las
         assert restored(cluster, "SELECT count(*) FROM t") == 1000
     except psycopg.errors.ObjectNotInPrerequisiteState:
         assert nodes == 4
+
+
+def test_a_table_that_was_filled_before_the_copies_and_an_election_is_whole_although_it_was_swapped_later(cluster):
+    cluster.sql(f"CREATE TABLE t AS SELECT 1 AS k; {CREATE.format(4)}; {FILL}")
+    until_whole(cluster)
+    leader = cluster.catalog_leader().number
+    *early, late = sorted(cluster.nodes, key=lambda node: node.number != leader)
+    copy_disks(cluster, early)
+    late.sql(SWAP)
+    copy_disks(cluster, [late])
+    assert restored(cluster, "SELECT count(*) FROM t") == 1000
+
+
+def test_a_swapped_table_is_whole_although_only_its_last_copy_is_from_after_the_upgrade(up):
+    with releases.previous():
+        cluster = up()
+    cluster.sql("CREATE TABLE t AS SELECT 1 AS k")
+    for node in cluster.nodes:
+        releases.restart(node, releases.current)
+    *early, late = cluster.nodes
+    copy_disks(cluster, early)
+    releases.finish_upgrade(cluster)
+    late.sql(f"{CREATE.format(4)}; {FILL}; {SWAP}")
+    cluster.settle()
+    copy_disks(cluster, [late])
+    assert restored(cluster, "SELECT count(*) FROM t") == 1000
 
 
 def test_a_table_that_was_only_renamed_between_the_copies_just_loses_its_last_writes(up):

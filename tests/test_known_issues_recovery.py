@@ -7,6 +7,7 @@ import pytest
 from harness import eventually, readings, trefoil, wait_until
 from test_known_issues_disks import StillBroken, known_issue
 from test_old_disks import reboot, wipe
+from test_overdue import lose_the_third_node
 from test_recovery import until_whole
 from test_recovery_losses import until_listening
 from test_replacements import start_old_machines_out_of_reach
@@ -38,8 +39,15 @@ def test_a_forced_recovery_brings_back_no_dropped_user(cluster):
         raise StillBroken("she can log in")
 
 
+def assert_serves_soon(node):
+    try:
+        wait_until(lambda: node.value("SELECT trefoil_snapshot()"), "it serves", 15)
+    except TimeoutError as error:
+        raise StillBroken("it waits") from error
+
+
 @known_issue("it has the same bytes as an old copy would")
-def test_a_directory_that_was_moved_after_a_crash_needs_no_operator_beside_an_emptied_disk(cluster):
+def test_a_directory_that_was_just_moved_needs_no_operator_beside_an_emptied_disk(cluster):
     moved, other, emptied = cluster.nodes
     until_whole(cluster)
     wait_until((moved.data / "inode").exists, "it knows its files")
@@ -47,7 +55,13 @@ def test_a_directory_that_was_moved_after_a_crash_needs_no_operator_beside_an_em
     shutil.copytree(moved.data.rename(moved.dir / "original"), moved.data)
     wipe(emptied)()
     reboot(cluster.nodes)
-    try:
-        wait_until(lambda: other.value("SELECT trefoil_snapshot()"), "it serves", 15)
-    except TimeoutError as error:
-        raise StillBroken("it waits") from error
+    assert_serves_soon(other)
+
+
+@known_issue("one of two voters is no majority")
+def test_a_disk_that_is_emptied_after_a_demotion_needs_no_operator(up):
+    survivor, emptied, overdue = lose_the_third_node(up).nodes
+    emptied.kill()
+    wipe(emptied)()
+    emptied.start(), overdue.start()
+    assert_serves_soon(survivor)

@@ -201,30 +201,6 @@ def test_a_disk_that_was_moved_earlier_needs_no_operator_when_a_power_cut_emptie
     assert_all_there(cluster, grid(10))
 
 
-@pytest.mark.parametrize("has_run_since", [False, True])
-def test_a_copy_of_a_stopped_node_waits_for_an_emptied_disk_only_if_the_node_has_run_since(cluster, has_run_since):
-    moved, other, emptied = cluster.nodes
-    cluster.sql(readings.create())
-    readings.copy(cluster, grid(10))
-    wait_until((moved.data / "inode").exists, "it knows its files")
-    for node in moved, other:
-        node.kill(signal.SIGTERM)
-    copy = shutil.copytree(moved.data, moved.dir / "copy")
-    if has_run_since:
-        moved.start()
-        eventually(lambda: readings.copy(moved, grid(20)))
-    cluster.kill(cluster.running())
-    shutil.rmtree(moved.data)
-    copy.rename(moved.data)
-    wipe(emptied)()
-    reboot(cluster.nodes)
-    if has_run_since:
-        wait_until(lambda: any(f"recover --lost {emptied.number}" in it.message for it in problems(other)), "it waits")
-        assert_refuses(other)
-    else:
-        assert_all_there(cluster, grid(10))
-
-
 def test_an_emptied_node_with_no_live_seed_finds_its_cluster_and_founds_no_rival(up):
     cluster = up(nodes=1)
     founder = cluster.node(1)

@@ -171,7 +171,8 @@ def test_a_sole_survivor_comes_back_from_a_reboot_alone_only_until_it_has_admitt
     assert_everywhere(cluster, rows)
 
 
-def test_machines_of_the_previous_release_give_way_to_a_replacement_that_has_finished_its_upgrade(up):
+@pytest.mark.parametrize("are_removed", [False, True])
+def test_machines_of_the_previous_release_give_way_to_a_replacement_that_has_finished_its_upgrade(up, are_removed):
     with releases.previous():
         cluster = up()
     survivor, *lost = cluster.nodes
@@ -180,6 +181,11 @@ def test_machines_of_the_previous_release_give_way_to_a_replacement_that_has_fin
     cluster.kill(lost)
     trefoil("recover", "--lost", "2,3", "--url", survivor.url)
     eventually(lambda: survivor.sql("FINISH UPGRADE"))
+    if are_removed:
+        cluster.add_node(), cluster.add_node()
+        for statement in "DRAIN NODE 2", "DRAIN NODE 3", "REMOVE NODE 2", "REMOVE NODE 3":
+            command, _, number = statement.lower().split()
+            wait_until(lambda: not trefoil(command, number, "--url", survivor.url, check=False).returncode, statement)
     with releases.previous():
         for node in lost:
             cluster.processes.append(spawn("node", "--config", node.dir / "config.toml", output=node.dir / "log"))

@@ -8,9 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trefoil_model::{ErrorKind, PartitionId, Problem, Result, Severity, Stamp, TableId, TimeSet};
+use trefoil_model::{
+    Edit, ErrorKind, PartitionId, Problem, Result, Severity, Stamp, TableId, TimeSet,
+};
 
-use crate::{Catalog, Change, Partition, Phase, TableEntry, Window};
+use crate::{Catalog, Change, Partition, Phase, Redefinition, TableEntry, Window, WriteWatermarks};
 
 /// What the catalog counts on in one partition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,7 +42,7 @@ impl Catalog {
         change: Change,
         last_write: impl Fn(PartitionId) -> Stamp,
     ) -> Change {
-        let mut writes = LastWrites::new();
+        let (mut writes, floor) = (LastWrites::new(), last_write(PartitionId::CATALOG));
         for new in self.tables.values().filter(|_| before.has_format_17()) {
             let Some(old) = before.tables.get(&new.id).filter(|old| !Arc::ptr_eq(old, new)) else {
                 continue;
@@ -48,14 +50,39 @@ impl Catalog {
             let times = new.times_counted_on_since(old, self.changed);
             for partition in new.partitions().filter(|it| overlaps(&times, it)) {
                 let last = last_write(partition.id);
-                let is_unwritten = partition.reopenings == 0
-                    && matches!(partition.phase, Phase::Open { since } if last <= since);
-                if !is_unwritten {
+                let was_asked = last == floor
+                    && new.filling(partition.id).is_some_and(|it| it.noted == self.changed);
+                if !was_asked && !is_unwritten(partition, last) {
                     writes.entry(new.id).or_default().push((partition.id, last));
                 }
             }
         }
         if writes.is_empty() { change } else { Change::Filled(writes, change.into()) }
+    }
+
+    /// The partitions of the tables that a change names, of whose last writes the watermarks have only a bound.
+    pub fn named_below_floor(
+        &self,
+        change: &Change,
+        watermarks: &WriteWatermarks,
+    ) -> Vec<Arc<Partition>> {
+        let names = |it: &&Redefinition| {
+            matches!(it, Redefinition::Show { .. } | Redefinition::Edit(_, Edit::Move(..)))
+        };
+        let named = match change {
+            Change::Redefine(all) => {
+                all.iter().filter(names).filter_map(Redefinition::table).collect()
+            }
+            Change::RestoreTable { table, .. } => BTreeSet::from([*table]),
+            _ => BTreeSet::new(),
+        };
+        let floor = watermarks.last_write(PartitionId::CATALOG);
+        let tables =
+            named.iter().filter_map(|id| self.tables.get(id)).filter(|_| self.has_format_17());
+        let is_unknown = |it: &&Arc<Partition>| {
+            watermarks.last_write(it.id) == floor && !is_unwritten(it, floor)
+        };
+        tables.flat_map(|it| it.partitions()).filter(is_unknown).cloned().collect()
     }
 
     pub(crate) fn note_fillings(&mut self, noted: Stamp, writes: &LastWrites) {
@@ -138,6 +165,11 @@ impl Catalog {
             Severity::Warning.problem("table_incomplete", message)
         })
     }
+}
+
+/// Whether a partition is younger than a stamp that none of its writes is above.
+fn is_unwritten(partition: &Partition, bound: Stamp) -> bool {
+    partition.reopenings == 0 && matches!(partition.phase, Phase::Open { since } if bound <= since)
 }
 
 fn overlaps(times: &TimeSet, partition: &Partition) -> bool {

@@ -90,7 +90,7 @@ pub use history::{Fingerprint, Hashes, Verdict};
 pub use lapse::{Lapse, Lapses};
 pub use lineage::{Recollection, RunMark};
 pub use log::Log;
-pub use mark::{MARK, last_batch};
+pub use mark::MARK;
 pub use options::Options;
 pub use refound::{FORCED_TERMS, Origin, Outline, Refounding};
 pub use remains::Remains;

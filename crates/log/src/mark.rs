@@ -20,11 +20,6 @@ use crate::membership::{member_id, raft_id};
 pub const MARK: &str = "mark";
 const TMPFS_MAGIC: u32 = 0x0102_1994;
 
-/// The number of the last batch that the log in `dir` has saved, by the mark beside it.
-pub fn last_batch(dir: &Path) -> Option<u64> {
-    Some(Mark::read(&dir.join(MARK)).ok()??.batch)
-}
-
 /// Tells this boot of the machine from its others.
 pub(crate) fn boot_id() -> u32 {
     crc32fast::hash(&std::fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default())

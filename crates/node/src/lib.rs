@@ -41,7 +41,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use tokio::runtime::Handle;
 pub use trefoil_catalog::Addresses;
-use trefoil_catalog::Applicant;
+use trefoil_catalog::{Applicant, Change};
 use trefoil_cluster::{Cluster, EngineOptions, QueryService};
 use trefoil_log::Log;
 pub use trefoil_log::is_panic_foreseen;
@@ -162,11 +162,6 @@ impl Node {
     /// leaves a receipt with its peers, by which it can prove its disk current after a reboot.
     pub async fn step_down(&self) {
         step_down(&self.log, &*self.cluster).await;
-        let disk = self.disk.clone();
-        let noting = runtime::threads::blocking(move || copied::note_stop(&disk));
-        if let Ok(Err(error)) = tokio::time::timeout(HANDOVER_PATIENCE, noting).await {
-            tracing::debug!("cannot note the stop beside the data directory: {error}");
-        }
     }
 }
 
@@ -187,6 +182,7 @@ async fn assemble(
 ) -> Result<(Arc<dyn Cluster>, Arc<Log>, Arc<PeerListener>)> {
     let recalled = upgrade::recall(&disk);
     identity::check_is_named(&config, &disk)?;
+    let was_drained = rejoin::is_retired_while_drained(&disk);
     let is_renewed = rejoin::rejoin_if_retired(&config, &disk).await?;
     // That file may be why the disk was retired, and a new member has prepared for nothing.
     if !is_renewed {
@@ -218,9 +214,6 @@ async fn assemble(
     let peers = Peers::new(identity, config.tls.clone(), copy.watch(), threads.queries.clone());
     if suspension::is_cloning(&disk) {
         peers.part_from_original();
-    }
-    if let Err(error) = copied::accept_if_only_moved(&disk, applicant.disk) {
-        tracing::warn!("cannot use the note of its last stop: {error}");
     }
     let mark = rejoin::mark(&config, &disk, applicant.disk)?;
     let mut log_options = trefoil_log::Options {
@@ -282,6 +275,10 @@ async fn assemble(
         if is_founding && let Err(error) = upgrade::finish_as_founder(&catalog, &leaders).await {
             tracing::warn!("the new cluster has the previous release's format: {error}");
         }
+    }
+    let drain = Change::Drain { node: me.node, draining: true };
+    if was_drained && let Err(error) = catalog.change(drain).await {
+        tracing::warn!("this node was drained, and no longer is: {error}");
     }
     tokio::spawn(async move { catalog.keep_announcing(&applicant).await });
     Ok((cluster, log, peer_listener))

@@ -274,18 +274,30 @@ impl CatalogClient {
 
     /// Changes the catalog, and the copy with it.
     pub async fn change(&self, change: Change) -> Result<()> {
-        self.request(change.subjects(), |request| CatalogOp::Change(request, change.clone()))
-            .await?;
+        let sent = self.with_last_writes(&change).await;
+        self.request(change.subjects(), |request| CatalogOp::Change(request, sent.clone())).await?;
         self.outlast_old_rights(&change).await;
         Ok(())
     }
 
     /// The same, on a condition.
     pub async fn change_if(&self, change: Change, condition: Unwritten) -> Result<()> {
-        let op = |request| CatalogOp::ChangeIf(request, change.clone(), condition.clone());
+        let sent = self.with_last_writes(&change).await;
+        let op = |request| CatalogOp::ChangeIf(request, sent.clone(), condition.clone());
         self.request(change.subjects(), op).await?;
         self.outlast_old_rights(&change).await;
         Ok(())
+    }
+
+    /// Adds to a change that names tables those of their last writes that the leader does not know.
+    async fn with_last_writes(&self, change: &Change) -> Change {
+        let unknown = self.copy.get().named_below_floor(change, &self.watermarks.read());
+        let writes = crate::replica::last_writes::ask(&self.leaders.peers, &unknown).await;
+        if writes.is_empty() {
+            return change.clone();
+        }
+        let note = Change::Filled(writes, Change::Together(Vec::new()).into());
+        Change::Together(vec![change.clone(), note])
     }
 
     /// Waits until no node serves stale reads by rights that a change has withdrawn.

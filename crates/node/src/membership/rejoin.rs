@@ -193,6 +193,20 @@ pub(crate) async fn rejoin_if_retired(config: &Config, disk: &Disk) -> Result<bo
     disk.forget(FILE).map(|()| true)
 }
 
+/// Whether the disk was retired while its node was drained. The catalog takes the next for a new one if
+/// the node was removed, or the upgrade to format 17 is unfinished.
+pub(crate) fn is_retired_while_drained(disk: &Disk) -> bool {
+    let look = || {
+        // An old disk may know of a drain that was called off since.
+        let is_old =
+            |it: &Retirement| it.successor.is_some() || it.why.contains("gone back in time");
+        disk.load::<Retirement>(FILE).ok()?.filter(|it| !is_old(it))?;
+        let identity = disk.load::<Identity>("identity").ok()??;
+        Some(CatalogCopy::load(disk).ok()?.get().nodes.get(&identity.member.node)?.draining)
+    };
+    look().unwrap_or(false)
+}
+
 pub(crate) fn serve(log: &Arc<Log>, handlers: &mut Handlers) {
     handlers.serve(log, |log, Emptied(member)| async move { log.note_emptied(member) });
 }

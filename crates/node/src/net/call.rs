@@ -107,6 +107,18 @@ impl Service for Handlers {
     }
 }
 
+/// Serves only the call that has this name.
+pub(super) struct OneCall(pub Arc<Handlers>, pub &'static str);
+
+impl Service for OneCall {
+    fn answer(self: Arc<Self>, request: Bytes) -> BoxStream<'static, Bytes> {
+        match postcard::from_bytes(&request) == Ok(self.1) {
+            true => Service::answer(self.0.clone(), request),
+            false => stream::empty().boxed(),
+        }
+    }
+}
+
 /// Makes a call, once.
 pub(crate) async fn send<C: Call>(caller: &Caller, call: &C) -> Result<C::Reply, NoReply> {
     decode::<C>(&send_encoded(caller, C::NAME, encode(call)).await?)

@@ -204,6 +204,13 @@ async fn say_since(oldest: u8, stream: &mut Stream, message: &impl Serialize) ->
 
 /// Receives what [`say`] sent, and not a byte more.
 pub(crate) async fn hear<T: serde::de::DeserializeOwned>(stream: &mut Stream) -> io::Result<T> {
+    let (body, has_our_format) = hear_any(stream).await?;
+    has_our_format?;
+    postcard::from_bytes(&body).map_err(io::Error::other)
+}
+
+/// Receives its bytes, and whether its sender has a format in common with this node.
+pub(crate) async fn hear_any(stream: &mut Stream) -> io::Result<(Vec<u8>, io::Result<()>)> {
     let mut magic = [0; MAGIC.len()];
     stream.read_exact(&mut magic).await?;
     if magic != MAGIC {
@@ -214,8 +221,8 @@ pub(crate) async fn hear<T: serde::de::DeserializeOwned>(stream: &mut Stream) ->
     let theirs = stream.read_u8().await?..=stream.read_u8().await?;
     let mut body = vec![0; stream.read_u16().await?.into()];
     stream.read_exact(&mut body).await?;
-    versions::check_peer(theirs).map_err(|why| io::Error::new(io::ErrorKind::Unsupported, why))?;
-    postcard::from_bytes(&body).map_err(io::Error::other)
+    let unsupported = |why| io::Error::new(io::ErrorKind::Unsupported, why);
+    Ok((body, versions::check_peer(theirs).map_err(unsupported)))
 }
 
 #[cfg(test)]

@@ -21,10 +21,11 @@ use trefoil_log::Log;
 use trefoil_model::Protocol;
 use trefoil_wire::Service;
 
-use super::call::Handlers;
+use super::call::{Call, Handlers, OneCall};
 use super::connection::{self, Affiliation, Ends, Handshake, TrafficClass};
 use super::packets::Inbox;
 use super::peers::{Peers, Ping};
+use crate::membership::discovery::Introduce;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_CALLERS: usize = 8;
@@ -139,14 +140,17 @@ impl PeerListener {
             Some(tls) => tls.accept(socket, Protocol::Peer).await?.0,
             None => socket.into(),
         };
-        let handshake = match connection::hear(&mut stream).await {
-            Err(error) if error.kind() == io::ErrorKind::Unsupported => {
-                // A caller that asks for our cluster finds the same from our versions, and says so.
-                connection::say(&mut stream, &()).await?;
-                return Err(io::Error::other(error));
-            }
-            handshake => handshake?,
-        };
+        let (body, has_our_format) = connection::hear_any(&mut stream).await?;
+        let handshake = postcard::from_bytes(&body).map_err(io::Error::other);
+        let may_only_introduce = has_our_format.is_err();
+        if let Err(error) = has_our_format
+            && !matches!(handshake, Ok(Handshake::Open { ends: None, .. }))
+        {
+            // A caller that asks for our cluster finds the same from our versions, and says so.
+            connection::say(&mut stream, &()).await?;
+            return Err(io::Error::other(error));
+        }
+        let handshake = handshake?;
         // Only strangers are limited.
         drop(slot);
         let Handshake::Open { cluster, traffic_class, ends } = handshake else {
@@ -176,6 +180,10 @@ impl PeerListener {
         }
         let control = Handle::current();
         let (runtime, service): (_, Arc<dyn Service>) = match traffic_class {
+            // A machine that has missed an upgrade must still learn that its cluster was replaced.
+            _ if may_only_introduce => {
+                (&control, Arc::new(OneCall(services.calls.clone(), Introduce::NAME)))
+            }
             TrafficClass::Control
             | TrafficClass::Stamps
             | TrafficClass::Bulk

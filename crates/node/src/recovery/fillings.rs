@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use trefoil_catalog::{Basis, Catalog, Filling, Partition};
+use trefoil_model::Stamp;
 
 use super::plan::{Holder, Holders};
 use super::survey::Holdings;
@@ -30,7 +31,9 @@ pub(super) fn check(catalog: &mut Catalog, all: &[Holdings], holders: &Holders) 
 /// A filling's last stamp may be that of no write that was logged, so there are two more ways to show it.
 fn is_held(filling: Filling, partition: &Partition, holders: &[Holder], all: &[Holdings]) -> bool {
     let disk_of = |node| all.iter().find(|it| it.member.node == node);
-    let Some(&(node, source)) = holders.first() else { return false };
+    let Some(&(node, source)) = holders.first() else {
+        return filling.last_write == Stamp::default();
+    };
     let last_write = disk_of(node).and_then(|it| it.last_writes.get(&partition.id));
     let is_later = |&&(node, holding): &&Holder| {
         disk_of(node).is_some_and(|Holdings { member, catalog, .. }| {
@@ -41,7 +44,7 @@ fn is_held(filling: Filling, partition: &Partition, holders: &[Holder], all: &[H
                 && then.any(|it| it.member == *member)
         })
     };
-    last_write >= Some(&filling.last_write)
+    last_write.copied().unwrap_or_default() >= filling.last_write
         || partition.seal().is_some_and(|fence| source.end() >= (fence.term, fence.index))
         || holders.iter().filter(is_later).count() * 2 > partition.replicas.len()
 }

@@ -305,15 +305,20 @@ impl Recovery {
         if let Stage::Restarting(Some(plan)) = &*self.stage.borrow() {
             return Ok(plan.summary.clone());
         }
-        let has_format_17 = self.parts.client.copy.get().has_format_17();
-        let survey = async |node: &Introduction| {
+        let survey = async |node: &Introduction, has_format_17: bool| {
             if !has_format_17 {
                 return self.ask(node, &Survey(node.into())).await?;
             }
             let (last_writes, holdings) = self.ask(node, &SurveyWithWrites(node.into())).await??;
             Ok(Holdings { last_writes, ..holdings })
         };
-        let holdings = try_join_all(party.nodes.iter().map(survey)).await?;
+        let has_format_17 = self.parts.client.copy.get().has_format_17();
+        let mut holdings =
+            try_join_all(party.nodes.iter().map(|it| survey(it, has_format_17))).await?;
+        // This node's copy may be from before the upgrade.
+        if !has_format_17 && plan::latest_catalog(&holdings).has_format_17() {
+            holdings = try_join_all(party.nodes.iter().map(|it| survey(it, true))).await?;
+        }
         party.check_is_enough_for(plan::latest_catalog(&holdings))?;
         let id = rand::random();
         let losses = party.losses.clone();

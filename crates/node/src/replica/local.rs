@@ -206,6 +206,7 @@ impl LocalReplicas {
         checkpoint_source::serve(&local, handlers);
         damage::serve(&local, handlers);
         super::departure::serve(&local, handlers);
+        super::last_writes::serve(&local, handlers);
         super::spares::serve(&local, handlers);
         backpressure::serve(&local, handlers);
         super::scrub::serve(&local, handlers);

@@ -42,6 +42,7 @@ mod eviction;
 mod footprint;
 pub(crate) mod foresight;
 pub(crate) mod holding;
+pub(crate) mod last_writes;
 pub(crate) mod lead;
 pub(crate) mod local;
 pub(crate) mod maintenance;
