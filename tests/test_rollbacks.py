@@ -183,6 +183,23 @@ def test_a_long_insert_from_a_query_is_one_write(one, other):
     assert one.execute(insert(1)).rowcount == 90_000
 
 
+@pytest.mark.parametrize("last_key", [1, 4])
+def test_an_insert_of_over_a_gibibyte_with_a_key_twice_saves_nothing(one, other, last_key):
+    one.execute("ALTER TABLE t ADD note text")
+    with pytest.raises(errors.UniqueViolation):
+        one.execute(
+            f"INSERT INTO t SELECT coalesce(nullif(g, 140000), {last_key}), 0, repeat('x', 8000) "
+            "FROM generate_series(4, 140000) g"
+        )
+    assert rows(other) == ROWS
+
+
+def test_an_insert_of_over_four_million_rows_saves_each_once(one, other):
+    one.execute("CREATE TABLE u (a bigint, b bigint, c bigint)")
+    count = one.execute("INSERT INTO u SELECT g, g, g FROM generate_series(1::bigint, 7500000) g").rowcount
+    assert (count, other.value("SELECT count(*) FROM u")) == (7_500_000, 7_500_000)
+
+
 @pytest.mark.parametrize("removal", ["DELETE FROM u; TABLE u", "UPDATE u SET v = 0", "UPDATE u SET v = 0; TABLE u"])
 def test_rows_that_are_moved_are_never_gone_from_both_tables(one, other, removal):
     one.execute("CREATE TABLE u AS SELECT 7 AS k, 70 AS v")
@@ -199,6 +216,7 @@ def test_now_stands_still_in_a_transaction_and_the_statements_time_does_not(one)
             own = [one.execute(times).fetchone() for _ in range(8)]
             one.execute("INSERT INTO u (k) VALUES (1); INSERT INTO u VALUES (2, current_timestamp)")
             assert one.execute("SELECT count(*) FROM u WHERE at = now()").fetchone() == (2,)
+            assert one.execute("SELECT count(*) FROM u WHERE at = timestamptz 'now'").fetchone() == (2,)
         assert [len(set(column)) for column in zip(*own, strict=True)] == [1, 8, 8]
         seen.append(own[0][0])
     assert seen[0] < seen[1] < one.execute(times).fetchone()[0]
