@@ -268,3 +268,26 @@ def test_a_row_cannot_grow_without_bound_by_keeping_its_text(shared_cluster):
     with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="too much text"):
         shared_cluster.sql(f"INSERT INTO {table} VALUES ('{TIME}', 0, 5), ('{TIME}', 1, 5)")
     assert read(shared_cluster, f"SELECT k, kw, length(note) FROM {table}") == [(1, None, 9 << 20)]
+
+
+@pytest.mark.parametrize("columns", ["v int, doc text)", "v int); ALTER TABLE t ADD doc text"])
+@pytest.mark.parametrize("write", ["INSERT INTO t VALUES ('2026-01-01', 2)", "UPDATE t SET v = 2"])
+def test_a_row_can_be_written_again_once_its_long_text_is_dropped(up, columns, write):
+    cluster = up(1)
+    cluster.sql(f"CREATE TABLE t (time timestamptz PRIMARY KEY, {columns}")
+    cluster.sql("INSERT INTO t VALUES ('2026-01-01', 1, repeat('x', 9000000))")
+    cluster.sql("ALTER TABLE t DROP COLUMN doc")
+    cluster.sql(write)
+    assert cluster.value("SELECT v FROM t") == 2
+
+
+def test_a_write_keeps_the_text_of_a_column_that_an_open_transaction_has_added_or_dropped(up):
+    cluster = up(1)
+    cluster.sql("CREATE TABLE t (time timestamptz PRIMARY KEY, v int)")
+    with cluster.connect() as db:
+        db.execute("BEGIN; ALTER TABLE t ADD doc text; INSERT INTO t VALUES ('2026-01-01', 1, 'kept'); TABLE t")
+        cluster.sql("UPDATE t SET v = 2")
+        db.execute("COMMIT")
+        db.execute("BEGIN; ALTER TABLE t DROP doc; UPDATE t SET v = 3; TABLE t")
+        db.close()
+    assert cluster.value("SELECT doc FROM t") == "kept"

@@ -40,3 +40,28 @@ fn check_is_primary_key(table: &Table, arbiter: &Arbiter) -> Result<()> {
     let names = Vec::from_iter(key.iter().map(|&column| &*table.columns[column].name));
     Err(error.with_hint(format!("The key's columns are {}.", names.join(", "))))
 }
+
+impl super::Load {
+    /// Has rows erase the texts of dropped columns, which could otherwise be too long to keep.
+    pub(super) fn erase_dropped_texts(&self, rows: &mut trefoil_model::Rows) {
+        // Its own snapshot has drops that a rollback would undo.
+        let catalog = self.cluster.catalog();
+        let Some(entry) = catalog.tables.get(&self.id) else { return };
+        let table = &entry.table;
+        let is_dropped = |&at: &usize| {
+            table.columns.get(at).is_some_and(|it| it.ty == trefoil_model::ColumnType::Text)
+                && table.hides(at)
+                && self.table.hides(at)
+                && (at + entry.columns_added.len() < table.columns.len()
+                    || table.declaration.notes.dropped.contains(&at))
+        };
+        // A rounded row may change no stored value.
+        if let OnConflict::Update(rules) | OnConflict::UpdateAsRead(_, rules) = &mut rows.on_conflict
+            && rows.rounded.is_empty()
+            && self.table.values.iter().any(is_dropped)
+        {
+            let rule = |(at, &rule)| if is_dropped(at) { Assignment::New } else { rule };
+            *rules = self.table.values.iter().zip(rules.iter()).map(rule).collect();
+        }
+    }
+}
