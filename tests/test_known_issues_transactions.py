@@ -36,10 +36,11 @@ def test_a_large_reload_whose_new_rows_are_refused_at_the_commit_keeps_the_old(o
     assert one.execute("SELECT count(*) FROM t").fetchone() == (110_001,)
 
 
-@known("an answer of over 1 GiB is saved in batches, and their keys are not compared first")
-def test_an_insert_of_over_a_gibibyte_with_a_key_twice_saves_nothing(one):
-    one.execute("ALTER TABLE t ADD note text")
-    rows = "SELECT 2 + g % 140000, 0, repeat('x', 8000) FROM generate_series(0, 140000) g"
-    with contextlib.suppress(errors.UniqueViolation, errors.StatementCompletionUnknown):
+@known("only so many keys of a long answer are remembered")
+def test_an_insert_with_a_key_twice_after_four_million_rows_saves_nothing(up):
+    one = up(1, memory="2GiB").connect()
+    one.execute("CREATE TABLE t (a bigint, b bigint, c bigint, PRIMARY KEY (a))")
+    rows = "SELECT coalesce(nullif(g, 6000000), 5900000), g, g FROM generate_series(1::bigint, 6000000) g"
+    with pytest.raises((errors.UniqueViolation, errors.StatementCompletionUnknown)):
         one.execute(f"INSERT INTO t {rows}")
-    assert one.execute("SELECT count(*) FROM t").fetchone() == (1,)
+    assert one.execute("SELECT count(*) FROM t").fetchone() == (0,)
