@@ -56,7 +56,8 @@ impl super::Load {
                     || table.declaration.notes.dropped.contains(&at))
         };
         // A rounded row may change no stored value.
-        if let OnConflict::Update(rules) | OnConflict::UpdateAsRead(_, rules) = &mut rows.on_conflict
+        if let OnConflict::Update(rules) | OnConflict::UpdateAsRead(_, rules) =
+            &mut rows.on_conflict
             && rows.rounded.is_empty()
             && self.table.values.iter().any(is_dropped)
         {

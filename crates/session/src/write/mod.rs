@@ -555,6 +555,7 @@ impl Load {
             let first = self.held.rows();
             self.spare_stored_values(rows, |row| (first + row + 1) as u32);
         }
+        self.erase_dropped_texts(rows);
         if self.on_conflict == OnConflict::Fail {
             off_the_reactor(rows.len(), || self.check_unique(rows))?;
         }

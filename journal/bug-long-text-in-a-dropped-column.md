@@ -1,0 +1,11 @@
+# A row with a long text in a dropped column could not be changed
+
+**Found by** an independent test of tables.
+
+**How it showed.** `54000` for every write of the row, since it would keep over 8 MiB.
+
+**Cause.** A dropped column looked like one that an open transaction has added, whose values must be kept.
+
+**Fix.** A write erases the text of a hidden column that the table was created with, or whose committed drop the catalog has noted. It notes none that 0.2.0 both added and dropped, so such a row must still be deleted and inserted again.
+
+**Test.** `test_a_row_can_be_written_again_once_its_long_text_is_dropped`.
