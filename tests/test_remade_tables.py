@@ -70,6 +70,15 @@ def test_a_deletion_shows_although_it_comes_while_the_new_table_is_being_compare
     assert rows(db) == refreshed(db) == rows(db, RAW)
 
 
+def test_an_aggregate_goes_by_names_that_its_old_table_had_swapped(db):
+    table = READINGS.replace("kw float8", "kw float8, other float8, z text")
+    run(db, table, f"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS {RAW}")
+    run(db, *(f"ALTER TABLE r RENAME {it}" for it in ["kw TO x", "other TO kw", "x TO other"]))
+    run(db, table.replace("TABLE r", "TABLE r2"), "ALTER TABLE r2 RENAME z TO note", *SWAP)
+    db.execute("INSERT INTO r (time, turbine, kw, other) VALUES (now(), 'T1', 7, 100)")
+    assert rows(db, "SELECT total FROM daily") == [(100,)]
+
+
 def test_buckets_in_the_aggregates_own_trash_are_compared_too(db):
     before = create(db, options=", time_window = '1 day'")
     expire(db, "daily")

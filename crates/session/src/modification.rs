@@ -62,9 +62,9 @@ impl Session {
             true => Outcome::Done("TRUNCATE TABLE"),
             false => Outcome::Counted(if is_update { "UPDATE" } else { "DELETE" }, rows),
         };
-        let (mut rows, has_reached_trash) = match by_series {
+        let mut rows = match by_series {
             true => self.delete_series(statement, &parameters, settings).await?,
-            false => (None, false),
+            false => None,
         };
         let mut tries = 1;
         let rows = loop {
@@ -83,9 +83,6 @@ impl Session {
                 count => rows = Some(count? as u64),
             }
         };
-        if !is_update && !has_reached_trash {
-            Box::pin(self.delete_expired_rows(statement, &parameters, settings, before)).await?;
-        }
         if !is_update
             && settings.aggregate_part.is_none()
             && self.defers_deletions(before.0)
@@ -156,10 +153,9 @@ impl Session {
         expired: Option<TimeSet>,
     ) -> Result<usize> {
         let load = self.load_in_turn(&statement.table, privilege_for(statement)).await?;
-        let (mut query, columns) = new_rows(statement, load.table())?;
+        let (query, columns) = new_rows(statement, load.table())?;
         let mut load = load.of_stored_rows(&columns, statement.assignments.is_empty());
         if let Some(times) = expired {
-            query = expired::not_beyond(&query, &times);
             load = load.of_expired(times);
         }
         let settings = &self.at_held_snapshot(std::borrow::Cow::Borrowed(settings));
@@ -168,20 +164,17 @@ impl Session {
     }
 
     /// Returns the number of rows. Does nothing, unless the statement is about whole series in one range of time.
-    /// Also says whether it has seen to the expired rows, as it can if it needed no query to tell which series.
     async fn delete_series(
         &mut self,
         delete: &Modification,
         parameters: &[ScalarValue],
         settings: &Settings,
-    ) -> Result<(Option<u64>, bool)> {
+    ) -> Result<Option<u64>> {
         let running =
             self.engine.queries().begin(&delete.text().into(), &self.variables.settings.client);
         let (turnstile, mut passes) = (self.engine.cluster().turnstile(), Vec::new());
-        let mut is_exact = false;
         let count = async {
-            let (table, counted);
-            (table, counted, is_exact) = loop {
+            let (table, counted) = loop {
                 let found = self.count(&running, delete, parameters.into(), settings).await?;
                 passes.push(turnstile.enter(found.0));
                 if !turnstile.is_closed(found.0, self.sender.author) {
@@ -218,14 +211,16 @@ impl Session {
             }
             Err(error) => Err(error),
         };
-        if let (Ok(_), Some((table, rows, waits)), true) = (&outcome, covered, is_exact) {
+        if let (Ok(_), Some((table, rows, waits))) = (&outcome, covered)
+            && expired::is_meant_by(delete, &rows)
+        {
             outcome = self.deferred.delete_expired(table, rows, waits).await.and(outcome);
         }
         running.finish(outcome.as_ref().err());
         if let Ok(Some(_)) = outcome {
             self.progress.lock().effects.advance();
         }
-        Ok((outcome?, is_exact))
+        outcome
     }
 
     /// Whether a deletion that follows other changes to its table must go by series, and so cannot wait behind them.
@@ -242,7 +237,7 @@ impl Session {
         let stored = Settings { unsaved: Vec::new(), ..settings.clone() };
         let counted = self.count(&running, delete, parameters.into(), &stored).await;
         running.finish(None);
-        counted.is_ok_and(|(table, counted, _)| !self.can_list(table, &counted))
+        counted.is_ok_and(|(table, counted)| !self.can_list(table, &counted))
     }
 
     /// Whether a deletion that waits should go by its rows' keys, which makes it one write with the rows that follow it.
@@ -257,14 +252,14 @@ impl Session {
         counted.total() <= MAX_LISTED_ROWS && may(Privilege::Select) && may(Privilege::Delete)
     }
 
-    /// Finds the rows, and changes nothing. Says too whether the condition alone told their series.
+    /// Finds the rows, and changes nothing.
     async fn count(
         &self,
         running: &Running,
         delete: &Modification,
         parameters: Vec<ScalarValue>,
         settings: &Settings,
-    ) -> Result<(TableId, Counted, bool)> {
+    ) -> Result<(TableId, Counted)> {
         let cluster = self.engine.cluster();
         let snapshot = self.fresh_snapshot().await?;
         self.require(Access::Write, || {
@@ -291,7 +286,7 @@ impl Session {
                 .await?;
         }
         running.enter(Phase::Running);
-        Ok((id, cluster.count_to_delete(&snapshot, id, rows).await?, is_exact))
+        Ok((id, cluster.count_to_delete(&snapshot, id, rows).await?))
     }
 
     async fn list_combinations(

@@ -42,8 +42,14 @@ impl Catalog {
             (&aggregate.declaration.notes.read, table.columns.starts_with(&source.stored));
         // Another table may have the same stored columns, and the names in other places.
         let is_new = aggregate.continuous()?.source != Some(*id) && !noted.is_empty();
-        let is_as_created =
-            || table.declared().iter().all(|(at, it)| table.columns[*at].name == it.name);
+        let is_read = |it: &&(usize, Declared)| noted.values().any(|read| read.0 == it.1.name);
+        let is_as_created = || {
+            table
+                .declared()
+                .iter()
+                .filter(is_read)
+                .all(|(at, it)| table.columns[*at].name == it.name)
+        };
         (is_plain && (!fits || is_new && lineage.restored.is_none() && is_as_created()))
             .then_some(())?;
 

@@ -1,17 +1,18 @@
-//! Has a `DELETE` reach its table's windows in the trash, or a longer retention would bring the rows back.
+//! Has a `DELETE` of series reach its table's windows in the trash, or a longer retention would bring the rows back.
 //!
 //! That is a step of its own, after the rows that clients can see. The statement's count leaves these out.
+//! One by values has no such step: expired rows have missed every `UPDATE`, so it could take some that it did not mean.
 
-use datafusion::common::ScalarValue;
-use futures::TryFutureExt;
 use trefoil_catalog::{Catalog, Change};
-use trefoil_cluster::{Cluster, Settings, Snapshot};
+use trefoil_cluster::{Cluster, Snapshot};
 use trefoil_model::{Deletion, Error, ErrorKind, Result, TableId, TimeRange, TimeSet};
-use trefoil_sql::Query;
 use trefoil_sql::statement::Modification;
 
-use super::TRIES;
-use crate::Session;
+/// Whether what a statement has come to holds for expired rows too. A subquery has not seen those, so its
+/// bounds do not, and only the series that it has picked whole do.
+pub(super) fn is_meant_by(statement: &Modification, rows: &Deletion) -> bool {
+    !statement.reads_more() || rows.time == TimeRange::default() && !rows.listed.is_empty()
+}
 
 /// The times of a table's expired windows.
 pub(crate) fn times(catalog: &Catalog, table: TableId) -> TimeSet {
@@ -52,56 +53,6 @@ async fn try_delete_series(cluster: &dyn Cluster, table: TableId, rows: &Deletio
     let counted = cluster.count_to_delete(&expired, table, rows.clone()).await?;
     let deletes = counted.total() > 0;
     cluster.delete(counted).await.map(|()| purges || deletes)
-}
-
-impl Session {
-    /// Deletes by their keys the expired rows that the statement would have, had none expired `before` it.
-    pub(super) async fn delete_expired_rows(
-        &self,
-        statement: &Modification,
-        parameters: &[ScalarValue],
-        settings: &Settings,
-        &(table, ref before): &(TableId, Snapshot),
-    ) -> Result<()> {
-        let cluster = &**self.engine.cluster();
-        let waits = self.defers_deletions(table) && settings.aggregate_part.is_none();
-        let (mut snapshot, mut tries) = (before.clone(), 0);
-        loop {
-            let (then, now) = (times(&snapshot.catalog, table), times(&cluster.catalog(), table));
-            let trashed = TimeSet::from_iter(then.iter().chain(now.iter()));
-            if trashed.is_empty() || !snapshot.catalog.has_format_17() {
-                return Ok(());
-            }
-            // No cache may mix up what this reads with what clients do.
-            let mut settings =
-                self.at_held_snapshot(std::borrow::Cow::Borrowed(settings)).into_owned();
-            (settings.with_expired, settings.plan_cache, settings.tiles) =
-                (Some(table), false, false);
-            settings.snapshot.get_or_insert(snapshot.id());
-            let deleted =
-                self.modify_rows(statement, parameters.into(), &settings, Some(trashed.clone()));
-            let outcome = match waits {
-                true => deleted.await.map(drop),
-                false => {
-                    self.deferred.in_doubt_during(table, None, deleted.map_ok(|_| false)).await
-                }
-            };
-            let Err(error) = outcome else { return Ok(()) };
-            tries += 1;
-            if tries == TRIES
-                || error.kind != ErrorKind::Conflict && !has_lost(cluster, table, &trashed)
-            {
-                return Err(if waits { error } else { may_be_left(error) });
-            }
-            snapshot = self.fresh_snapshot().await?;
-        }
-    }
-}
-
-/// A query for keys, which need not read any that are later than these times.
-pub(super) fn not_beyond(keys: &Query, times: &TimeSet) -> Query {
-    let last = crate::write::show(times.hull().unwrap_or_default().last);
-    Query::new(&format!("SELECT * FROM ({}\n) AS keys WHERE \"0\" <= '{last}'", keys.text))
 }
 
 /// Whether a window has left the trash, as it does when it is purged under a reader.
