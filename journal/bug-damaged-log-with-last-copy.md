@@ -8,6 +8,8 @@
 
 **Fix.** What the engine cuts at a start is saved until the log has proved whole. A retired log that does not open is searched for batches whose checksums hold, and those are compared with the group like any log. If they differ, the disk is kept, with the writes as tails that `trefoil inspect` reads. Only the damaged batches are lost, or all that was cut if the disk had no room for it.
 
+Flushed entries need their hashes too. One run in twenty gave both sides of the fork the same term, and the holder's position alone then passed for the group's.
+
 To keep every damaged log would have been shorter. But it would warn after each ordinary fault, of a file that nothing can read.
 
 **Tests.** `test_a_retired_disk_with_the_last_copy_of_lost_writes_is_kept` in `tests/test_last_copies.py`, and `damage_anywhere_costs_only_the_entries_of_its_batch`.

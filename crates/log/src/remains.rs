@@ -22,8 +22,8 @@ use trefoil_model::{ErrorKind, LogIndex, LogPosition, PartitionId, Result, Term}
 
 use crate::disk::Record;
 use crate::files::{APPENDED, REWRITTEN};
-use crate::wal::RECORD;
-use crate::{Entry, Fingerprint, Tail, chain};
+use crate::wal::{HASHES, RECORD};
+use crate::{Entry, Fingerprint, Hashes, Tail, chain};
 
 const CUT: &str = "cut";
 const HEADER: usize = 16;
@@ -55,6 +55,8 @@ pub struct Remains(BTreeMap<u64, GroupRemains>);
 #[derive(Default)]
 struct GroupRemains {
     commit: u64,
+    /// Those of the entries that the log had dropped.
+    hashes: Hashes,
     entries: BTreeMap<u64, (Arc<Path>, Range<usize>)>,
 }
 
@@ -129,11 +131,11 @@ impl Remains {
                 // These two are the commands to drop all entries, and those before an index.
                 (2, 1) => *group = GroupRemains::default(),
                 (2, 2) => group.entries = group.entries.split_off(&take(items)?),
-                (3, 1) => {
-                    if let (RECORD, mut value) = take::<(&[u8], &[u8])>(items)? {
-                        group.commit = take::<Record>(&mut value)?.commit;
-                    }
-                }
+                (3, 1) => match take::<(&[u8], &[u8])>(items)? {
+                    (RECORD, mut value) => group.commit = take::<Record>(&mut value)?.commit,
+                    (HASHES, mut value) => group.hashes = take(&mut value)?,
+                    _ => {}
+                },
                 _ => return None,
             }
         }
@@ -143,18 +145,21 @@ impl Remains {
     /// Stands for what is left of a group's log, whose store had `flushed` so far.
     pub fn fingerprint(&self, group: PartitionId, flushed: LogPosition) -> Result<Fingerprint> {
         let mut print = Fingerprint::at(flushed);
-        let Some(GroupRemains { commit, entries }) = self.0.get(&group.0) else { return Ok(print) };
+        let Some(GroupRemains { commit, hashes, entries }) = self.0.get(&group.0) else {
+            return Ok(print);
+        };
         let last_up_to =
             |end| entries.range(..=end).next_back().map_or(0, |it| *it.0).max(flushed.index.0);
         let (committed, last) = (last_up_to(*commit), last_up_to(u64::MAX));
-        for index in Fingerprint::indexes(committed, last).filter(|&it| it > flushed.index.0) {
+        for index in Fingerprint::indexes(committed, last) {
+            print.hashes.extend(hashes.get_key_value(&index));
             let Some(entry) = entries.get(&index).map(read_entry).transpose()? else { continue };
             let position = LogPosition { index: LogIndex(index), term: Term(entry.term) };
             print.hashes.insert(index, chain::hash_of(&entry));
-            if index == committed {
+            if index == committed && index > flushed.index.0 {
                 print.committed = position;
             }
-            if index == last {
+            if index == last && index > flushed.index.0 {
                 print.last = position;
             }
         }
@@ -207,6 +212,8 @@ mod tests {
             let remains = Remains::read(&dir).unwrap();
             let print = remains.fingerprint(group, LogPosition::default()).unwrap();
             assert_eq!((print.committed.index.0, print.last.index.0), (19, 20), "byte {at}");
+            // Two sides of a fork may have one term, so a position alone would not do.
+            assert_ne!(remains.fingerprint(group, print.last).unwrap().hash_at(LogIndex(20)), 0);
             let entries = &remains.0[&group.0].entries;
             assert!(entries.len() >= 19, "byte {at}");
             assert!(entries.iter().all(|(&index, it)| read_entry(it).unwrap().index == index));

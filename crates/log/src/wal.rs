@@ -37,7 +37,7 @@ use crate::threads::without_panic;
 use crate::{history, lineage};
 
 pub(crate) const RECORD: &[u8] = b"record";
-const HASHES: &[u8] = b"hashes";
+pub(crate) const HASHES: &[u8] = b"hashes";
 const REACHED: &[u8] = b"reached";
 const SEQUENCE: &[u8] = b"sequence";
 const REWRITTEN: &[u8] = b"rewritten";
