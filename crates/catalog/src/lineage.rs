@@ -12,7 +12,7 @@ use trefoil_model::{Stamp, TableId, View};
 
 use crate::aggregates::Restored;
 use crate::fillings::Fillings;
-use crate::reunion::by_name;
+use crate::reunion::{by_name, presumed_ties};
 use crate::{Catalog, Redefinition, TableEntry};
 
 /// The default is that of any other table.
@@ -29,6 +29,16 @@ pub struct Lineage {
     pub(crate) restored: Option<Restored>,
     /// The rows that it was filled with, which any table may have.
     pub(crate) fillings: Fillings,
+    /// When format 17 began, in any table that is older.
+    pub upgraded: Option<Stamp>,
+}
+
+/// A table whose rows may count in a materialized view, as a backup knows it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FormerSource {
+    name: String,
+    request: u64,
+    id: TableId,
 }
 
 /// The first two are an `Option`, as format 15 has it.
@@ -38,6 +48,7 @@ enum Stored {
     CopyOf(TableId),
     Traced(Option<TableId>, BTreeSet<TableId>, BTreeMap<usize, TableId>, Option<Restored>),
     Filled(Fillings, Box<Stored>),
+    Upgraded(Stamp, Box<Stored>),
 }
 
 impl From<Stored> for Lineage {
@@ -48,26 +59,66 @@ impl From<Stored> for Lineage {
             Stored::Traced(copy_of, origins, ties, restored) => {
                 Self { copy_of, origins, ties, restored, ..Self::default() }
             }
+            Stored::Upgraded(at, rest) => Self { upgraded: Some(at), ..Self::from(*rest) },
             Stored::Filled(fillings, rest) => Self { fillings, ..Self::from(*rest) },
         }
     }
 }
 
 impl From<Lineage> for Stored {
-    fn from(Lineage { copy_of, origins, ties, restored, fillings }: Lineage) -> Self {
+    fn from(Lineage { copy_of, origins, ties, restored, fillings, upgraded }: Lineage) -> Self {
         let rest = match origins.is_empty() && ties.is_empty() && restored.is_none() {
             true => copy_of.map_or(Self::First, Self::CopyOf),
             false => Self::Traced(copy_of, origins, ties, restored),
         };
+        let rest = upgraded.into_iter().fold(rest, |rest, at| Self::Upgraded(at, rest.into()));
         if fillings == Fillings::default() { rest } else { Self::Filled(fillings, rest.into()) }
     }
 }
 
 impl Catalog {
+    /// Runs once, as format 17 begins.
+    pub(crate) fn upgrade_lineages(&mut self, stamp: Stamp) {
+        let before = self.tables.clone();
+        for entry in self.tables.values_mut().map(Arc::make_mut) {
+            entry.lineage.ties = presumed_ties(entry, &before, stamp);
+            entry.lineage.upgraded = Some(stamp);
+        }
+    }
+
+    /// Whether a snapshot at `stamp` is from after the upgrade to format 17.
+    pub fn had_format_17_at(&self, stamp: Stamp) -> bool {
+        let oldest = self.tables.values().next();
+        self.has_format_17() && oldest.and_then(|it| it.lineage.upgraded) <= Some(stamp)
+    }
+
     /// The change which notes that a view is filled by a query at `stamp`, if every node knows such changes.
     pub fn tracing(&self, view: TableId, query: &View, stamp: Stamp) -> Option<Redefinition> {
         let reached = behind(query, &by_name(&self.tables, stamp), stamp);
         self.has_format_17().then(|| Redefinition::Trace(view, with_origins(&reached).collect()))
+    }
+
+    /// What a backup records of a materialized view: the tables that filled it, and that its names no longer lead to.
+    pub fn former_sources(&self, view: &TableEntry, stamp: Stamp) -> Vec<FormerSource> {
+        let Some(query) = view.table.materialized().map(|it| &it.view) else { return Vec::new() };
+        let reached = behind(query, &by_name(&self.tables, stamp), stamp);
+        let is_former = |id| view.lineage.origins.contains(&id) && !reached.contains_key(&id);
+        let former = self.tables.values().filter(|it| is_former(it.first_id()));
+        former
+            .map(|it| FormerSource { name: it.table.name.clone(), request: it.request, id: it.id })
+            .collect()
+    }
+
+    /// The change which gives that record to a view that is being restored. Each table is sought in the
+    /// same restore, then as itself, and then by its name.
+    pub fn retracing(&self, view: &TableEntry, sources: &[FormerSource]) -> Option<Redefinition> {
+        let find = |FormerSource { name, request, id }: &FormerSource| {
+            let restored = self.tables_of_restore(view.request).find(|it| it.table.name == *name);
+            let same = self.tables.get(id).filter(|it| it.request == *request);
+            Some(restored.or(same).or_else(|| self.table_at(name, Stamp(i64::MAX)))?.first_id())
+        };
+        (!sources.is_empty())
+            .then(|| Redefinition::Trace(view.id, sources.iter().filter_map(find).collect()))
     }
 
     /// Notes what each materialized view's names lead to now, and locks those that policies no longer reach.

@@ -70,8 +70,11 @@ impl Session {
             let mut beside = all.filter(|it| it.schema() == schema_of(&name));
             key == &*name || beside.any(|it| it.own_name() == key || it.key_name() == key)
         };
+        // The usual one follows a rename, and so leaves room for that of a new table.
         let key_name = &mut std::sync::Arc::make_mut(&mut table.declaration).key_name;
-        key_name.take_if(|it| !catalog.has_format_17() || is_taken(it));
+        key_name.take_if(|it| {
+            !catalog.has_format_17() || is_taken(it) || it.strip_suffix("_pkey") == Some(&name)
+        });
         for (at, column) in table.declared().into_iter().filter(|it| it.1.default.is_some()) {
             let default = self.fixed_default(&column).await?;
             table = table.edited(&Edit::Column(at, ColumnEdit::Default(default)))?;
@@ -240,7 +243,8 @@ impl Session {
             ))
         }));
         let sources = std::mem::take(&mut prepared.sources);
-        Ok((View { text, sources, zone, date_order }, ids, prepared))
+        let has_old_buckets = !snapshot.catalog.had_format_17_at(snapshot.stamp);
+        Ok((View { text, sources, zone, date_order, has_old_buckets }, ids, prepared))
     }
 
     pub(super) async fn create_view(
