@@ -1,10 +1,13 @@
-"""What no server can prevent after a forced recovery. docs/guarantees.md states it as a limit."""
+"""What recoveries still get wrong, or need an operator for. See docs/known-issues.md."""
 
+import contextlib
 import shutil
 
+import psycopg
 import pytest
 
-from harness import eventually, readings, trefoil, wait_until
+from harness import eventually, readings, releases, trefoil, wait_until
+from test_filled_between_copies import CREATE, FILL, SWAP, copy_disks, holders_and_others, restored
 from test_known_issues_disks import StillBroken, known_issue
 from test_old_disks import reboot, wipe
 from test_overdue import lose_the_third_node
@@ -65,3 +68,20 @@ def test_a_disk_that_is_emptied_after_a_demotion_needs_no_operator(up):
     wipe(emptied)()
     emptied.start(), overdue.start()
     assert_serves_soon(survivor)
+
+
+@known_issue("format 15 has no note of the rows that a swap counts on")
+def test_a_table_that_was_swapped_between_copies_from_before_the_upgrade_is_whole_or_refused(up):
+    with releases.previous():
+        cluster = up(nodes=4)
+    for node in cluster.nodes:
+        releases.restart(node, releases.current)
+    cluster.sql(f"CREATE TABLE t AS SELECT 1 AS k; {CREATE.format(1)}; INSERT INTO next VALUES (-1), (0)")
+    early, late = holders_and_others(cluster, "next")
+    copy_disks(cluster, early)
+    late[0].sql(FILL)
+    late[0].sql(SWAP)
+    copy_disks(cluster, late)
+    with contextlib.suppress(psycopg.errors.ObjectNotInPrerequisiteState):
+        if (rows := restored(cluster, "SELECT count(*) FROM t")) not in (1, 1002):
+            raise StillBroken(f"it has {rows} rows")
