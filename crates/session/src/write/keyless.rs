@@ -10,9 +10,10 @@ use foldhash::HashMap;
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 use trefoil_cluster::require_on;
-use trefoil_model::{Attempt, Keys, Privilege, Rows, Stamp, TableId, Tag, TagColumn};
+use trefoil_model::{Attempt, Keys, Privilege, Result, Rows, Stamp, TableId, Tag, TagColumn};
 
 use super::Load;
+use super::waiting::only;
 
 /// The time from one row to the next. Replicas cut their segments by time, and one window has room for 3e11 rows.
 const STEP_MICROS: u64 = 1000;
@@ -98,25 +99,54 @@ impl Writer {
 }
 
 /// Gives rows their keys.
-pub(super) fn number(rows: &mut Rows, Numbers { name: writer, time, step }: Numbers) {
+pub(super) fn number(rows: &mut Rows, first: Numbers) {
+    rows.keys = keys(rows.len(), first);
+}
+
+fn keys(rows: usize, Numbers { name: writer, time, step }: Numbers) -> Keys {
     let time = |row| ((time + row * step) % (MOST_ROWS * STEP_MICROS)) as i64;
-    let name =
-        TagColumn { dictionary: vec![Tag::Integer(writer as i64)], codes: vec![0; rows.len()] };
-    rows.keys = Keys::new(&Vec::from_iter((0..rows.len() as u64).map(time)), vec![name]);
+    let name = TagColumn { dictionary: vec![Tag::Integer(writer as i64)], codes: vec![0; rows] };
+    Keys::new(&Vec::from_iter((0..rows as u64).map(time)), vec![name])
 }
 
 impl Load {
     /// An attempt under a name that only its user can come by. So it can neither take the keys of another's rows, nor
     /// call off another's attempts.
-    pub(super) fn own_attempt(&self, attempt: Attempt) -> Attempt {
+    pub(super) fn own_attempt(&mut self, attempt: Attempt) -> Attempt {
         // The same rows may be sent again through a node of 0.2.0, which takes the digits as they are.
         if !self.snapshot.catalog.has_format_17() {
             return attempt;
+        }
+        if self.is_keyless() && self.snapshot.catalog.tables[&self.id].lineage.upgraded.is_some() {
+            self.former_attempt = Some(attempt);
         }
         let parts = [self.client.user_id.0, attempt.client].map(u64::to_le_bytes);
         let digest = Sha256::digest(parts.as_flattened());
         let name = digest[..8].try_into().expect("these are eight bytes");
         Attempt { client: u64::from_le_bytes(name), ..attempt }
+    }
+
+    /// Leaves out those of the rows that it holds which were saved before the upgrade, under other keys.
+    pub(super) async fn skip_rows_of(&mut self, former: Attempt) -> Result<()> {
+        let (Some(first), count @ 1..) = (former.first_row, self.held.rows()) else {
+            return Ok(());
+        };
+        let first = Numbers::of_client(former.client, first.wrapping_add(self.saved as u64));
+        let (old, stamp) = (|rows| Rows::new(keys(rows, first), Vec::new()), self.snapshot.stamp);
+        // A client's rows are saved in order.
+        if !self.cluster.find_stored(stamp, self.id, &old(1)).await?[0] {
+            return Ok(());
+        }
+        let mut stored = self.cluster.find_stored(stamp, self.id, &old(count)).await?.into_iter();
+        let all = std::mem::take(&mut self.held);
+        trefoil_sql::off_the_reactor(count, || {
+            all.earlier.iter().map(|it| it.decode()).chain(all.last.map(Ok)).try_for_each(|rows| {
+                let new = only(&rows?, |_| stored.next() == Some(false));
+                if new.is_empty() { Ok(()) } else { self.held.push(&new) }
+            })
+        })?;
+        self.saved += count - self.held.rows();
+        Ok(())
     }
 
     /// Whether the client chooses its rows' keys, and so can send them twice.

@@ -205,6 +205,8 @@ pub(super) struct Load {
     style: TimeStyle,
     numbering: Numbering,
     attempt: Option<Attempt>,
+    /// That attempt as it was named before format 17, if its rows may have been saved then.
+    former_attempt: Option<Attempt>,
     /// What its rows do to those that exist.
     on_conflict: OnConflict,
     guard: Option<Arc<Guard>>,
@@ -272,6 +274,7 @@ impl Load {
             style: session.time_style(),
             numbering,
             attempt: None,
+            former_attempt: None,
             on_conflict: OnConflict::Replace,
             guard: session.guard(),
             guarded_keys: Vec::new(),
@@ -681,6 +684,9 @@ impl Load {
                 .catalog()
                 .check_barrier(stamp)
                 .map_err(trefoil_cluster::recency::for_unpinned)?;
+        }
+        if let Some(former) = self.former_attempt {
+            Box::pin(self.skip_rows_of(former)).await?;
         }
         (self.held.attempt, self.held.room) = (self.attempt, Some(self.memory.pin()));
         (self.held.sender, self.held.columns) = (Some(self.sender.clone()), self.columns.clone());
