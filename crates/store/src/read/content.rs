@@ -133,6 +133,38 @@ impl Version {
         })
     }
 
+    /// Whether a row that a predicate passes may have been deleted or replaced by a `later` stamp, in a version that is awake.
+    pub fn may_lose(&self, mut predicate: Predicate, later: Stamp) -> Result<bool> {
+        let earlier = predicate.stamp;
+        predicate.stamp = later;
+        for chunk in self.memtable.iter().filter(|it| it.may_match(&predicate)) {
+            let mut rows = RowSet::new(&self.table);
+            chunk.read_stored(&predicate, &mut rows)?;
+            let mut each = (0..rows.len()).map(|row| rows.visibility_of(row));
+            if each.any(|it| it.covers(earlier) && !it.covers(later)) {
+                return Ok(true);
+            }
+        }
+        for segment in self.segments.iter() {
+            let (replacements, absorbed) =
+                (&segment.replacements, segment.data.index.last_replaced);
+            let replaced = replacements.within(predicate.time).map(|it| it.until);
+            let deleted = replacements.tombstones.iter().map(|it| it.until);
+            if replaced.chain(deleted).chain([absorbed]).all(|until| until <= earlier) {
+                continue;
+            }
+            let mut content_at = |stamp| {
+                predicate.stamp = stamp;
+                Holder::Segment(segment).content(self, &predicate)
+            };
+            let before = content_at(earlier)?;
+            if before.rows > 0 && before != content_at(later)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// What must be added to the content of a predicate's rows at `earlier` to give that at the predicate's own
     /// stamp. The version must be awake, and readable at both.
     pub fn change_since(&self, earlier: Stamp, predicate: &Predicate) -> Result<Content> {
