@@ -8,7 +8,7 @@ import threading
 import psycopg
 import pytest
 
-from harness import PATIENCE, eventually, trefoil
+from harness import PATIENCE, eventually, releases, trefoil
 
 
 @contextlib.contextmanager
@@ -81,3 +81,27 @@ def test_an_earlier_attempt_is_refused_through_any_node_and_after_a_restart(clus
         node.start()
     assert send(3, f"{client}/1", "first", is_stale=True) == "same number"
     assert send(1, f"{other}/1", "another client") == "another client"
+
+
+def test_a_batch_that_is_sent_again_across_the_upgrade_is_saved_once(up):
+    def send(attempt, rows):
+        def copy():
+            statement = f"COPY t FROM STDIN (ATTEMPT '8f3a0c6d51e2b947/{attempt}/{rows.start}')"
+            with cluster.connect() as connection, connection.cursor() as cursor:
+                with cursor.copy(statement) as sink:
+                    sink.write("".join(f"{n}\n" for n in rows))
+                return cursor.rowcount
+
+        assert eventually(copy) == len(rows)
+        assert eventually(lambda: cluster.sql("SELECT count(*), count(DISTINCT n) FROM t")) == [(rows.stop, rows.stop)]
+
+    with releases.previous():
+        cluster = up()
+    cluster.sql("CREATE TABLE t (n int) WITH (shards = 3)")
+    send(1, range(10))
+    for node in cluster.nodes:
+        releases.restart(node, releases.current)
+    send(2, range(20))
+    releases.finish_upgrade(cluster)
+    for attempt, rows in enumerate([range(20), range(10, 200_000), range(10, 200_000), range(100, 200_010)], 3):
+        send(attempt, rows)
