@@ -48,6 +48,7 @@ def left(db):
         ("BEGIN; DELETE FROM t WHERE tag = 'a'; DELETE FROM t WHERE days = 10; ROLLBACK", lambda *_: False),
         ("DELETE FROM t WHERE tag = 'a'; DELETE FROM t WHERE tag = 'old'", lambda _, tag: tag != "b"),
         ("DELETE FROM t WHERE tag = 'a'; INSERT INTO t VALUES (now(), 'a', 0)", lambda days, tag: tag == "a" and days),
+        ("BEGIN; DELETE FROM t WHERE tag = 'old'; SELECT * FROM t; ROLLBACK", lambda *_: False),
         pytest.param("DELETE FROM t WHERE days <= 10", lambda days, _: days <= 10, marks=ROW_BY_ROW),
     ],
 )

@@ -58,6 +58,9 @@ impl Session {
             }
         }
         let (settings, before) = (&settings, &before);
+        if !is_update && !by_series {
+            Box::pin(self.defer_expired(statement, &parameters, (settings, before.0))).await?;
+        }
         let outcome = |rows| match statement.is_truncate {
             true => Outcome::Done("TRUNCATE TABLE"),
             false => Outcome::Counted(if is_update { "UPDATE" } else { "DELETE" }, rows),
@@ -238,6 +241,31 @@ impl Session {
         let counted = self.count(&running, delete, parameters.into(), &stored).await;
         running.finish(None);
         counted.is_ok_and(|(table, counted)| !self.can_list(table, &counted))
+    }
+
+    /// Has a deletion of series reach the trash at its commit, although it goes by keys in the other windows.
+    async fn defer_expired(
+        &self,
+        delete: &Modification,
+        parameters: &[ScalarValue],
+        (settings, table): (&Settings, TableId),
+    ) -> Result<()> {
+        let waits = self.defers_deletions(table) && settings.aggregate_part.is_none();
+        let trashed = expired::times(&self.engine.cluster().catalog(), table);
+        if !waits || trashed.is_empty() || delete.reads_more() {
+            return Ok(());
+        }
+        let running = self.engine.queries().begin(&delete.text().into(), &settings.client);
+        let stored = Settings { unsaved: Vec::new(), ..settings.clone() };
+        let counted = self.count(&running, delete, parameters.into(), &stored).await;
+        running.finish(None);
+        match counted {
+            Ok((table, it)) => self.deferred.delete_expired((table, it.stamp), it.rows, true).await,
+            Err(error) if matches!(error.kind, ErrorKind::Unsupported | ErrorKind::TooLarge) => {
+                Ok(())
+            }
+            Err(error) => Err(error),
+        }
     }
 
     /// Whether a deletion that waits should go by its rows' keys, which makes it one write with the rows that follow it.
