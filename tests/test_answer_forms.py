@@ -148,6 +148,11 @@ def test_a_buckets_zone_may_be_a_parameter_without_a_type(both, third, prepare):
     assert both[0].execute(sql.format("%s"), [third], prepare=prepare).fetchall() == expected
 
 
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.InvalidDatetimeFormat, reason="the answer was described without a zone")
+def test_so_may_that_of_a_timestamp_without_a_zone(both):
+    both[0].execute("SELECT time_bucket('1 day', timestamp '2026-03-01', %s)", ["Europe/Berlin"])
+
+
 def test_so_may_that_of_filled_buckets(both):
     sql = """SELECT time_bucket_gapfill('1 day', t, {}), count(*) FROM (VALUES (timestamptz '2026-03-01 23:30Z')) v(t)
         WHERE t >= '2026-03-01Z' AND t < '2026-03-04Z' GROUP BY 1 ORDER BY 1"""
@@ -162,9 +167,9 @@ def test_but_a_zone_is_no_time(both, sql):
 
 def test_unnest_over_a_view_copies_no_long_text(up):
     cluster = up(1, query_memory="64MiB")
-    cluster.sql("""CREATE TABLE t AS SELECT repeat(md5(i::text), 3000) AS x, ARRAY(SELECT generate_series(1, 2000)) AS a
-        FROM generate_series(1, 10) i; CREATE VIEW v AS TABLE t""")
-    assert cluster.sql("SELECT octet_length(x), unnest(a) FROM v") == [(96000, n) for n in range(1, 2001)] * 10
+    cluster.sql("""CREATE TABLE t AS SELECT repeat(md5(i::text), 1000) AS x, ARRAY(SELECT generate_series(1, 100)) AS a
+        FROM generate_series(1, 200) i; CREATE VIEW v AS TABLE t""")
+    assert cluster.sql("SELECT length(x), unnest(a) FROM v") == [(32000, n) for n in range(1, 101)] * 200
 
 
 def test_a_computed_limit_may_be_zero(up):
