@@ -1,6 +1,7 @@
 """`now()` stands still in a transaction, and yet no reading that it dates replaces another."""
 
 import pytest
+from psycopg import errors
 
 STATEMENTS = [
     "INSERT INTO t VALUES (now(), 'a', %s)",
@@ -50,3 +51,12 @@ def test_other_series_and_upserts_have_the_transactions_time(one):
         one.execute("INSERT INTO t VALUES (now(), 'a', 2) ON CONFLICT (time, s) DO UPDATE SET v = excluded.v")
         assert one.execute("SELECT count(*) FROM t WHERE time = now()").fetchone() == (2,)
     assert values(one) == [2, 1]
+
+
+def test_a_time_that_is_passed_on_twice_is_refused(one):
+    one.execute("PREPARE p (timestamptz, int) AS INSERT INTO t VALUES ($1, 'a', $2)")
+    one.execute("BEGIN; EXECUTE p(now(), 1)")
+    with pytest.raises(errors.UniqueViolation):
+        one.execute("EXECUTE p(now(), 2)")
+    one.execute("COMMIT")
+    assert values(one) == [1]

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from psycopg import errors
 
-from harness import PATIENCE, eventually, wait_until
+from harness import PATIENCE, eventually, releases, wait_until
 from harness.conversation import assert_goes_as_with
 from test_rollbacks import FILL, KINDS, LOOK, ROWS, put, rows
 
@@ -196,6 +196,41 @@ def test_repeatable_read_does_not_conflict_with_its_own_deletion(one, other, bet
     assert rows(other) == [(1, 11), *ROWS[1:], (4, 40)]
 
 
+def test_two_serializable_transactions_do_not_both_miss_the_others_write(one, other):
+    with other.connect() as second:
+        for k, connection in enumerate([one, second], 4):
+            connection.execute(f"BEGIN ISOLATION LEVEL SERIALIZABLE; {put((k, 0))}")
+            assert connection.execute("SELECT count(*) FROM t").fetchone() == (4,)
+        second.execute("COMMIT")
+    with pytest.raises(errors.SerializationFailure):
+        one.execute("COMMIT")
+    assert rows(other) == [*ROWS, (5, 0)]
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_a_tables_first_rows_can_be_changed_while_they_wait(one, other, kind):
+    one.execute(f"DROP TABLE t; CREATE TABLE t {KINDS[kind]}")
+    one.execute(f"BEGIN; TRUNCATE t; {FILL}; UPDATE t SET v = 0 WHERE k = 1; DELETE FROM t WHERE k = 2; COMMIT")
+    assert rows(other) == [(1, 0), (3, 30)]
+
+
+@pytest.mark.parametrize("kind", ["keyed", "series"])
+@pytest.mark.parametrize("level", ["READ COMMITTED", "REPEATABLE READ"])
+def test_a_large_reload_can_change_its_own_rows(one, other, kind, level):
+    one.execute(f"CREATE TABLE u AS TABLE t; DROP TABLE t; CREATE TABLE t {KINDS[kind]}")
+    one.execute("INSERT INTO t SELECT g, 0 FROM generate_series(1, 110000) g")
+    one.execute(f"BEGIN ISOLATION LEVEL {level}; TRUNCATE t; {put((4, 4), (5, 5), (6, 6))}")
+    one.execute(f"UPDATE t SET v = 40 WHERE k = 4; DELETE FROM t WHERE v < 9; {put((5, 50))}; INSERT INTO t TABLE u; COMMIT")
+    assert rows(other) == [*ROWS, (4, 40), (5, 50)]
+
+
+def test_a_key_that_do_nothing_has_counted_is_not_left_to_another_in_silence(one, other):
+    one.execute(f"BEGIN; DELETE FROM t WHERE k = 7; {put((9, 1))} ON CONFLICT DO NOTHING")
+    other.sql(f"{put((9, 2))} ON CONFLICT DO NOTHING")
+    with pytest.raises(errors.SerializationFailure):
+        one.execute("COMMIT")
+
+
 def test_an_upsert_that_waits_conflicts_with_a_change_since_the_snapshot(one, other):
     one.execute("CREATE TABLE u AS SELECT 1 AS k")
     one.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; DELETE FROM u WHERE k IN (SELECT k FROM t)")
@@ -222,6 +257,38 @@ def test_rows_that_wait_are_saved_before_a_retention_that_follows_them(one, othe
     one.execute("BEGIN; DELETE FROM u; INSERT INTO u VALUES (1, 0, '2020-03-01Z'), (2, 0, now())")
     one.execute("ALTER TABLE u SET (retention = '2 days'); COMMIT")
     assert other.sql("SELECT k FROM u WHERE k = 2") == [(2,)]
+
+
+def test_transactions_that_each_hold_the_others_table_do_not_stall(one, shared_cluster):
+    one.execute("CREATE TABLE u AS TABLE t")
+    together = threading.Barrier(2)
+
+    def waits(node, tables):
+        with node.connect() as connection:
+            for _ in range(8):
+                connection.execute(f"BEGIN; DELETE FROM {tables[0]} WHERE k = 1")
+                together.wait(PATIENCE)
+                began = time.monotonic()
+                connection.execute(f"DELETE FROM {tables[1]} WHERE k = 2; COMMIT")
+                yield time.monotonic() - began
+                together.wait(PATIENCE)
+
+    with ThreadPoolExecutor(2) as pool:
+        assert min(pool.map(min, map(waits, shared_cluster.nodes, ["tu", "ut"]))) < 1.5
+    assert rows(shared_cluster) == shared_cluster.sql("TABLE u") == [(3, 30)]
+
+
+def test_no_write_waits_until_the_upgrade_is_finished(up):
+    with releases.previous():
+        cluster = up()
+    for node in cluster.nodes:
+        releases.restart(node, releases.current)
+    cluster.sql(f"CREATE TABLE t {KINDS['keyed']}; {FILL}")
+    with cluster.connect() as one:
+        one.execute("BEGIN; DELETE FROM t WHERE k = 1; UPDATE t SET v = v + 1 WHERE k = 2")
+        cluster.sql(f"{UPSERT((1, 10))}; UPDATE t SET v = v + 1 WHERE k = 2")
+        one.execute("COMMIT")
+    assert rows(cluster) == [(1, 10), (2, 22), (3, 30)]
 
 
 def test_a_writer_gets_its_turn_between_transactions_that_delete(one, shared_cluster):

@@ -17,6 +17,8 @@ use trefoil_model::{Author, TableId};
 pub const HOLD_LASTS: Duration = Duration::from_millis(1500);
 /// For how long a new hold waits for the writes that have begun.
 pub const DRAIN_PATIENCE: Duration = Duration::from_secs(1);
+/// No table has this id. A `SERIALIZABLE` transaction holds it while it saves its writes.
+pub const SERIAL_ORDER: TableId = TableId(!0);
 const DRAIN_POLL: Duration = Duration::from_millis(2);
 
 /// A transaction's wish that others should not write to some tables. One without tables ends it.
@@ -28,6 +30,8 @@ pub struct Hold {
     pub author: Author,
     /// The tables.
     pub tables: Vec<TableId>,
+    /// Whether the transaction is itself waiting for another table.
+    pub is_waiting: bool,
 }
 
 /// The holds that one node knows of, and its writes that are under way.
@@ -42,6 +46,8 @@ struct State {
     /// Each with its end.
     holds: Vec<(Hold, Instant)>,
     passes: BTreeMap<TableId, Weak<()>>,
+    /// The last two connections that have held [`SERIAL_ORDER`], each with the end of that.
+    serialized: [Option<(Author, Instant)>; 2],
     places: Vec<Weak<Place>>,
 }
 
@@ -121,29 +127,60 @@ impl Turnstile {
         Pass { _kept: place }
     }
 
-    /// Waits for the end of the holds that other connections now have on a table. If this one holds any, that may take for ever.
+    /// Waits for the end of the holds that other connections now have on a table. Of holders that wait for one another, one goes on all the same.
     pub async fn until_uncontested(&self, table: TableId, author: Author) {
         let place = self.state.lock().last_place(table, author);
         self.until_first(&place).await;
+    }
+
+    /// Whether a holder is waiting for the table of one that is waiting too, and ranks before that.
+    pub fn breaks_deadlock(&self, table: TableId, author: Author) -> bool {
+        let state = self.state.lock();
+        state.holds.iter().any(|it| it.0.is_waiting && it.0.author == author)
+            && state.rivals(table, author).any(|it| it.0.is_waiting && it.0.author.0 > author.0)
     }
 
     async fn until_first(&self, place: &Place) {
         loop {
             let released = self.released.notified();
             let Some(end) = self.state.lock().ahead_of(place).map(|it| it.1).max() else { return };
+            if self.breaks_deadlock(place.table, place.author) {
+                return;
+            }
             let _ = tokio::time::timeout_at(end, released).await;
+        }
+    }
+
+    /// Whether another connection has held [`SERIAL_ORDER`] since some moment.
+    pub fn has_serialized_another(&self, author: Author, since: Instant) -> bool {
+        self.state.lock().serialized.iter().flatten().any(|it| it.0 != author && it.1 >= since)
+    }
+
+    fn note_serialized(&self, hold: &Hold) {
+        let State { holds, serialized: [last, before], .. } = &mut *self.state.lock();
+        let earlier = holds.iter().map(|it| &it.0).find(|it| it.id == hold.id);
+        if earlier.unwrap_or(hold).tables.contains(&SERIAL_ORDER) {
+            let lasts =
+                if hold.tables.is_empty() { Duration::ZERO } else { DRAIN_PATIENCE + HOLD_LASTS };
+            *before = last
+                .replace((hold.author, Instant::now() + lasts))
+                .filter(|it| it.0 != hold.author)
+                .or(*before);
         }
     }
 
     /// Begins, renews or ends a hold. A new one waits a while for the writes that are under way.
     pub async fn hold(&self, hold: Hold) {
+        self.note_serialized(&hold);
         let under_way: Vec<Weak<dyn Send + Sync>> = {
             let state = &mut *self.state.lock();
             let holds = &mut state.holds;
-            let is_new = holds.iter().all(|it| it.0.id != hold.id);
+            let is_new = !hold.is_waiting && holds.iter().all(|it| it.0.id != hold.id);
             holds.retain(|it| it.0.id != hold.id && it.1 > Instant::now());
             if hold.tables.is_empty() {
                 return self.released.notify_waiters();
+            } else if hold.is_waiting {
+                self.released.notify_waiters();
             }
             let draining = if is_new { DRAIN_PATIENCE } else { Duration::ZERO };
             holds.push((hold.clone(), Instant::now() + draining + HOLD_LASTS));

@@ -21,17 +21,27 @@ impl Default for Holding {
 }
 
 impl Holding {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_closed()
-    }
-
     pub fn set_busy(&self, is_busy: bool) {
         self.0.send_if_modified(|was| std::mem::replace(was, is_busy) != is_busy);
     }
 
     /// Returns once the nodes hold back others' writes to these tables.
     pub async fn add(&self, cluster: Arc<dyn Cluster>, author: Author, tables: Vec<TableId>) {
-        let (hold, mut busy) = (Hold { id: rand::random(), author, tables }, self.0.subscribe());
+        self.keep_up(cluster, Hold { id: rand::random(), author, tables, is_waiting: false }).await;
+    }
+
+    /// Tells the nodes that the holder of these tables is waiting for another.
+    pub async fn add_waiting(
+        &self,
+        cluster: Arc<dyn Cluster>,
+        author: Author,
+        tables: Vec<TableId>,
+    ) {
+        self.keep_up(cluster, Hold { id: rand::random(), author, tables, is_waiting: true }).await;
+    }
+
+    async fn keep_up(&self, cluster: Arc<dyn Cluster>, hold: Hold) {
+        let mut busy = self.0.subscribe();
         let (begun, has_begun) = oneshot::channel();
         tokio::spawn(async move {
             cluster.hold_back(hold.clone()).await;

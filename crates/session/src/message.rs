@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use trefoil_catalog::{Redefinition, TableEntry};
 use trefoil_cluster::Snapshot;
-use trefoil_model::{ColumnEdit, Edit, Result, TEMPORARY, TableId, cut_name};
+use trefoil_model::{ColumnEdit, Edit, Privilege, Result, TEMPORARY, TableId, cut_name};
 use trefoil_sql::lexer::{Lexer, Token};
 use trefoil_sql::statement::{Command, Definition, Statement};
 
@@ -36,6 +36,10 @@ impl Session {
         if !self.awaits_implicit_commit() {
             return Ok(());
         }
+        for table in self.deferred.tables_to_hold() {
+            Box::pin(self.take_turn(table)).await;
+        }
+        Box::pin(self.serialize()).await?;
         let changes = std::mem::take(&mut self.current().definitions);
         let replacements = std::mem::take(&mut self.current().replacements);
         Box::pin(self.commit_waiting(changes, replacements)).await
@@ -85,16 +89,17 @@ impl Session {
         deferred.save(deferred.tables(), is_redefined).await
     }
 
-    /// Whether a deletion from this table should wait.
+    /// Whether a deletion from this table should wait. Before format 17, nothing could hold the table or check the commit.
     pub(super) fn defers_deletions(&self, table: TableId) -> bool {
-        self.defers() && !self.open().is_some_and(|it| it.definitions.creates(table))
+        self.defers()
+            && self.engine.cluster().catalog().has_format_17()
+            && !self.open().is_some_and(|it| it.definitions.creates(table))
     }
 
-    /// Whether every other write should too. One that came before the snapshot of an [isolated](super::isolation)
+    /// Whether every other write should too. One that came before the snapshot of a [serializable](super::isolation)
     /// transaction would let others change its rows unseen.
     pub(super) fn defers_all(&self) -> bool {
-        !self.deferred.is_empty()
-            || self.transaction.is_some() && self.is_isolated() && self.guard().is_none()
+        !self.deferred.is_empty() || self.transaction.is_some() && self.is_serializable()
     }
 
     /// Whether any new rows for a table should.
@@ -139,6 +144,12 @@ impl Session {
             self.deferred.keep_verified(snapshot.stamp).await?;
         }
         let target = self.written_by(&statement.0);
+        let skips = matches!(&*statement.0, Command::InsertValues(to, _) | Command::InsertQuery(to, _)
+            if to.conflict.as_ref().is_some_and(|it| it.assignments.is_none()));
+        if let Some(entry) = target.as_ref().filter(|it| skips && self.defers_rows(it.id)) {
+            self.require_on(&entry.table, Privilege::Insert)?;
+            self.take_turn(entry.id).await;
+        }
         // These do not read through the connection's settings, or cannot wait themselves.
         let needs_all = target.as_ref().is_some_and(|it| it.table.continuous().is_some())
             || match &*statement.0 {
@@ -160,7 +171,8 @@ impl Session {
             }
             let can_show = !needs_all
                 && !has_aggregate
-                && self.variables.settings.clearance.scope(table).is_none();
+                && (self.variables.settings.clearance.scope(table).is_none()
+                    || self.deferred.only_deletes_keys(table));
             match self.deferred.show(table, target.as_ref().map(|it| it.id)).filter(|_| can_show) {
                 Some(_) if self.variables.settings.snapshot.is_some() => {}
                 Some(unsaved) => self.variables.settings.unsaved.push(unsaved),

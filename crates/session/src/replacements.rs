@@ -20,8 +20,8 @@ use super::holding::Holding;
 
 /// How often a transaction gives way to others that begin to delete at the same time.
 const MOST_RETREATS: u64 = 20;
-/// For how long one that holds a table waits for another table, whose holder may be waiting for it.
-const DEADLOCK_PATIENCE: Duration = Duration::from_secs(2);
+/// For how long one that holds a table waits for another table. Its own writers wait meanwhile.
+const HOLDERS_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Replacements {
@@ -215,15 +215,21 @@ impl Session {
         if own.turns.contains_key(&table) {
             return;
         }
-        let holds_any = !own.holding.is_empty() || !own.turns.is_empty();
+        let held = Vec::from_iter(own.turns.keys().chain(own.since.keys()).copied());
+        let holds_any = !held.is_empty();
         let (began, patience) =
-            (Instant::now(), if holds_any { DEADLOCK_PATIENCE } else { Duration::MAX });
+            (Instant::now(), if holds_any { HOLDERS_PATIENCE } else { Duration::MAX });
         for retreats in 1.. {
+            let waiting = Holding::default();
+            if holds_any && turnstile.is_contested(table, author) {
+                waiting.add_waiting(cluster.clone(), author, held.clone()).await;
+            }
             let free = turnstile.until_uncontested(table, author);
             let _ = tokio::time::timeout(patience.saturating_sub(began.elapsed()), free).await;
             let holding = Holding::default();
             holding.add(cluster.clone(), author, vec![table]).await;
             if !turnstile.is_contested(table, author)
+                || turnstile.breaks_deadlock(table, author)
                 || retreats == MOST_RETREATS
                 || began.elapsed() >= patience
             {

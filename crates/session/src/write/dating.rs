@@ -31,6 +31,8 @@ pub(super) struct Dating {
     dated: Arc<Mutex<Dated>>,
     /// Whether its statement says what becomes of a row with the same key.
     has_rule: bool,
+    /// The transaction's time, if the statement can have that only as a value, and so cannot be given another.
+    passed_on: Option<i64>,
 }
 
 /// Has a statement run again. No client sees it.
@@ -83,34 +85,39 @@ impl Load {
             }
             _ => (by_default && position.is_none(), false),
         };
-        if !is_dated {
+        let passed_on = session.variables.settings.transaction_time.filter(|_| !is_dated);
+        if !is_dated && passed_on.is_none() {
             return self;
         }
         let (dated, has_rule) = (open.dated.lock(), target.is_some_and(|it| it.conflict.is_some()));
-        self.has_own_time = !has_rule
+        self.has_own_time = is_dated
+            && !has_rule
             && (dated.crowded.contains(&self.id)
                 || !can_run_again && dated.keys.iter().any(|it| it.0 == self.id));
-        self.dating = (!self.has_own_time).then(|| Dating { dated: open.dated.clone(), has_rule });
+        self.dating =
+            (!self.has_own_time).then(|| Dating { dated: open.dated.clone(), has_rule, passed_on });
         self
     }
 
     /// Whether saving its rows may fail with [`time_is_taken`].
     pub fn may_have_to_run_again(&self) -> bool {
-        self.dating.as_ref().is_some_and(|it| !it.has_rule)
+        self.dating.as_ref().is_some_and(|it| !it.has_rule && it.passed_on.is_none())
     }
 
     /// Takes note of its next rows. Fails if an earlier statement has dated one of them alike.
     pub(super) fn check_dates(&mut self, rows: &Rows) -> Result<()> {
-        let Some(Dating { dated, has_rule }) = &self.dating else { return Ok(()) };
+        let Some(Dating { dated, has_rule, passed_on }) = &self.dating else { return Ok(()) };
         let mut dated = dated.lock();
-        for key in rows.keys.rows().map(|place| (self.id, key_hash(rows, place)[0])) {
+        let places =
+            rows.keys.rows().filter(|it| passed_on.is_none_or(|now| rows.keys.times[it.0] == now));
+        for key in places.map(|place| (self.id, key_hash(rows, place)[0])) {
             if !has_rule && dated.keys.contains(&key) {
                 dated.crowded.insert(self.id);
                 return Err(match self.saved {
-                    0 => time_is_taken(),
+                    0 if passed_on.is_none() => time_is_taken(),
                     _ => ErrorKind::DuplicateKey
                         .error(time_is_taken().message)
-                        .with_hint("Date the rows by clock_timestamp()."),
+                        .with_hint("Date the rows by clock_timestamp(), or write ON CONFLICT."),
                 });
             } else if dated.keys.len() + self.dated_keys.len() < MOST_KEYS {
                 self.dated_keys.push(key);

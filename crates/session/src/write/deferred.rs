@@ -15,8 +15,8 @@ use parking_lot::Mutex;
 use trefoil_catalog::table_was_dropped;
 use trefoil_cluster::{Cluster, Counted, Recency, Snapshot, Unsaved, recency};
 use trefoil_model::{
-    Deletion, EncodedRows, Error, ErrorKind, Expectation, Gathered, OnConflict, Result, Rows,
-    Sender, Stamp, TableId,
+    Assignment, Deletion, EncodedRows, Error, ErrorKind, Expectation, Gathered, OnConflict, Result,
+    Rows, Sender, Stamp, TableId,
 };
 use trefoil_sql::off_the_reactor;
 
@@ -89,6 +89,14 @@ impl Deferred {
 
     pub fn is_empty(&self) -> bool {
         self.tables.lock().is_empty()
+    }
+
+    /// Those of several that could refuse a new key when another has been saved.
+    pub fn tables_to_hold(&self) -> Vec<TableId> {
+        let tables = self.tables.lock();
+        let changed = tables.iter().filter(|it| it.1.first_change().is_some());
+        let are_several = changed.clone().count() > 1;
+        changed.filter(|it| are_several && it.1.adds_keys()).map(|it| *it.0).collect()
     }
 
     /// Those of them that do not only lose rows.
@@ -221,6 +229,11 @@ impl Deferred {
         let new = only(&rows, |(_, row)| known[row].or_else(|| stored.next()) != Some(true));
         match rows.on_conflict {
             OnConflict::Fail if new.len() < rows.len() => Err(Expectation::Absent.error()),
+            // They are counted as new, so the commit must not pass over them.
+            OnConflict::Nothing => {
+                let rules = vec![Assignment::New; new.values.len()].into();
+                Ok(Rows { on_conflict: OnConflict::UpdateAsRead(table.1, rules), ..new })
+            }
             _ => Ok(new),
         }
     }

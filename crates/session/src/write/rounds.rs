@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use trefoil_catalog::TableEntry;
-use trefoil_model::{ErrorKind, Gathered, MAX_ENCODED_BYTES, Result, Rows, TimeSet};
+use trefoil_model::{ErrorKind, Gathered, MAX_ENCODED_BYTES, Result, Rows, ShardMap, TimeSet};
 
 /// A window's first time, and a shard.
 type Place = (i64, u32);
@@ -55,9 +55,11 @@ impl Rounds {
             }
             rows = rows.select(wanted);
         }
-        let shards = |time| {
-            let window = entry.window_at(time).expect("the rows were read from these windows");
-            (window.time, window.partitions.len() as u32, &*window.map)
+        let unsplit = ShardMap::default();
+        let shards = |time| match entry.window_at(time) {
+            Some(window) => (window.time, window.partitions.len() as u32, &*window.map),
+            // The row waits for its transaction's end.
+            None => (entry.window_of(time), 1, &unsplit),
         };
         for (place, rows) in rows.split(&entry.table, shards) {
             if self.from <= Some(place) && self.until.is_none_or(|until| place < until) {

@@ -285,13 +285,27 @@ impl Waiting {
         }))
     }
 
+    /// The rows that the deletion of whole series leaves alone, and those that it covers. Those expect nothing that was read.
+    fn after_series(&self, rows: &Rows) -> [Rows; 2] {
+        use OnConflict::{DeleteAsRead, UpdateAsRead};
+        let is_in_series = self.is_in_series(rows);
+        let mut covered = only(rows, &is_in_series);
+        if let DeleteAsRead(read) | UpdateAsRead(read, _) = &mut covered.on_conflict {
+            *read = Stamp(i64::MAX);
+        }
+        [only(rows, |place| !is_in_series(place)), covered]
+    }
+
     /// The steps as one write. Its last parts delete the rows that nothing replaces, and can be saved after the others.
     pub fn gather(&self) -> Result<Gathered> {
         let is_gone = |rows: &Rows, place| self.fate(rows, place) == Some(Fate::Deleted);
         let kept = self.parts().map(|it| it.map(|rows| only(&rows, |at| !is_gone(&rows, at))));
         let deletions = self.parts().filter(|it| it.as_ref().map_or(true, is_deletion));
         let removals = deletions.map(|it| it.map(|rows| only(&rows, |at| is_gone(&rows, at))));
-        let mut all = joined(kept.chain(removals))?;
+        let mut all = joined(kept.chain(removals).flat_map(|rows| match rows {
+            Ok(rows) => self.after_series(&rows).map(Ok).to_vec(),
+            error => vec![error],
+        }))?;
         all.columns = self.columns.iter().copied().collect();
         Ok(all)
     }
