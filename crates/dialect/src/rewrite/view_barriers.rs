@@ -6,13 +6,14 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field};
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, ExprSchema, Result};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{Expr, Filter, LogicalPlan};
 
 use super::rule::{Inner, Rewritten};
-use crate::{CANONICAL, POSITION, RANK};
+use crate::fill::has_placeholder;
+use crate::{CANONICAL, POSITION, RANK, called};
 
 /// The barrier around a whole view, which stops the reader's own calls.
 const OUTER: &str = "view";
@@ -41,6 +42,21 @@ pub fn without_barriers(plan: LogicalPlan) -> Result<LogicalPlan> {
         _ => Ok(Transformed::no(node)),
     })
     .data()
+}
+
+/// The calls that have passed barriers on condition that a template works them out. It must not run if one fails.
+pub fn calls_to_fill(plan: &LogicalPlan) -> Result<Vec<Expr>> {
+    let (mut calls, mut has_barrier) = (Vec::new(), false);
+    let mut note = |part: &Expr| {
+        has_barrier |= matches!(part, Expr::ScalarVariable(..));
+        if !matches!(part, Expr::ScalarFunction(_)) || !is_filled_in(part) {
+            return Ok(TreeNodeRecursion::Continue);
+        }
+        calls.push(part.clone());
+        Ok(TreeNodeRecursion::Jump)
+    };
+    plan.apply(|node| node.apply_expressions(|it| it.apply(&mut note)))?;
+    Ok(if has_barrier { calls } else { Vec::new() })
 }
 
 /// The rule that moves filters down, which takes adjacent ones in one step.
@@ -81,13 +97,23 @@ fn filtered(plan: LogicalPlan, conditions: Vec<Expr>) -> Result<LogicalPlan> {
 fn can_fail(condition: &Expr) -> bool {
     let is_unsafe = |expr: &Expr| match expr {
         Expr::ScalarFunction(call) => {
-            ![&CANONICAL, &RANK, &POSITION].iter().any(|it| it.name() == call.name())
-                && (expr.any_column_refs() || expr.is_volatile())
+            !([&CANONICAL, &RANK, &POSITION].iter().any(|it| it.name() == call.name())
+                || compares_with_array(expr)
+                || is_filled_in(expr))
         }
         Expr::Like(like) => like.pattern.any_column_refs(),
-        // A branch can fail for just the rows that take it, even if it reads no column.
-        Expr::Case(_) => expr.any_column_refs(),
         _ => false,
     };
     condition.exists(|it| Ok(is_unsafe(it))).unwrap_or(true)
+}
+
+fn compares_with_array(call: &Expr) -> bool {
+    let Some(("any" | "all", [_, _, operator])) = called(call) else { return false };
+    matches!(operator.as_literal().and_then(|it| it.try_as_str()?), Some("=" | "<>"))
+}
+
+/// Whether a template works a call out before it reads a row. Any other constant call has failed to be folded,
+/// and fails the query only if some row reaches it.
+fn is_filled_in(call: &Expr) -> bool {
+    !call.any_column_refs() && !call.is_volatile() && has_placeholder(call)
 }
