@@ -165,6 +165,7 @@ Why things are as they are, with what was tried and what failed.
 - [Splitting `query`, and what made it slow to build](splitting-query.md)
 - [Why the release has no link-time optimisation](link-time-optimisation.md)
 - [Measuring 0.2.0](measuring-the-release.md)
+- [New seeds of the simulations after 0.2.0](new-seeds-after-0.2.0.md)
 - [What the fixes after 0.2.0 cost the main job](cost-of-the-fixes.md)
 - [Figures of earlier versions](earlier-figures.md)
 
