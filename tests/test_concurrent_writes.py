@@ -107,6 +107,21 @@ def test_a_replacement_fails_if_a_row_was_written_just_after_its_copy(one, other
     assert other.sql("SELECT k, v FROM t ORDER BY k") == [(1, 10), (2, 20)]
 
 
+@pytest.mark.parametrize(
+    "copy",
+    ["SELECT k, v FROM hourly", "SELECT k, 0 FROM (SELECT DISTINCT ON (k) * FROM r) r", "VALUES (1, (SELECT sum(v) FROM r))"],
+)
+def test_a_drop_fails_if_a_row_was_written_since_any_kind_of_copy(one, other, copy):
+    one.execute("CREATE TABLE r (time timestamptz, k int, v int, PRIMARY KEY (time, k)); CREATE TABLE kept (k int, v bigint)")
+    one.execute("""CREATE MATERIALIZED VIEW hourly WITH (timescaledb.continuous) AS
+        SELECT time_bucket('1 hour', time), k, sum(v) AS v FROM r GROUP BY 1, 2""")
+    one.execute(f"BEGIN; INSERT INTO kept {copy}")
+    other.sql("INSERT INTO r VALUES (now(), 2, 20)")
+    with pytest.raises(errors.SerializationFailure):
+        one.execute("DROP MATERIALIZED VIEW hourly; ALTER TABLE r DROP v; COMMIT")
+    assert other.sql("SELECT k, v FROM r") == [(2, 20)]
+
+
 def test_a_copy_of_other_columns_does_not_fail_the_drop_of_one(one, other):
     one.execute("BEGIN; CREATE TABLE u AS SELECT k FROM t")
     other.sql("INSERT INTO t VALUES (2, 20)")

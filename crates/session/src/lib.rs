@@ -436,7 +436,7 @@ impl Session {
         if self.is_isolated() {
             Box::pin(self.isolate(statement)).await?;
         }
-        if self.note_copy(&statement.0) {
+        if self.note_copy(statement) {
             Box::pin(self.note_sources(statement)).await?;
         }
         let outcome = loop {

@@ -17,6 +17,7 @@ use trefoil_sql::statement::{Command, Definition, Statement};
 
 use super::Session;
 use super::holding::Holding;
+use super::isolation::may_read;
 
 /// How often a transaction gives way to others that begin to delete at the same time.
 const MOST_RETREATS: u64 = 20;
@@ -90,7 +91,7 @@ fn may_replace(change: &Redefinition) -> bool {
     }
 }
 
-/// The tables that a query may read, also through views, and the columns.
+/// The tables that a query may read, also through views of any kind, and the columns.
 fn named_in(
     query: &str,
     Snapshot { stamp, catalog }: &Snapshot,
@@ -111,7 +112,8 @@ fn named_in(
     }
     while let Some(entry) = next.pop() {
         let is_new = found.insert((entry.id, None));
-        for source in entry.table.view().filter(|_| is_new).into_iter().flat_map(|it| &it.sources) {
+        for source in entry.table.query().filter(|_| is_new).into_iter().flat_map(|it| &it.sources)
+        {
             if let Some(read) = catalog.table_at(&source.table, *stamp) {
                 found.extend(source.used.iter().map(|&at| (read.id, Some(at))));
                 next.push(read);
@@ -125,11 +127,12 @@ fn named_in(
 fn has_star(query: &str) -> bool {
     let mut lexer = Lexer::new(query);
     loop {
-        if lexer.any_of(&["select", "distinct", "all"]).is_some()
-            || lexer.symbol(b',')
-            || lexer.symbol(b'.')
-        {
+        if lexer.symbol(b'.') {
             if lexer.symbol(b'*') {
+                return true;
+            }
+        } else if lexer.symbol(b'*') {
+            if lexer.any_of(&["from", "into"]).is_some() || lexer.symbol(b',') {
                 return true;
             }
         } else if !lexer.next().is_ok_and(|it| it != Token::End) {
@@ -140,38 +143,36 @@ fn has_star(query: &str) -> bool {
 
 impl Session {
     /// Takes note of a statement that may write rows which were read from a table. Says whether it may read them itself.
-    pub(super) fn note_copy(&mut self, command: &Command) -> bool {
-        let may_copy = match command {
-            Command::InsertQuery(..) => true,
-            // The client may have fetched them.
-            Command::InsertValues(..) | Command::CopyIn(..) => {
-                self.open().is_some_and(|it| !it.replacements.since.is_empty())
-            }
-            Command::Modify(it) => !it.assignments.is_empty(),
-            Command::Define(it) => it.query().is_some(),
-            _ => false,
-        };
+    pub(super) fn note_copy(&mut self, statement: &Statement) -> bool {
+        let command = &*statement.0;
+        let has_subquery = matches!(command, Command::InsertValues(_, rows) if rows.computes() && self.defers() && may_read(statement));
+        let may_copy = has_subquery
+            || match command {
+                Command::InsertQuery(..) => true,
+                // The client may have fetched them.
+                Command::InsertValues(..) | Command::CopyIn(..) => {
+                    self.open().is_some_and(|it| !it.replacements.since.is_empty())
+                }
+                Command::Modify(it) => !it.assignments.is_empty(),
+                Command::Define(it) => it.query().is_some(),
+                _ => false,
+            };
         if !may_copy || !self.defers() {
             return false;
         }
         self.current().replacements.has_copied = true;
         match command {
             Command::Define(it) => !matches!(**it, Definition::CreateView { .. }),
-            _ => matches!(command, Command::InsertQuery(..) | Command::Modify(_)),
+            _ => has_subquery || matches!(command, Command::InsertQuery(..) | Command::Modify(_)),
         }
     }
 
     /// Notes what such a statement names. Its writers are not held back, since most copies replace nothing.
     pub(super) async fn note_sources(&mut self, statement: &Statement) -> Result<()> {
-        let (query, only_updates) = match &*statement.0 {
-            Command::Modify(it) => (Some(&it.rows), !it.reads_more()),
-            Command::InsertQuery(_, query) => (Some(query), false),
-            Command::Define(it) => (it.query(), false),
-            _ => (None, false),
-        };
-        let Some(query) = query else { return Ok(()) };
+        let only_updates = matches!(&*statement.0, Command::Modify(it) if !it.reads_more());
+        let Some(query) = statement.source() else { return Ok(()) };
         let sources = |snapshot: &Snapshot| {
-            let mut sources = named_in(&query.text, snapshot);
+            let mut sources = named_in(query, snapshot);
             sources.retain(|it| it.1.is_some() || !only_updates);
             sources
         };

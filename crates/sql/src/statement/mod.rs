@@ -319,13 +319,18 @@ impl Statement {
         }
     }
 
-    /// Whether a name or a keyword in its query, or in the rows of its `VALUES`, passes a test.
+    /// The text of its query, or of the rows of its `VALUES`.
+    pub fn source(&self) -> Option<&str> {
+        match &*self.0 {
+            Command::InsertValues(_, rows) => Some(rows.text()),
+            _ => self.query().map(|query| &*query.text),
+        }
+    }
+
+    /// Whether a name or a keyword in that passes a test.
     pub fn has_name(&self, test: impl Fn(&str) -> bool) -> bool {
         let is_in = |text| Lexer::new(text).names().any(|name| test(cut_name(&name)));
-        off_the_reactor(self.2, || match &*self.0 {
-            Command::InsertValues(_, rows) => is_in(rows.text()),
-            _ => self.query().is_some_and(|query| is_in(&query.text)),
-        })
+        off_the_reactor(self.2, || self.source().is_some_and(is_in))
     }
 
     /// Its text, if it can give names to tables or columns.

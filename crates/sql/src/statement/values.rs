@@ -105,6 +105,11 @@ impl Values {
     }
 
     /// The rows, as they were written.
+    /// Whether a cell has an expression or a cast.
+    pub fn computes(&self) -> bool {
+        self.numbers.is_none()
+    }
+
     pub(super) fn text(&self) -> &str {
         &self.text
     }
