@@ -19,7 +19,7 @@ from test_http import post
 
 @pytest.fixture
 def one(shared_cluster):
-    shared_cluster.sql("DROP TABLE IF EXISTS t, u, old")
+    shared_cluster.sql("DROP TABLE IF EXISTS t, u, old, r, kept CASCADE")
     with shared_cluster.node(1).connect() as connection:
         connection.execute("CREATE TABLE t (k int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 10)")
         yield connection

@@ -104,12 +104,12 @@ impl Values {
         row.ok_or_else(|| ErrorKind::Syntax.error("syntax error: expected an expression"))
     }
 
-    /// The rows, as they were written.
     /// Whether a cell has an expression or a cast.
     pub fn computes(&self) -> bool {
         self.numbers.is_none()
     }
 
+    /// The rows, as they were written.
     pub(super) fn text(&self) -> &str {
         &self.text
     }
