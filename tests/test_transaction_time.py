@@ -60,3 +60,9 @@ def test_a_time_that_is_passed_on_twice_is_refused(one):
         one.execute("EXECUTE p(now(), 2)")
     one.execute("COMMIT")
     assert values(one) == [1]
+
+
+def test_no_reading_lies_in_its_transactions_future(one):
+    with one.transaction():
+        one.cursor().executemany(STATEMENTS[1], [[1], [2], [3]])
+        assert one.execute("SELECT count(*) FROM t WHERE time <= now()").fetchone() == (3,)

@@ -42,6 +42,33 @@ impl Session {
         statement: &Modification,
         parameters: Vec<ScalarValue>,
     ) -> Result<Outcome> {
+        // A series of deletions is far quicker if it passes over the deleted rows afterwards. But those may fail it.
+        let unsaved = &mut self.variables.settings.unsaved;
+        if statement.assignments.is_empty()
+            && !statement.reads_more()
+            && matches!(&unsaved[..], [only] if self.deferred.only_deletes_keys(only.table))
+        {
+            let (unsaved, began) =
+                (std::mem::take(unsaved), self.progress.lock().effects.advance());
+            match Box::pin(self.modify_as_shown(statement, parameters.clone())).await {
+                Err(error)
+                    if error.kind.sqlstate().starts_with("22")
+                        && self.progress.lock().has_saved_nothing() =>
+                {
+                    self.deferred.roll_back(began);
+                    self.variables.settings.unsaved = unsaved;
+                }
+                outcome => return outcome,
+            }
+        }
+        Box::pin(self.modify_as_shown(statement, parameters)).await
+    }
+
+    async fn modify_as_shown(
+        &mut self,
+        statement: &Modification,
+        parameters: Vec<ScalarValue>,
+    ) -> Result<Outcome> {
         self.check_may_change(&statement.table)?;
         let is_update = !statement.assignments.is_empty();
         let (mut settings, before) =

@@ -134,7 +134,7 @@ impl Session {
         let last = settings.recency.take_last_time();
         let open = self.transaction.as_mut().filter(|_| settings.snapshot.is_none());
         settings.transaction_time = open.and_then(|open| {
-            open.time = open.time.or(last);
+            open.time = open.time.or(last).max(open.dated.lock().last_time);
             open.time
         });
     }

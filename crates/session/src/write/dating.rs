@@ -2,6 +2,7 @@
 //!
 //! `now()` stands still in a transaction, so two statements can give one series the same time. PostgreSQL would refuse
 //! the second. Here it runs again with its own time as `now()`, and so do that table's later ones.
+//! The transaction's time follows, so that no reading lies in its future.
 
 use std::sync::Arc;
 
@@ -24,12 +25,14 @@ pub(crate) struct Dated {
     keys: HashSet<(TableId, u64)>,
     /// The tables in which each statement has its own time.
     crowded: HashSet<TableId>,
+    /// The last such time.
+    pub last_time: Option<i64>,
 }
 
 /// A load's part in that.
 pub(super) struct Dating {
     dated: Arc<Mutex<Dated>>,
-    /// Whether its statement says what becomes of a row with the same key.
+    /// Whether its statement says what becomes of a row with the same key, or has its own time.
     has_rule: bool,
     /// The transaction's time, if the statement can have that only as a value, and so cannot be given another.
     passed_on: Option<i64>,
@@ -94,8 +97,8 @@ impl Load {
             && !has_rule
             && (dated.crowded.contains(&self.id)
                 || !can_run_again && dated.keys.iter().any(|it| it.0 == self.id));
-        self.dating =
-            (!self.has_own_time).then(|| Dating { dated: open.dated.clone(), has_rule, passed_on });
+        let has_rule = has_rule || self.has_own_time;
+        self.dating = Some(Dating { dated: open.dated.clone(), has_rule, passed_on });
         self
     }
 
@@ -131,7 +134,9 @@ impl Load {
     /// Leaves its keys to the statements that follow.
     pub(super) fn end_dating(&mut self) {
         if let Some(dating) = &self.dating {
-            dating.dated.lock().keys.extend(self.dated_keys.drain(..));
+            let mut dated = dating.dated.lock();
+            dated.keys.extend(self.dated_keys.drain(..));
+            dated.last_time = dated.last_time.max(self.has_own_time.then(|| self.snapshot.now()));
         }
     }
 }
