@@ -246,6 +246,10 @@ UNTOLD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a backup 
 def test_an_aggregate_from_a_backup_of_the_previous_release_follows_later_corrections(old, tmp_path, expires):
     with old.connect() as db:
         create(db)
+        if expires:
+            # Windows that are older than the aggregate are known by their ids.
+            db.execute("INSERT INTO r VALUES (now() - interval '20 days', 'T1', 1)")
+            refreshed(db)
     with releases.previous():
         trefoil("backup", tmp_path / "backups", "--url", old.url)
     upgrade(old)
