@@ -10,7 +10,7 @@ import shutil
 import psycopg
 import pytest
 
-from harness import trefoil, wait_until
+from harness import releases, trefoil, wait_until
 from harness.bucket import bucket, refusal, unfinished_uploads
 from harness.command import spawn
 
@@ -172,3 +172,25 @@ def test_keep_counts_and_deletes_only_the_backups_of_its_own_cluster(rig, shared
     assert not take(shared_cluster, "--verify")["notes"]
     trefoil("restore", place, "--table", "t", "--as", "w", "--url", cluster.url)
     assert cluster.value("SELECT v FROM w") == "a"
+
+
+def test_a_prefix_is_used_as_it_was_named(rig):
+    cluster, named, _ = rig()
+    place = "s3://bucket/südwind/a #1 ~50%"
+    for _ in range(2):
+        trefoil("backup", place, "--keep", 1, "--url", cluster.url, env=named.env)
+    assert [str(it.relative_to(named.folder)) for it in named.folder.glob("*/*")] == ["südwind/a #1 ~50%"]
+    trefoil("restore", place, "--table", "t", "--as", "again", "--url", cluster.url, env=named.env)
+    assert cluster.sql("TABLE again") == cluster.sql("TABLE t")
+
+
+def test_backups_stay_under_a_prefix_that_the_previous_release_has_encoded(rig, unstarted):
+    place = "s3://bucket/südwind"
+    with releases.previous():
+        old, named, own = rig()
+        trefoil("backup", place, "--url", old.url, env=named.env)
+    new = unstarted(nodes=1).start(env=DIRECT | NODES_KEYS | {"AWS_ENDPOINT_URL": own.url})
+    trefoil("restore", place, "--url", new.url, env=named.env)
+    assert new.sql("TABLE t") == old.sql("TABLE t")
+    trefoil("backup", place, "--url", new.url, env=named.env)
+    assert [it.name for it in named.folder.glob("s*")] == ["s%C3%BCdwind"]

@@ -85,6 +85,8 @@ def test_flight_jdbc_compares_with_what_was_set_or_is_refused(node):
         ("SELECT id FROM meters WHERE kwh = ?", "decimal", "0.1"): "1",
         ("SELECT id FROM meters WHERE kwh = ?::text::numeric", "text", "12345678901.234600"): "4464",
         ("SELECT id FROM meters WHERE kwh::real = ?", "decimal", "0.1"): "1",
+        ("SELECT id FROM meters WHERE kwh > ?", "double", str(0.1 + 0.2)): "4464",
+        ("UPDATE meters SET kwh = kwh + ? WHERE id = 1", "double", str(0.1 + 0.2)): "saved 1",
         ("SELECT left('turbine', ?)", "long", "3"): "tur",
         ("UPDATE meters SET kwh = ? WHERE id = 1", "double", "0.3333333333333333"): "saved 1",
     }
@@ -306,12 +308,25 @@ def test_flight_jdbc_rounds_no_long_decimal_to_a_short_one(node):
     assert texts(node, table) in ([], [sent])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each row is a write of its own")
-def test_a_flight_batch_with_a_bad_row_and_a_computed_default_saves_nothing(node):
-    node.sql("CREATE TABLE seen (code smallint, at timestamptz DEFAULT now())")
-    with flight.connect(node) as connection, connection.cursor() as cursor, pytest.raises(adbc.Error):
-        cursor.executemany("INSERT INTO seen (code) VALUES (?)", [(1,), (70000,)])
-    assert node.sql("SELECT code FROM seen") == []
+@pytest.mark.parametrize("key", ["", "PRIMARY KEY"])
+@pytest.mark.parametrize("values", ["(code) VALUES (?)", "VALUES (?, now())"])
+def test_a_flight_batch_with_a_bad_row_and_a_computed_default_saves_nothing(node, key, values):
+    node.sql(f"CREATE TABLE {(table := next(_names))} (code smallint, at timestamptz DEFAULT now() {key})")
+    with flight.connect(node) as connection, connection.cursor() as cursor:
+        with pytest.raises(adbc.Error, match="22003"):
+            cursor.executemany(f"INSERT INTO {table} {values}", [(1,), (2,), (70000,)])
+        assert node.sql(f"SELECT code FROM {table}") == []
+        cursor.executemany(f"INSERT INTO {table} {values}", [(1,), (2,), (3,)])
+    assert node.sql(f"SELECT code FROM {table} ORDER BY 1") == [(1,), (2,), (3,)]
+
+
+def test_flight_reads_stored_quotients_and_long_products(node):
+    node.sql("""CREATE TABLE shares AS SELECT n / 7 AS share, n::numeric(12, 4), (n / 7)::float8 AS f
+        FROM unnest(ARRAY[0.001, 1, 50, 12345678.1234]) n""")
+    with flight.connect(node) as connection, connection.cursor() as cursor:
+        for it in "share", "sum(share)", "n * 1.19 * 0.453592", "sum(n * n)", "sum(f::numeric)", "f::numeric * 3.6":
+            cursor.execute(f"SELECT {it} FROM shares ORDER BY 1")
+            assert cursor.fetchall() == node.sql(f"SELECT ({it})::float8 FROM shares ORDER BY 1"), it
 
 
 def test_flight_reads_the_quotients_of_a_materialized_view(node):

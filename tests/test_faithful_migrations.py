@@ -83,3 +83,16 @@ def test_migrate_copies_a_table_that_has_the_name_of_one_of_the_catalogs(up):
     source.sql(WIND.replace("wind", "public.pg_tables"))
     migrate(source, target)
     assert target.value("SELECT speed FROM public.pg_tables") == -9999
+
+
+def test_rows_that_have_passed_the_retention_make_no_other_look_changed_by_a_client(up):
+    source, target = up(1), up(1)
+    source.sql("CREATE TABLE wind (time timestamptz PRIMARY KEY, speed int) WITH (retention = '90 days')")
+    source.sql("INSERT INTO wind VALUES (now() - interval '20 days', 1), (now(), 2)")
+    migrate(source, target)
+    target.sql("ALTER TABLE wind SET (retention = '10 days')")
+    source.sql("UPDATE wind SET speed = 3 WHERE speed = 2")
+    migrate(source, target)
+    target.sql("UPDATE wind SET speed = 4 WHERE speed = 3")
+    assert "give --overwrite" in migrate(source, target, check=False).stderr
+    assert target.value("SELECT max(speed) FROM wind") == 4

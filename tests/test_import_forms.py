@@ -2,13 +2,16 @@
 
 import itertools
 import shlex
+import subprocess
 from datetime import UTC, datetime
+from decimal import Decimal
 
 import psycopg
 import pyarrow as pa
 import pyarrow.parquet
 import pytest
 
+from harness import command
 from test_import_export import run
 
 _names = itertools.count()
@@ -161,3 +164,32 @@ def test_copy_reads_other_encodings(table, name, codec, text):
     if name == "SJIS":
         with pytest.raises(psycopg.errors.DataError, match='line 1, column "turbine"'):
             copy(b"2026-03-01\t\x81\t1\n")
+
+
+def test_latin1_is_read_as_copy_reads_it_or_refused(table):
+    content = CLEAN.replace("Süd", "Süd €").encode("cp1252")
+    assert "if it is €, give --encoding windows-1252" in table.create().load(content, "--encoding latin1")
+    assert table.load(CLEAN.encode("latin-1"), "--encoding latin1") == ""
+    assert table.rows() == ROWS
+
+
+def test_versions_are_made_a_text(table):
+    versions = ["1.2", "1.10", "1.3.1"]
+    lines = (f"2026-03-01,T{n},5,{it}\n" for n, it in enumerate(versions))
+    assert table.load("time,turbine,kw,firmware\n" + "".join(lines), "--create") == ""
+    assert [it.firmware for it in table.rows()] == versions
+
+
+def test_readings_that_parquet_holds_as_texts_stay_out_of_the_key(table):
+    table.file = table.file.with_suffix(".parquet")
+    for kw in "1.5", "1.75":
+        pyarrow.parquet.write_table(pa.table({"time": TIMES, "string": ["1.1"] * 2, "kw": [kw, "2"]}), table.file)
+        assert table.load(None, "--create") == ""
+    assert table.rows() == [(TIMES[0], "1.1", "1.75"), (TIMES[1], "1.1", "2")]
+    assert table.cluster.value(f"SELECT tags FROM system.tables WHERE table_name = '{table.name}'") == "string"
+
+
+def test_parquet_on_the_standard_output_has_every_digit_of_a_quotient(shared_cluster):
+    export = [command.BINARY, "export", "SELECT 1::numeric / 3 AS third", "-", "--format=parquet", f"--url={shared_cluster.url}"]
+    written = subprocess.run(export, env=command.environment(None), stdout=subprocess.PIPE, check=True).stdout
+    assert pyarrow.parquet.read_table(pa.BufferReader(written)).to_pylist() == [{"third": Decimal("0." + "3" * 20)}]

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
+use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ClientConfigKey, RetryConfig};
 use serde::{Deserialize, Serialize};
@@ -81,14 +82,15 @@ impl Location {
         Ok(())
     }
 
-    pub(crate) fn connect(&self) -> Result<Store> {
+    /// Also returns where 0.2.0 has put this place, if that is elsewhere. It percent-encoded a prefix.
+    pub(crate) fn connect(&self) -> Result<(Store, Option<Store>)> {
         self.check_urls()?;
         let invalid = |why: &dyn fmt::Display| {
             let why = self.without_secrets(&why.to_string());
             ErrorKind::InvalidParameter.error(format!("cannot use {}: {why}", self.place))
         };
         if let Some(folder) = self.folder() {
-            return Ok(Store::Folder(Folder(folder)));
+            return Ok((Store::Folder(Folder(folder)), None));
         }
         let rest = self.place.strip_prefix("s3://");
         let rest =
@@ -124,7 +126,15 @@ impl Location {
             ));
         }
         let store = builder.build().map_err(|error| invalid(&error))?;
-        Ok(Store::Bucket(Arc::new(PrefixStore::new(store, prefix))))
+        let under = |prefix: &Path| {
+            Store::Bucket(Arc::new(PrefixStore::new(store.clone(), prefix.clone())))
+        };
+        let parts = Vec::from_iter(prefix.split('/').filter(|it| !it.is_empty()));
+        let encoded = Path::from(prefix);
+        Ok(match Path::parse(parts.join("/")) {
+            Ok(named) if named != encoded => (under(&named), Some(under(&encoded))),
+            _ => (under(&encoded), None),
+        })
     }
 
     /// What may be repeated of a store's error. Its answer may quote the request, with a token that only the

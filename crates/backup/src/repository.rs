@@ -38,7 +38,7 @@ struct Identity {
 impl Repository {
     /// Opens a place that has been [prepared](Self::prepare).
     pub async fn open(location: &Location) -> Result<Self> {
-        let unnamed = Self::unnamed(location)?;
+        let unnamed = Self::unnamed(location).await?;
         let identity = match unnamed.has(IDENTITY).await {
             Ok(true) => unnamed.get_bytes(IDENTITY).await,
             Ok(false) => Err(location.not_found()),
@@ -68,7 +68,7 @@ impl Repository {
 
     /// Opens a place, and first makes it one that holds backups if it is empty.
     pub async fn prepare(location: &Location) -> Result<Self> {
-        let unnamed = Self::unnamed(location)?;
+        let unnamed = Self::unnamed(location).await?;
         if !unnamed.has(IDENTITY).await? && !unnamed.holds_a_backup().await {
             unnamed.claim().await?;
         }
@@ -108,8 +108,24 @@ impl Repository {
         self.store.put_if_absent(IDENTITY, bytes.into()).await.map_err(self.failed(IDENTITY))
     }
 
-    fn unnamed(location: &Location) -> Result<Self> {
-        Ok(Self { store: location.connect()?, location: location.clone(), id: String::new() })
+    async fn unnamed(location: &Location) -> Result<Self> {
+        let (store, former) = location.connect()?;
+        let mut found = Self { store, location: location.clone(), id: String::new() };
+        if let Some(former) = former
+            && !found.is_marked(&found.store).await?
+            && found.is_marked(&former).await?
+        {
+            found.store = former;
+        }
+        Ok(found)
+    }
+
+    /// Keys may be good for only one prefix.
+    async fn is_marked(&self, store: &Store) -> Result<bool> {
+        match store.read(IDENTITY).await {
+            Err(Failure::Missing | Failure::Denied(_)) => Ok(false),
+            outcome => outcome.map(|_| true).map_err(self.unread(IDENTITY)),
+        }
     }
 
     pub(crate) async fn has(&self, name: &str) -> Result<bool> {

@@ -153,6 +153,27 @@ impl<'a> Repeated<'a> {
         Ok(())
     }
 
+    /// Checks rows that are about to be pushed, if each will be a write of its own, as it is with its own `now()`.
+    pub async fn rehearse(
+        &mut self,
+        rows: impl ExactSizeIterator<Item = Result<Vec<ScalarValue>>>,
+    ) -> Result<()> {
+        let are_joined = self.session.joins_batch(self.statement);
+        if are_joined || rows.len() < 2 || !self.statement.inserts_values() {
+            return Ok(());
+        }
+        for row in rows {
+            self.push(row?).await?;
+            let are_joined = self.session.joins_batch(self.statement);
+            self.session.drop_batch();
+            if are_joined {
+                break;
+            }
+            tokio::task::coop::consume_budget().await;
+        }
+        Ok(())
+    }
+
     /// Adds the rows of a batch from `first` on, as far as they can [repeat](trefoil_session::Repeat) the one before.
     /// Returns how many those were.
     pub async fn repeat(&mut self, batch: &RecordBatch, first: usize) -> Result<usize> {
@@ -192,8 +213,15 @@ impl<'a> Repeated<'a> {
             (Err(error), 0) => Err(error),
             (Err(error), saved) => {
                 let error = self.session.fail(error);
+                let hint = match error.kind {
+                    ErrorKind::OutcomeUnknown => {
+                        "See which of the others were saved too, and send only the rest again."
+                    }
+                    _ => "Send only the other rows again.",
+                };
                 Err(ErrorKind::OutcomeUnknown
-                    .error(format!("the first {saved} rows were saved, and then: {error}")))
+                    .error(format!("the first {saved} rows were saved, and then: {error}"))
+                    .with_hint(hint))
             }
         }
     }

@@ -46,7 +46,8 @@ impl Session {
                 && let Some(&Plain::Parameter(index)) = cell.plain_as(&column.ty)
                 && let Some(scale) = scales.get_mut(index)
             {
-                *scale = column.ty.modifiers.get(1).copied().max(*scale);
+                let own = column.ty.modifiers.get(1).copied().unwrap_or(i16::MAX.into());
+                *scale = Some(own).max(*scale);
             }
             Ok(())
         })?;

@@ -3,6 +3,7 @@
 //! The rows come as Arrow, and are spelt here. The file gets its name only when it is whole.
 
 use std::collections::HashMap;
+use std::fs::File;
 use std::io::{BufWriter, Seek, Write};
 use std::path::{Path, PathBuf};
 use std::pin::pin;
@@ -68,7 +69,17 @@ pub async fn run(Options { source, file, format, client: options }: Options) -> 
     };
     client.run("SET TIME ZONE 'UTC'; SET statement_timeout = 0").await?;
     if is_standard_stream(&file) {
-        let out = BufWriter::new(std::io::stdout());
+        let mut out = BufWriter::new(std::io::stdout());
+        if matches!(format, Format::Parquet) {
+            let described = client.driver().prepare(&query).await.map_err(explain)?;
+            if described.columns().iter().any(|it| *it.type_() == Type::NUMERIC) {
+                let mut draft = tempfile::tempfile().context("cannot write a file in TMPDIR")?;
+                fill(&draft, &client, &query, format, false).await?;
+                draft.rewind()?;
+                std::io::copy(&mut draft, &mut out)?;
+                return Ok(out.flush()?);
+            }
+        }
         return write(&client, &query, format, &mut Widened::new(), out).await.map(drop);
     }
 
@@ -87,35 +98,14 @@ pub async fn run(Options { source, file, format, client: options }: Options) -> 
         replaced.map_or(std::os::unix::fs::PermissionsExt::from_mode(0o666), |it| it.permissions());
     let draft = tempfile::Builder::new().permissions(permissions).tempfile_in(folder);
     let draft = draft.with_context(|| format!("cannot write {}", file.display()))?;
-    let attempt = async |widened: &mut Widened| {
-        draft.as_file().set_len(0)?;
-        draft.as_file().rewind()?;
-        let out = BufWriter::new(draft.as_file());
-        if !is_gzip(&file) {
-            return write(&client, &query, format, widened, out).await;
-        }
-        let mut out = flate2::write::GzEncoder::new(out, flate2::Compression::fast());
-        let rows = write(&client, &query, format, widened, BufWriter::new(&mut out)).await?;
-        out.finish()?.flush()?;
-        Ok(rows)
-    };
-    let writing = async {
-        let mut widened = Widened::new();
-        loop {
-            let before = widened.clone();
-            match attempt(&mut widened).await {
-                Err(_) if widened != before => {}
-                outcome => return outcome,
-            }
-        }
-    };
+    let writing = fill(draft.as_file(), &client, &query, format, is_gzip(&file));
     let rows = tokio::select! {
         rows = writing => rows?,
         _ = tokio::signal::ctrl_c() => anyhow::bail!("interrupted, and no file was written"),
     };
     draft.as_file().sync_all()?;
     let bytes = draft.persist(&file)?.metadata()?.len();
-    match std::fs::File::open(folder) {
+    match File::open(folder) {
         // A folder may take files and not be readable.
         Err(error) if error.kind() == std::io::ErrorKind::PermissionDenied => {}
         folder => folder?.sync_all()?,
@@ -128,6 +118,36 @@ pub async fn run(Options { source, file, format, client: options }: Options) -> 
         say!("{ok} wrote {} rows to {}, {size}, in {took}", count(rows), file.display());
     }
     Ok(())
+}
+
+/// Returns the number of rows. It starts over whenever a `numeric` turns out to need a wider type.
+async fn fill(
+    mut draft: &File,
+    client: &Client,
+    query: &str,
+    format: Format,
+    is_gzip: bool,
+) -> Result<u64> {
+    let mut attempt = async |widened: &mut Widened| {
+        draft.set_len(0)?;
+        draft.rewind()?;
+        let out = BufWriter::new(draft);
+        if !is_gzip {
+            return write(client, query, format, widened, out).await;
+        }
+        let mut out = flate2::write::GzEncoder::new(out, flate2::Compression::fast());
+        let rows = write(client, query, format, widened, BufWriter::new(&mut out)).await?;
+        out.finish()?.flush()?;
+        Ok(rows)
+    };
+    let mut widened = Widened::new();
+    loop {
+        let before = widened.clone();
+        match attempt(&mut widened).await {
+            Err(_) if widened != before => {}
+            outcome => return outcome,
+        }
+    }
 }
 
 /// Returns the number of rows. If it fails and has changed `widened`, it may be run again.
@@ -219,7 +239,7 @@ async fn write_parquet(
             let texts = arrow::compute::cast(array, &DataType::Utf8)?;
             exactly(texts.as_string(), ty).with_context(|| {
                 widened.insert(at, wider(ty));
-                format!("no double holds all the digits of column \"{name}\": export to a file, or cast it to double precision or text")
+                format!("column \"{name}\" needs a wider type")
             })
         };
         // Every column has its turn, so that one more run does for all.

@@ -21,7 +21,7 @@ const SCALE: &str = "trefoil.scale";
 /// Every decimal of so many digits has a double of its own.
 const DIGITS: i32 = f64::DIGITS as i32;
 /// A column with more decimals, such as a `numeric(38, 18)`, has room to spare, and its values are rarely that long.
-const FULLY_USED_SCALE: i32 = 6;
+pub(super) const FULLY_USED_SCALE: i32 = 6;
 
 /// Asks for the parameter `$number`. `scale` is that of the column of numerics that it is stored in, if any.
 pub(super) fn field(number: usize, ty: &DataType, scale: Option<i32>) -> Field {
@@ -97,6 +97,8 @@ fn decimal(double: f64, scale: Option<i32>) -> Result<String> {
         _ if !double.is_finite() => true,
         Some(scale) if holds(scale) => true,
         Some(..=FULLY_USED_SCALE) => false,
+        // A float that is compared or added has all its digits, and they matter only as far as most columns go.
+        None if holds(FULLY_USED_SCALE) => true,
         _ => digits <= DIGITS as usize && holds(0),
     };
     is_sure.then_some(text).ok_or_else(|| {

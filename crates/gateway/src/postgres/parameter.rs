@@ -7,10 +7,9 @@ use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use pgwire::api::Type;
 use trefoil_model::{ErrorKind, Result};
-use trefoil_scalar::{Interval, Numeric, TimeStyle, text, to_array};
-use trefoil_sql::literal::{self, POSTGRES_EPOCH, fixed};
+use trefoil_scalar::{Numeric, TimeStyle, Value, text, to_array};
+use trefoil_sql::literal::{self, fixed};
 
-use super::encode::DAY;
 use super::{spelling, types};
 
 const MAX_ELEMENTS: usize = 1 << 20;
@@ -72,7 +71,7 @@ pub(crate) fn decode(
     };
     let Some(element) = element else {
         return if binary {
-            from_binary(ty, bytes)
+            binary_scalar(ty, bytes)
         } else {
             from_text(ty, literal::text(bytes)?, style)
         };
@@ -107,47 +106,44 @@ fn from_text(ty: &Type, text: &str, style: TimeStyle) -> Result<ScalarValue> {
         return Ok(text.into());
     }
     let ty = trefoil_scalar::Type::of(&arrow).unwrap_or(trefoil_scalar::Type::Text);
-    let array = to_array(&[text::parse(text, ty, style)?], &arrow)?;
-    ScalarValue::try_from_array(&array, 0).map_err(|it| ErrorKind::Internal.error(it.to_string()))
+    scalar(text::parse(text, ty, style)?, &arrow)
 }
 
-fn from_binary(ty: &Type, bytes: &[u8]) -> Result<ScalarValue> {
-    let (int, long) = (
-        |bytes| fixed(bytes).map(i32::from_be_bytes),
-        |bytes| fixed(bytes).map(i64::from_be_bytes),
-    );
+fn binary_scalar(ty: &Type, bytes: &[u8]) -> Result<ScalarValue> {
+    let arrow = types::arrow(ty).filter(|_| ![Type::NAME, Type::OID].contains(ty));
+    let Some((own, arrow)) = arrow.and_then(|it| Some((trefoil_scalar::Type::of(&it)?, it))) else {
+        return of_no_column(ty, bytes);
+    };
+    match literal::binary(bytes, own)? {
+        (value, read_as) if read_as == own => scalar(value, &arrow),
+        (written, _) => from_text(ty, written.text(), TimeStyle::UTC),
+    }
+}
+
+/// The commonest types do without an array.
+fn scalar(value: Value, ty: &DataType) -> Result<ScalarValue> {
+    Ok(match (value, ty) {
+        (Value::Bool(it), _) => it.into(),
+        (Value::Int(it), DataType::Int16) => (it as i16).into(),
+        (Value::Int(it), DataType::Int32) => (it as i32).into(),
+        (Value::Int(it), DataType::Int64) => it.into(),
+        (Value::Int(it), DataType::Timestamp(_, zone)) => {
+            ScalarValue::TimestampMicrosecond(Some(it), zone.clone())
+        }
+        (Value::Float(it), DataType::Float32) => (it as f32).into(),
+        (Value::Float(it), DataType::Float64) => it.into(),
+        (text, DataType::Utf8) => text.text().into(),
+        (value, _) => ScalarValue::try_from_array(&to_array(&[value], ty)?, 0)
+            .map_err(|it| ErrorKind::Internal.error(it.to_string()))?,
+    })
+}
+
+/// A binary value of a type that only a parameter can have.
+fn of_no_column(ty: &Type, bytes: &[u8]) -> Result<ScalarValue> {
     let spelt =
         |text: &str| spelling::as_text(ty, text).map(|it| ScalarValue::Utf8(Some(it.into())));
     Ok(match *ty {
-        Type::BOOL => (fixed(bytes)? != [0]).into(),
-        Type::INT2 => i16::from_be_bytes(fixed(bytes)?).into(),
-        Type::INT4 => int(bytes)?.into(),
-        Type::INT8 => long(bytes)?.into(),
         Type::OID => u32::from_be_bytes(fixed(bytes)?).into(),
-        Type::FLOAT4 => f32::from_be_bytes(fixed(bytes)?).into(),
-        Type::FLOAT8 => f64::from_be_bytes(fixed(bytes)?).into(),
-        Type::NUMERIC => {
-            ScalarValue::LargeBinary(Some(Numeric::parse(&literal::numeric(bytes)?)?.encode()))
-        }
-        Type::BYTEA => ScalarValue::Binary(Some(bytes.into())),
-        Type::DATE => {
-            let from = if int(bytes)? == i32::MIN { 0 } else { (POSTGRES_EPOCH / DAY) as i32 };
-            ScalarValue::Date32(Some(int(bytes)?.saturating_add(from)))
-        }
-        Type::TIME => ScalarValue::Time64Microsecond(Some(long(bytes)?)),
-        Type::TIMESTAMP | Type::TIMESTAMPTZ => {
-            let from = if long(bytes)? == i64::MIN { 0 } else { POSTGRES_EPOCH };
-            timestamp(ty, long(bytes)?.saturating_add(from))
-        }
-        Type::INTERVAL => {
-            fixed::<16>(bytes)?;
-            let (micros, days, months) =
-                (long(&bytes[..8])?, int(&bytes[8..12])?, int(&bytes[12..])?);
-            ScalarValue::IntervalMonthDayNano(Some(Interval { months, days, micros }.try_into()?))
-        }
-        Type::TEXT | Type::VARCHAR | Type::BPCHAR => {
-            ScalarValue::Utf8(Some(literal::text(bytes)?.into()))
-        }
         Type::NAME | Type::JSON => spelt(literal::text(bytes)?)?,
         Type::JSONB if let [1, text @ ..] = bytes => spelt(literal::text(text)?)?,
         Type::UUID => spelt(&format!("{:032x}", u128::from_be_bytes(fixed(bytes)?)))?,
@@ -160,13 +156,6 @@ fn from_binary(ty: &Type, bytes: &[u8]) -> Result<ScalarValue> {
         }
         _ => return Err(ErrorKind::Unsupported.error(format!("a binary {ty} is not supported"))),
     })
-}
-
-fn timestamp(ty: &Type, micros: i64) -> ScalarValue {
-    ScalarValue::TimestampMicrosecond(
-        Some(micros),
-        (*ty == Type::TIMESTAMPTZ).then(|| "+00:00".into()),
-    )
 }
 
 fn binary_elements(

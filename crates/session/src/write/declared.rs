@@ -8,15 +8,14 @@ use futures::TryStreamExt;
 use trefoil_cluster::Settings;
 use trefoil_model::{ColumnType, Error, ErrorKind, Result, Table, Tag};
 use trefoil_query::Engine;
-use trefoil_scalar::{Interval, TimeStyle, Type, Value, Zone, text};
+use trefoil_scalar::{TimeStyle, Type, Value, Zone, text};
 use trefoil_sql::Query;
-use trefoil_sql::literal::{self, POSTGRES_EPOCH, fixed};
+use trefoil_sql::literal;
 use trefoil_sql::statement::{Plain, Values};
 
 use super::builder::{ArrayBuilder, Field, in_column, null_key};
 use super::conform::convert;
 
-const DAY: i64 = 86_400_000_000;
 /// A default is copied into any number of rows.
 const MAX_DEFAULT_BYTES: usize = 1024;
 
@@ -176,7 +175,10 @@ impl Rules {
         let (value, from) = match field {
             Field::Null => return then(field),
             Field::Text(text) => (literal::text(text)?.into(), Type::Text),
-            Field::Binary(bytes) => from_binary(bytes, ty)?,
+            Field::Binary(bytes) if let Some(element) = ty.element() => {
+                (array_from_binary(bytes, element)?, ty)
+            }
+            Field::Binary(bytes) => literal::binary(bytes, ty)?,
             Field::Number(number) => {
                 (text::parse(number, Type::Numeric, self.style)?, Type::Numeric)
             }
@@ -272,11 +274,12 @@ fn array_from_binary(bytes: &[u8], element: Type) -> Result<Value<'static>> {
     };
     let (mut values, mut made) = (Vec::new(), 0);
     literal::elements(bytes, check, |item| {
-        let value = values.push_mut(match item.map(|it| from_binary(it, element)).transpose()? {
-            None => Value::Null,
-            Some((value, read_as)) if read_as == element => value.owned(),
-            Some((written, _)) => text::parse(written.text(), element, TimeStyle::UTC)?.owned(),
-        });
+        let value =
+            values.push_mut(match item.map(|it| literal::binary(it, element)).transpose()? {
+                None => Value::Null,
+                Some((value, read_as)) if read_as == element => value.owned(),
+                Some((written, _)) => text::parse(written.text(), element, TimeStyle::UTC)?.owned(),
+            });
         made += value.heap_bytes();
         if made > trefoil_model::MAX_PART_BYTES {
             Err(trefoil_model::row_too_large())
@@ -285,50 +288,4 @@ fn array_from_binary(bytes: &[u8], element: Type) -> Result<Value<'static>> {
         }
     })?;
     Ok(Value::Array(values.into()))
-}
-
-/// A value in PostgreSQL's binary format, and the type that it has been read as.
-fn from_binary(bytes: &[u8], ty: Type) -> Result<(Value<'_>, Type)> {
-    let int = |bytes| fixed(bytes).map(i32::from_be_bytes);
-    let long = |bytes| fixed(bytes).map(i64::from_be_bytes);
-    let value = match ty {
-        Type::Numeric => return Ok((literal::numeric(bytes)?.into(), Type::Text)),
-        Type::Text | Type::Varchar => literal::text(bytes)?.into(),
-        _ if let Some(element) = ty.element() => array_from_binary(bytes, element)?,
-        Type::Int2 => i64::from(i16::from_be_bytes(fixed(bytes)?)).into(),
-        Type::Int4 => i64::from(int(bytes)?).into(),
-        Type::Int8 => long(bytes)?.into(),
-        Type::Float4 => f64::from(f32::from_be_bytes(fixed(bytes)?)).into(),
-        Type::Float8 => f64::from_be_bytes(fixed(bytes)?).into(),
-        Type::Bytea => Value::Bytes(bytes.into()),
-        Type::Bool => (fixed(bytes)? != [0]).into(),
-        Type::Time if let time @ 0..=DAY = long(bytes)? => time.into(),
-        Type::Date => match int(bytes)? {
-            i32::MIN => i64::MIN.into(),
-            i32::MAX => i64::MAX.into(),
-            days => {
-                trefoil_scalar::time::checked_date(i64::from(days) + POSTGRES_EPOCH / DAY)?.into()
-            }
-        },
-        Type::Timestamp | Type::Timestamptz => match long(bytes)? {
-            end @ (i64::MIN | i64::MAX) => end.into(),
-            time => trefoil_scalar::time::checked_timestamp(
-                i128::from(time) + i128::from(POSTGRES_EPOCH),
-            )?
-            .into(),
-        },
-        Type::Interval if bytes.len() == 16 => {
-            let (micros, days, months) =
-                (long(&bytes[..8])?, int(&bytes[8..12])?, int(&bytes[12..])?);
-            Interval { months, days, micros }.into()
-        }
-        Type::Time | Type::Interval => {
-            return Err(ErrorKind::InvalidBinary.error(format!("it is not a binary {ty}")));
-        }
-        _ => {
-            let error = ErrorKind::Unsupported.error(format!("a binary {ty} is not supported"));
-            return Err(error.with_hint("Use the text format, or CSV."));
-        }
-    };
-    Ok((value, ty))
 }

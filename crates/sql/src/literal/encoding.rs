@@ -10,7 +10,7 @@ pub(crate) fn names_utf8(encoding: &str) -> bool {
 }
 
 /// The encoding that PostgreSQL or the web calls so.
-pub fn encoding(name: &str) -> Option<&'static Encoding> {
+fn encoding(name: &str) -> Option<&'static Encoding> {
     let name = name.to_ascii_lowercase();
     let label = match (&*name, name.strip_prefix("win")) {
         _ if names_utf8(&name) => "utf-8".into(),
@@ -40,6 +40,13 @@ impl Charset {
         let web = encoding(name)?;
         let has_controls = [WINDOWS_1252, WINDOWS_1254].contains(&web) && !name.contains("125");
         Some(Self { web, has_controls })
+    }
+
+    /// The first character, in a text that was read as the web does, that only the encoding of Windows has.
+    pub fn first_of_windows(self, text: &str) -> Option<(usize, char)> {
+        let bytes = self.has_controls.then(|| Vec::from_iter(0x80..=0x9f))?;
+        let (added, _) = self.web.decode_without_bom_handling(&bytes);
+        text.char_indices().find(|&(_, it)| it > '\u{ff}' && added.contains(it))
     }
 
     /// What a byte stands for, if the web reads it otherwise.

@@ -4,6 +4,7 @@
 //! is found by the same text. Here are only the errors of a write, and quicker ways for the usual forms.
 
 mod array;
+mod binary;
 mod encoding;
 mod numeric;
 mod time;
@@ -11,8 +12,9 @@ mod time;
 use std::str::FromStr;
 
 pub use array::elements;
+pub use binary::binary;
+pub use encoding::Charset;
 pub(super) use encoding::names_utf8;
-pub use encoding::{Charset, encoding};
 pub use numeric::{numeric, write_numeric};
 pub(super) use time::zone;
 pub use time::{POSTGRES_EPOCH, duration, timestamp};

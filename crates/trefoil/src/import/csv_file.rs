@@ -12,6 +12,7 @@ use encoding_rs::Encoding;
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use indicatif::ProgressBar;
 use trefoil_model::ColumnType;
+use trefoil_sql::literal::Charset;
 
 use super::columns::{Column, ColumnOptions, Fate};
 use super::source::{Chunk, Source, Values};
@@ -49,7 +50,7 @@ pub struct CsvOptions {
 
     /// How the text is encoded, such as windows-1252 or shift_jis [default: UTF-8, or as a byte order mark says]
     #[arg(long, value_name = "NAME", value_parser = encoding)]
-    encoding: Option<&'static Encoding>,
+    encoding: Option<Charset>,
 
     /// What stands for null. It may be given several times [default: a field with nothing in it]
     #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
@@ -75,8 +76,8 @@ fn delimiter(text: &str) -> Result<u8> {
     }
 }
 
-fn encoding(name: &str) -> Result<&'static Encoding> {
-    trefoil_sql::literal::encoding(name).context("no encoding has that name")
+fn encoding(name: &str) -> Result<Charset> {
+    Charset::named(name).context("no encoding has that name")
 }
 
 /// `table` is none if it is still to be made.
@@ -278,7 +279,7 @@ impl CsvOptions {
     }
 
     fn other_encoding(&self) -> Option<&'static Encoding> {
-        self.encoding.filter(|it| *it != encoding_rs::UTF_8)
+        self.encoding.map(|it| it.web).filter(|it| *it != encoding_rs::UTF_8)
     }
 
     /// Decoded bytes as text, or where and why they are none.
@@ -288,6 +289,18 @@ impl CsvOptions {
         };
         let text =
             str::from_utf8(bytes).map_err(|it| refusal(it.valid_up_to(), encoding_rs::UTF_8))?;
+        // `COPY` would read a control character there, which the file's writer hardly meant.
+        if let Some(charset) = self.encoding
+            && let Some((at, it)) = charset.first_of_windows(text)
+        {
+            let wider = charset.web.name();
+            return Err((
+                at,
+                format!(
+                    "has a byte that is no letter in that encoding; if it is {it}, give --encoding {wider}"
+                ),
+            ));
+        }
         // The decoder puts this in the place of what it cannot read.
         let replaced =
             self.other_encoding().and_then(|it| Some(refusal(text.find('\u{fffd}')?, it)));

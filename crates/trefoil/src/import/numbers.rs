@@ -1,5 +1,6 @@
 //! Respells a file's numbers as SQL has them.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use anyhow::bail;
@@ -102,15 +103,23 @@ pub fn lack_a_flag<'a>(texts: impl Iterator<Item = &'a str>) -> bool {
         text.parse::<std::net::Ipv4Addr>().is_err()
             && ways.filter_map(|it| it.respelt(text, false)).any(|it| it.parse::<f64>().is_ok())
     };
+    let is_version = |text: &str| {
+        text.split('.').count() > 2
+            && text.split('.').take(3).all(|it| it.starts_with(char::is_numeric))
+    };
     let (mut numbers, mut has_marks, mut words) = (0, false, 0);
+    let (mut distinct, mut versions) = (HashSet::new(), HashSet::new());
     for text in texts {
         if is_number(text) {
+            distinct.insert(text);
             (numbers, has_marks) = (numbers + 1, has_marks || text.contains(['.', ',']));
         } else if !text.starts_with('#') && !GAPS.iter().any(|it| it.eq_ignore_ascii_case(text)) {
             words += 1;
+            versions.extend(is_version(text).then_some(text));
         }
     }
-    numbers > words && (words == 0 || has_marks)
+    // Beside 1.3.1, 1.2 is a version too. Among many numbers, the former is a slip.
+    distinct.len() > 10 * versions.len() && numbers > words && (words == 0 || has_marks)
 }
 
 pub fn explained(error: Error, text: &str, ty: &str) -> Error {

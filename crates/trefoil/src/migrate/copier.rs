@@ -26,6 +26,8 @@ use crate::loader::{BATCH_BYTES, BadRow, Loader, Shape};
 const ABOUT_TO_EXPIRE: Duration = Duration::from_secs(60);
 /// Each costs the sending of its batch.
 const MAX_REFUSED_ROWS: usize = 100;
+/// A retention is divided into so many periods, each with a receipt.
+const PERIODS: u128 = 1000;
 const FRESH_AND_PATIENT: &str = "SET statement_timeout = 0; SET trefoil.max_staleness = 0";
 
 /// How one table's rows are copied.
@@ -45,15 +47,18 @@ pub struct Transfer {
 }
 
 impl Transfer {
-    /// A hash of the key of a row that [`split`] has found, if the table has one.
+    /// A hash of the key of a row, if the table has one.
     fn key_of(&self, row: &[u8]) -> Option<u64> {
-        let (mut rest, mut hash) = (&row[2..], Xxh3Default::new());
-        for &is_key in &self.key {
-            let length = usize::try_from(i32::from_be_bytes(*rest.first_chunk()?)).unwrap_or(0);
-            let field = rest.split_off(..4 + length)?;
-            hash.update(if is_key { field } else { &[] });
-        }
+        let mut hash = Xxh3Default::new();
+        fields(row).zip(&self.key).filter(|it| *it.1).for_each(|it| hash.update(it.0));
         self.key.contains(&true).then(|| hash.digest())
+    }
+
+    /// Which of its slice's receipts covers a row. Rows that pass the retention must not void that of the others.
+    fn period_of(&self, row: &[u8]) -> Option<i64> {
+        let length = i64::try_from(self.retention?.as_micros() / PERIODS).ok()?;
+        let (time, _) = fields(row).zip(&self.columns).find(|it| *it.1 == self.time)?;
+        i64::from_be_bytes(time[4..].try_into().ok()?).checked_div_euclid(length)
     }
 
     fn select(&self, what: &str, slice: Slice) -> String {
@@ -84,19 +89,23 @@ impl Outcome {
 #[derive(Default, PartialEq)]
 struct Digest {
     rows: u64,
-    sum: u128,
+    /// By [period](Transfer::period_of).
+    sums: HashMap<Option<i64>, u128>,
 }
 
 impl Digest {
-    fn add(&mut self, rows: &[Bytes]) {
+    fn add(&mut self, transfer: &Transfer, rows: &[Bytes]) {
         self.rows += rows.len() as u64;
-        self.sum = rows.iter().fold(self.sum, |sum, row| sum.wrapping_add(xxh3_128(row)));
+        for row in rows {
+            let sum = self.sums.entry(transfer.period_of(row)).or_default();
+            *sum = sum.wrapping_add(xxh3_128(row));
+        }
     }
 
-    async fn of(client: &Client, query: &str) -> Result<Self> {
+    async fn of(client: &Client, transfer: &Transfer, query: &str) -> Result<Self> {
         let (mut digest, mut answer) = (Self::default(), pin!(rows_of(client, query).await?));
         while let Some(rows) = answer.try_next().await? {
-            digest.add(&rows);
+            digest.add(transfer, &rows);
         }
         Ok(digest)
     }
@@ -107,8 +116,9 @@ impl Digest {
 struct Present {
     /// How often it has each row, by its hash.
     counts: HashMap<[u8; 16], u32>,
-    /// Those of the rows that are not to be overwritten.
     keys: HashSet<u64>,
+    /// The periods whose rows are not to be overwritten.
+    protected: HashSet<Option<i64>>,
     digest: Digest,
 }
 
@@ -116,7 +126,7 @@ impl Present {
     async fn of(client: &Client, transfer: &Transfer, query: &str) -> Result<Self> {
         let (mut present, mut answer) = (Self::default(), pin!(rows_of(client, query).await?));
         while let Some(rows) = answer.try_next().await? {
-            present.digest.add(&rows);
+            present.digest.add(transfer, &rows);
             for row in rows {
                 *present.counts.entry(xxh3_128(&row).to_le_bytes()).or_default() += 1;
                 present.keys.extend(transfer.key_of(&row));
@@ -126,7 +136,8 @@ impl Present {
     }
 
     fn protects(&self, transfer: &Transfer, row: &[u8]) -> bool {
-        !self.keys.is_empty() && transfer.key_of(row).is_some_and(|it| self.keys.contains(&it))
+        self.protected.contains(&transfer.period_of(row))
+            && transfer.key_of(row).is_some_and(|it| self.keys.contains(&it))
     }
 
     /// Counts off one such row, if there is one left.
@@ -172,13 +183,14 @@ impl Copier {
         }
         let of_target = transfer.select(&quoted_list(&transfer.columns), slice);
         let mut present = Present::of(&self.target.client, transfer, &of_target).await?;
-        let earlier = Receipt::of(&self.cluster, &transfer.table, present.digest.sum);
-        if self.overwrite || earlier.exists() {
-            present.keys = HashSet::new();
-        }
+        let cluster = self.cluster.clone();
+        let receipt = |sum: &u128| Receipt::of(&cluster, &transfer.table, *sum);
+        let earlier = std::mem::take(&mut present.digest.sums);
+        let changed = earlier.iter().filter(|it| !self.overwrite && !receipt(it.1).exists());
+        present.protected = changed.map(|it| *it.0).collect();
         let of_source = transfer.select(&transfer.selected, slice);
         let (sent, spared) = self.send_all(transfer, &of_source, present, &mut outcome).await?;
-        let there = Digest::of(&self.target.client, &of_target).await?;
+        let there = Digest::of(&self.target.client, transfer, &of_target).await?;
         if spared > 0 {
             outcome.failures.push(format!(
                 "{} rows have other values in the target, which were kept, since clients may have \
@@ -186,7 +198,8 @@ impl Copier {
                 count(spared)
             ));
         } else if there == sent {
-            Receipt::of(&self.cluster, &transfer.table, there.sum).replace(&earlier);
+            earlier.values().for_each(|sum| receipt(sum).remove());
+            there.sums.values().for_each(|sum| receipt(sum).keep());
             outcome.copied = sent.rows - outcome.already_there;
         } else {
             outcome.failures.push(format!(
@@ -248,7 +261,7 @@ impl Copier {
                 has_ended = rows.is_none();
                 let (old, mut new): (Vec<_>, Vec<_>) =
                     rows.into_iter().flatten().partition(|row| present.take(row));
-                sent.add(&old);
+                sent.add(transfer, &old);
                 *already_there += old.len() as u64;
                 spared += new.extract_if(.., |row| present.protects(transfer, row)).count() as u64;
                 bytes += new.iter().map(Bytes::len).sum::<usize>();
@@ -262,7 +275,7 @@ impl Copier {
                 refusals.push(format!("a row was refused{}", bad.fault));
                 batch.remove(bad.row);
             }
-            sent.add(&batch);
+            sent.add(transfer, &batch);
         }
         Ok((sent, spared))
     }
@@ -279,6 +292,15 @@ async fn rows_of(
     Ok(messages
         .map_err(explain)
         .and_then(move |message| std::future::ready(split(message, std::mem::take(&mut header)))))
+}
+
+/// Those of a row that [`split`] has found, each with its length.
+fn fields(row: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let mut rest = &row[2..];
+    std::iter::from_fn(move || {
+        let length = usize::try_from(i32::from_be_bytes(*rest.first_chunk()?)).unwrap_or(0);
+        rest.split_off(..4 + length)
+    })
 }
 
 /// No message ends within a row.

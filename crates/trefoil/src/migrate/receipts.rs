@@ -1,6 +1,6 @@
 //! Remembers what a migration has left in the target, so that a later run can tell that nobody else has changed it.
 //!
-//! A receipt is an empty file, named by a hash of the cluster, the table and a slice's rows. Without one, a run only
+//! A receipt is an empty file, named by a hash of the cluster, the table and some of its rows. Without one, a run only
 //! asks for `--overwrite`, so a failure to keep it is none of the migration's.
 
 use std::path::PathBuf;
@@ -22,9 +22,12 @@ impl Receipt {
         self.0.as_ref().is_some_and(|it| it.exists())
     }
 
-    pub fn replace(&self, earlier: &Self) {
-        if let (Some(file), Some(earlier)) = (&self.0, &earlier.0) {
-            let _ = fs::remove_file(earlier);
+    pub fn remove(&self) {
+        let _ = self.0.as_ref().map(fs::remove_file);
+    }
+
+    pub fn keep(&self) {
+        if let Some(file) = &self.0 {
             let _ = file.parent().map(fs::create_dir_all);
             let _ = fs::write(file, "");
         }
