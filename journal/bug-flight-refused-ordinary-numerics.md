@@ -6,6 +6,6 @@
 
 **Cause.** [The check for lost digits](bug-flight-numerics.md) took every digit for one that somebody had chosen.
 
-**Fix.** Over six decimals are rounded in a sum or a product, unless it is of a column that is declared wider than a double, and in a value as long as a division makes it. A parameter that is not stored as it is passes if its double holds six decimals. The price is that a chosen value of just such a shape is rounded, as in 0.2.0.
+**Fix, in part.** A parameter that is not stored as it is passes if its double holds six decimals. Answers are still refused. Rounding sums, products and values as long as a quotient was built and undone: an independent test showed that it rounds a stored `123456789012.12345678` without a word.
 
-**Test.** `test_flight_reads_stored_quotients_and_long_products` and `test_flight_jdbc_compares_with_what_was_set_or_is_refused` in tests/test_conversions.py.
+**Test.** The expected failure `test_flight_reads_stored_quotients_and_long_products` and `test_flight_jdbc_compares_with_what_was_set_or_is_refused` in tests/test_conversions.py.

@@ -14,7 +14,6 @@ use crate::table::UserTable;
 
 const MODIFIERS: &str = "trefoil.modifiers";
 const ROUNDED: &str = "trefoil.rounded";
-const COMPUTED: &str = "trefoil.computed";
 
 /// The functions whose numerics have only as many digits as they choose.
 const INEXACT: [&str; 16] = [
@@ -47,13 +46,7 @@ pub fn is_rounded(field: &Field) -> bool {
     field.metadata().contains_key(ROUNDED)
 }
 
-/// Whether a [described] column of numerics is a sum or a product, and of no column that is declared with more digits
-/// than a double has.
-pub fn is_computed(field: &Field) -> bool {
-    field.metadata().contains_key(COMPUTED)
-}
-
-/// The schema of a plan's answer, with all of those. The plan must be as it was bound.
+/// The schema of a plan's answer, with both of those. The plan must be as it was bound.
 pub fn described(schema: &Schema, plan: &LogicalPlan) -> Schema {
     let definitions = Definitions::of(plan);
     let fields = schema.fields().iter().zip(plan.schema().columns()).map(|(field, column)| {
@@ -65,9 +58,6 @@ pub fn described(schema: &Schema, plan: &LogicalPlan) -> Schema {
         let ty = Type::of(field.data_type()).map(|it| it.element().unwrap_or(it));
         if ty == Some(Type::Numeric) && definitions.is_rounded(&column) {
             metadata.insert(ROUNDED.into(), String::new());
-        }
-        if ty == Some(Type::Numeric) && definitions.is_computed(&column) {
-            metadata.insert(COMPUTED.into(), String::new());
         }
         Field::clone(field).with_metadata(metadata)
     });
@@ -175,38 +165,21 @@ impl Definitions {
     }
 
     fn is_rounded(&self, expr: &Expr) -> bool {
-        self.comes_of(expr, |part| {
-            part.try_as_col().is_some_and(|it| self.derived.contains(it))
-                || INEXACT.contains(&function_of(part))
-        })
-    }
-
-    fn is_computed(&self, expr: &Expr) -> bool {
-        let precision =
-            |part: &Expr| self.stored.get(part.try_as_col()?)?.modifiers.first().copied();
-        self.comes_of(expr, |part| ["*", "+", "-", "sum"].contains(&function_of(part)))
-            && !self.comes_of(expr, |part| precision(part) > Some(f64::DIGITS as i32))
-    }
-
-    fn comes_of(&self, expr: &Expr, is_sought: impl Fn(&Expr) -> bool) -> bool {
         let (mut left, mut seen) = (vec![expr], HashSet::new());
         while let Some(expr) = left.pop() {
-            let visit = |part: &Expr| {
+            let is_inexact = |part: &Expr| {
                 left.extend(self.behind(part, &mut seen).unwrap_or_default());
-                Ok(is_sought(part))
+                Ok(part.try_as_col().is_some_and(|it| self.derived.contains(it))
+                    || INEXACT.contains(&match part {
+                        Expr::AggregateFunction(call) => call.func.name(),
+                        Expr::WindowFunction(call) => call.fun.name(),
+                        _ => called(part).map_or("", |it| it.0),
+                    }))
             };
-            if expr.exists(visit).unwrap_or(false) {
+            if expr.exists(is_inexact).unwrap_or(false) {
                 return true;
             }
         }
         false
-    }
-}
-
-fn function_of(expr: &Expr) -> &str {
-    match expr {
-        Expr::AggregateFunction(call) => call.func.name(),
-        Expr::WindowFunction(call) => call.fun.name(),
-        _ => called(expr).map_or("", |it| it.0),
     }
 }

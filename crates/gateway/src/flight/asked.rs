@@ -21,7 +21,7 @@ const SCALE: &str = "trefoil.scale";
 /// Every decimal of so many digits has a double of its own.
 const DIGITS: i32 = f64::DIGITS as i32;
 /// A column with more decimals, such as a `numeric(38, 18)`, has room to spare, and its values are rarely that long.
-pub(super) const FULLY_USED_SCALE: i32 = 6;
+const FULLY_USED_SCALE: i32 = 6;
 
 /// Asks for the parameter `$number`. `scale` is that of the column of numerics that it is stored in, if any.
 pub(super) fn field(number: usize, ty: &DataType, scale: Option<i32>) -> Field {

@@ -1,8 +1,7 @@
 //! How an answer's numerics are sent. Arrow has no type in which each value has its own scale.
 //!
 //! A column that is declared with more digits than a double has goes as decimals. Any other goes as doubles, and a
-//! value that this would change is refused, unless it is a quotient or the like, and so was rounded already, or the
-//! long fraction of a sum or a product.
+//! value that this would change is refused, unless it is a quotient or the like, and so was rounded already.
 
 use arrow::array::ArrayRef;
 use arrow::compute::{CastOptions, cast_with_options};
@@ -12,8 +11,6 @@ use trefoil_model::{DateOrder, Error, ErrorKind, Result};
 use trefoil_plan::provenance;
 use trefoil_scalar::text::excerpt;
 use trefoil_scalar::{Numeric, Type, Value, convert, numerics_as_doubles};
-
-use super::asked::FULLY_USED_SCALE;
 
 /// What was known of a column when its statement was described.
 #[derive(Clone, Message)]
@@ -26,8 +23,6 @@ pub(super) struct Form {
     scale: i32,
     #[prost(bool, tag = "4")]
     is_rounded: bool,
-    #[prost(bool, tag = "5")]
-    is_computed: bool,
 }
 
 pub(super) fn holds_numerics(field: &Field) -> bool {
@@ -49,8 +44,7 @@ impl Form {
     pub fn of(column: usize, field: &Field) -> Option<Self> {
         let [precision, scale] = provenance::modifiers(field).try_into().unwrap_or_default();
         let (column, is_rounded) = (column as u32, provenance::is_rounded(field));
-        let is_computed = provenance::is_computed(field);
-        holds_numerics(field).then_some(Self { column, precision, scale, is_rounded, is_computed })
+        holds_numerics(field).then_some(Self { column, precision, scale, is_rounded })
     }
 
     pub fn decimals(&self) -> Option<DataType> {
@@ -63,33 +57,19 @@ impl Form {
             let options = CastOptions { safe: false, ..Default::default() };
             return cast_with_options(&texts, &ty, &options).map_err(|_| unfit("NaN", "decimal"));
         } else if !self.is_rounded {
-            Value::all_of(numerics)?.iter().try_for_each(|it| self.check_is_a_double(it))?;
+            Value::all_of(numerics)?.iter().try_for_each(check_is_a_double)?;
         }
         numerics_as_doubles(numerics)
     }
+}
 
-    fn check_is_a_double(&self, value: &Value) -> Result<()> {
-        match value {
-            Value::Array(items) => items.iter().try_for_each(|it| self.check_is_a_double(it)),
-            Value::Numeric(it) if Numeric::of_float(it.to_float(), None).compare(it).is_ne() => {
-                let text = it.to_string();
-                let may_round = it.to_float().is_normal() && self.may_round(&text);
-                may_round.then_some(()).ok_or_else(|| unfit(&excerpt(&text), "double"))
-            }
-            _ => Ok(()),
+fn check_is_a_double(value: &Value) -> Result<()> {
+    match value {
+        Value::Array(items) => items.iter().try_for_each(check_is_a_double),
+        Value::Numeric(it) if Numeric::of_float(it.to_float(), None).compare(it).is_ne() => {
+            Err(unfit(&excerpt(&it.to_string()), "double"))
         }
-    }
-
-    /// A table does not know its quotients. But a division stops at 16 to 20 digits, after whole groups of four decimals.
-    fn may_round(&self, text: &str) -> bool {
-        let decimals = text.split_once('.').map_or(0, |it| it.1.len());
-        let digits =
-            text.trim_start_matches(['-', '0', '.']).bytes().filter(u8::is_ascii_digit).count();
-        let is_quotient = decimals.is_multiple_of(4) && digits <= 20;
-        let keeps_whole_part = digits.saturating_sub(decimals) <= f64::DIGITS as usize;
-        decimals > FULLY_USED_SCALE as usize
-            && keeps_whole_part
-            && (self.is_computed || is_quotient)
+        _ => Ok(()),
     }
 }
 

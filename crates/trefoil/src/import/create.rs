@@ -42,18 +42,6 @@ struct Draft {
 }
 
 impl Draft {
-    /// Whether its texts are numbers with fractions, and vary. Whole ones, or one for a whole file, may name a series.
-    fn has_readings(&self, Conventions { numbers, .. }: &Conventions) -> bool {
-        let Some(Ok(texts)) = self.sample.first().map(|it| plain(it, ColumnType::Text)) else {
-            return false;
-        };
-        let all = || texts.as_string_view().iter().flatten();
-        numbers.convert(&texts, ColumnType::Float64).is_ok()
-            && all().any(|it| it.contains(['.', ',']))
-            && !all().any(is_code)
-            && all().min() != all().max()
-    }
-
     fn sql_type(&self) -> &str {
         let is_decimal = self.sample.iter().any(|it| it.data_type().is_decimal());
         if is_decimal && self.ty == ColumnType::Float64 { "numeric" } else { self.ty.sql_name() }
@@ -122,13 +110,7 @@ impl CreateOptions {
             let tags = leading.filter(|it| {
                 !is_time(it) && it.sample.iter().any(|it| it.logical_null_count() < it.len())
             });
-            let mut chosen = Vec::from_iter([time].into_iter().chain(tags));
-            if let Some(first) = (1..chosen.len()).find(|&at| chosen[at].has_readings(conventions))
-                && check_tells_apart(&chosen[..first]).is_ok()
-            {
-                chosen.truncate(first);
-            }
-            key.extend(chosen.iter().map(|it| it.name.clone()));
+            key.extend([time].into_iter().chain(tags).map(|it| it.name.clone()));
         }
         let given = flags.set.iter().map(|it| &it.0).chain(flags.unpivot.iter().map(|it| &it.0));
         for name in given.map(|it| plain_name(it)) {
@@ -222,6 +204,7 @@ fn type_of(
     }
     let Ok(texts) = plain(values, ColumnType::Text) else { return ColumnType::Text };
     let all = || texts.as_string_view().iter().flatten().map(str::trim);
+    let is_code = |text: &str| matches!(text.as_bytes(), [b'0', b'0'..=b'9', ..]);
     let is_flag = |text: &str| ["true", "false"].iter().any(|it| it.eq_ignore_ascii_case(text));
     let is_integer =
         |text: &str| text.trim_start_matches(['-', '+']).bytes().all(|it| it.is_ascii_digit());
@@ -244,10 +227,6 @@ fn type_of(
         () if is_time => ColumnType::Timestamp,
         () => ColumnType::Text,
     }
-}
-
-fn is_code(text: &str) -> bool {
-    matches!(text.as_bytes(), [b'0', b'0'..=b'9', ..])
 }
 
 fn check_tells_apart(key: &[&Draft]) -> Result<()> {
