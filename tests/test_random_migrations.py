@@ -27,22 +27,26 @@ VALUES = {
     "text[]": ['{"a,b","",NULL,"NULL"}'],
 }
 TAG_TYPES = list(VALUES)[:5]
+#: From another cluster, only tables of readings in `public` are carried, with these types.
+PLAIN_TYPES = ["smallint", "bigint", "text", "real", "float8", "boolean"]
 TABLES = 6
 
 
-def draw_table(chance, name):
+def draw_table(chance, name, is_plain):
     """The statements that make and fill a table of readings, an ordinary one, or one without a key."""
-    tag = chance.choice(TAG_TYPES)
+    types = PLAIN_TYPES if is_plain else list(VALUES)
+    tag = chance.choice([it for it in TAG_TYPES if it in types])
     columns = {
         '"When" timestamptz NOT NULL': "timestamptz '2026-01-01 00:00Z' + n % 50 * interval '1 hour'",
         "id integer": "n / 2",
         "odd integer": "n % 2",
         f"tag {tag}": f"'{VALUES[tag][0]}'::{tag}",
     }
-    key = chance.choice([', PRIMARY KEY (id, "When", tag)', ", PRIMARY KEY (tag, odd, id)", ""])
+    keys = [', PRIMARY KEY (id, "When", tag)', ", PRIMARY KEY (tag, odd, id)", ""]
+    key = keys[0] if is_plain else chance.choice(keys)
     if not key:
         del columns["id integer"]
-    for at, type in enumerate(chance.sample(list(VALUES), chance.randint(1, 8))):
+    for at, type in enumerate(chance.sample(types, chance.randint(1, min(8, len(types))))):
         cases = " ".join(f"WHEN {n} THEN '{it}'::{type}" for n, it in enumerate(VALUES[type]))
         columns[f'"C {at}" {type}'] = f"CASE n % {chance.randint(4, 7)} {cases} END"
     order = chance.sample(list(columns), len(columns))
@@ -72,9 +76,10 @@ def source(request, up):
 @pytest.mark.parametrize("seed", os.environ.get("MIGRATION_SEEDS", "1 2").split())
 def test_random_tables_arrive_whole_through_kills(source, up, tmp_path, seed):
     (server, url), target, chance = source, up(1), random.Random(seed)
-    tables = [chance.choice(["t{}", '"Site A".t{}', '"T, {}"']).format(n) for n in range(TABLES)]
+    is_plain = not isinstance(server, Postgres)
+    tables = [chance.choice(["t{}", "t{}" if is_plain else '"Site A".t{}', '"T, {}"']).format(n) for n in range(TABLES)]
     with server.connect() as connection:
-        for statement in ['CREATE SCHEMA "Site A"', *(it for table in tables for it in draw_table(chance, table))]:
+        for statement in ['CREATE SCHEMA "Site A"', *(it for table in tables for it in draw_table(chance, table, is_plain))]:
             connection.execute(statement)
 
     migrate = ["migrate", "--from", url, "--url", target.url]
