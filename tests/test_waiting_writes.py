@@ -278,6 +278,16 @@ def test_transactions_that_each_hold_the_others_table_do_not_stall(one, shared_c
     assert rows(shared_cluster) == shared_cluster.sql("TABLE u") == [(3, 30)]
 
 
+def test_a_pin_shows_no_row_that_was_deleted_in_the_transaction_that_gave_it(one, other):
+    one.execute("CREATE USER narrow PASSWORD 'a-long-secret'")
+    one.execute("GRANT SELECT ON t TO narrow; ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY one ON t USING (k = 1)")
+    with other.connect(user="narrow", password="a-long-secret") as narrow:
+        [before] = narrow.execute("SELECT trefoil_snapshot()").fetchone()
+        one.execute("DELETE FROM t WHERE k = 2; CREATE POLICY two ON t USING (k = 2)")
+        with pytest.raises(errors.InsufficientPrivilege):
+            narrow.execute(f"SET trefoil.snapshot = {before}; TABLE t")
+
+
 def test_no_write_waits_until_the_upgrade_is_finished(up):
     with releases.previous():
         cluster = up()

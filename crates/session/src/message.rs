@@ -47,6 +47,7 @@ impl Session {
 
     /// Commits definitions, and then rows: a deletion must not outlive the failure of the table that its rows were copied to.
     /// Nor may a drop or a retention outlive the failure of rows that were copied from what it removes, so those then come first.
+    /// All rows come before a change of rights, which must not show anybody what was deleted.
     pub(super) async fn commit_waiting(
         &mut self,
         definitions: Uncommitted,
@@ -67,8 +68,13 @@ impl Session {
             Redefinition::Edit(_, Edit::Options(options)) => options.retention.is_some(),
             _ => false,
         };
-        let copies = deferred.tables_with_copies();
-        if !copies.is_empty() && changes.iter().any(drops) {
+        let catalog = self.engine.cluster().catalog();
+        let is_view = |id| catalog.tables.get(id).is_some_and(|it| it.table.query().is_some());
+        let shows_rows = changes.iter().any(|it| {
+            matches!(it, Redefinition::Edit(id, Edit::Rights(_)) if !definitions.creates(*id) || is_view(id))
+        });
+        let copies = if shows_rows { deferred.tables() } else { deferred.tables_with_copies() };
+        if !copies.is_empty() && (shows_rows || changes.iter().any(drops)) {
             // What would fail the definitions is found while nothing is saved.
             let cluster = self.engine.cluster();
             let Snapshot { stamp, catalog } = cluster.snapshot(None).await?;
