@@ -187,10 +187,16 @@ impl Turnstile {
             if !is_new {
                 return;
             }
+            // A writer that is queued behind one holder does not move while holders wait for one another.
+            let is_waiting =
+                |author| state.holds.iter().any(|it| it.0.is_waiting && it.0.author == author);
+            let may_await_this = |ahead: &Hold| {
+                ahead.author == hold.author || is_waiting(ahead.author) || is_waiting(hold.author)
+            };
             let goes_first = |it: &Arc<Place>| {
                 hold.tables.contains(&it.table)
                     && it.author != hold.author
-                    && state.ahead_of(it).all(|ahead| ahead.0.author != hold.author)
+                    && !state.ahead_of(it).any(|ahead| may_await_this(&ahead.0))
             };
             let queued = state.places.iter().filter_map(Weak::upgrade).filter(goes_first);
             let passes = hold.tables.iter().filter_map(|it| state.passes.get(it));
