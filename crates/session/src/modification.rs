@@ -18,8 +18,7 @@ use datafusion::common::ScalarValue;
 use futures::TryStreamExt;
 use trefoil_cluster::{Counted, Phase, Settings, Snapshot};
 use trefoil_model::{
-    AggregatePart, Deletion, ErrorKind, Privilege, Result, Table, TableId, Tag, TimeSet,
-    stored_name,
+    AggregatePart, Deletion, ErrorKind, Privilege, Result, Table, TableId, Tag, stored_name,
 };
 use trefoil_query::Running;
 use trefoil_scalar::Type;
@@ -101,7 +100,7 @@ impl Session {
             if let Some(rows) = rows {
                 break rows;
             }
-            match Box::pin(self.modify_rows(statement, parameters.clone(), settings, None)).await {
+            match Box::pin(self.modify_rows(statement, parameters.clone(), settings)).await {
                 // It then takes into account what came meanwhile.
                 Err(error)
                     if error.kind == ErrorKind::Conflict
@@ -180,14 +179,10 @@ impl Session {
         statement: &Modification,
         parameters: Vec<ScalarValue>,
         settings: &Settings,
-        expired: Option<TimeSet>,
     ) -> Result<usize> {
         let load = self.load_in_turn(&statement.table, privilege_for(statement)).await?;
         let (query, columns) = new_rows(statement, load.table())?;
-        let mut load = load.of_stored_rows(&columns, statement.assignments.is_empty());
-        if let Some(times) = expired {
-            load = load.of_expired(times);
-        }
+        let load = load.of_stored_rows(&columns, statement.assignments.is_empty());
         let settings = &self.at_held_snapshot(std::borrow::Cow::Borrowed(settings));
         let load = load.deferring_in(self);
         insert::of_stored_rows(load, &self.engine, settings, columns, &query, parameters).await

@@ -362,12 +362,6 @@ impl Load {
         self
     }
 
-    /// The same, for a deletion of the expired rows of these times.
-    pub fn of_expired(mut self, times: trefoil_model::TimeSet) -> Self {
-        self.rounds = self.rounds.take().map(|it| it.of_expired(times));
-        self
-    }
-
     /// The same, for an `UPDATE` or a `DELETE` of this session's.
     pub fn deferring_in(mut self, session: &Session) -> Self {
         let waits = (matches!(self.effect(), Effect::Deleted(_)) || session.defers_all())
@@ -887,7 +881,7 @@ fn too_much_text() -> Error {
     ErrorKind::TooLarge.error(why).with_hint("Give the nodes more memory.")
 }
 
-pub(super) fn show(time: i64) -> String {
+fn show(time: i64) -> String {
     DateTime::from_timestamp_micros(time).map_or("this time".into(), |time| time.to_string())
 }
 

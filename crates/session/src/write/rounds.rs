@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use trefoil_catalog::TableEntry;
-use trefoil_model::{ErrorKind, Gathered, MAX_ENCODED_BYTES, Result, Rows, ShardMap, TimeSet};
+use trefoil_model::{ErrorKind, Gathered, MAX_ENCODED_BYTES, Result, Rows, ShardMap};
 
 /// A window's first time, and a shard.
 type Place = (i64, u32);
@@ -15,8 +15,6 @@ type Place = (i64, u32);
 pub(super) struct Rounds {
     /// As the statement's snapshot sees it.
     table: Arc<TableEntry>,
-    /// If it is about expired rows, their times. It drops any others.
-    expired: Option<TimeSet>,
     /// A round holds no more than this, unless it has a single partition.
     most_bytes: usize,
     held: BTreeMap<Place, Gathered>,
@@ -30,12 +28,7 @@ pub(super) struct Rounds {
 impl Rounds {
     pub fn new(table: Arc<TableEntry>, most_bytes: usize) -> Self {
         let (held, from, until, left_out) = Default::default();
-        Self { table, expired: None, most_bytes, held, from, until, left_out }
-    }
-
-    /// The same for the rows of some times, whose windows may be in the trash.
-    pub fn of_expired(self, times: TimeSet) -> Self {
-        Self { table: self.table.with_expired(), expired: Some(times), ..self }
+        Self { table, most_bytes, held, from, until, left_out }
     }
 
     pub fn bytes(&self) -> usize {
@@ -43,18 +36,8 @@ impl Rounds {
     }
 
     /// Keeps those of the rows that belong to this round.
-    pub fn push(&mut self, mut rows: Rows) -> Result<()> {
+    pub fn push(&mut self, rows: Rows) -> Result<()> {
         let entry = self.table.clone();
-        if let Some(times) = &self.expired {
-            let is_wanted =
-                |time| entry.window_at(time).is_some() && times.iter().any(|it| it.contains(time));
-            let wanted = rows.keys.rows().filter(|it| is_wanted(rows.keys.times[it.0]));
-            let wanted = Vec::from_iter(wanted.map(|it| it.1 as u32));
-            if wanted.is_empty() {
-                return Ok(());
-            }
-            rows = rows.select(wanted);
-        }
         let unsplit = ShardMap::default();
         let shards = |time| match entry.window_at(time) {
             Some(window) => (window.time, window.partitions.len() as u32, &*window.map),
