@@ -29,6 +29,7 @@ const MAX_WINDOWS: usize = 64;
 /// About how many rows a piece should have, and the most buckets that it may.
 const PIECE_ROWS: usize = 64 << 10;
 const PIECE_BUCKETS: i64 = 4096;
+const JOB_TRIES: usize = 8;
 /// A time that would take more pieces has its raw rows counted first, since most may be empty.
 const MANY_PIECES: i64 = 16;
 
@@ -110,10 +111,15 @@ impl Filler {
             // Short buckets end faster than jobs do, so the pass must not take in new ones.
             *left =
                 left.intersect(TimeRange { first: time.last + 1, ..wanted.hull().unwrap_or(time) });
-            if let Err(error) = Box::pin(self.run(job)).await
+            let mut tries = 1..JOB_TRIES;
+            while let Err(error) = Box::pin(self.run(job)).await
+                && error != taken_over()
                 && self.look_for(job).await.err() != Some(taken_over())
             {
-                return Err(error);
+                // A late row that opens one of its buckets fails a write that is under way.
+                if error.kind != ErrorKind::Conflict || tries.next().is_none() {
+                    return Err(error);
+                }
             }
             windows = if began.elapsed() < QUICK_JOB { MAX_WINDOWS.min(2 * windows) } else { 1 };
         }
