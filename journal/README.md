@@ -199,6 +199,10 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [A nearly full cluster's backup fitted no cluster like it](bug-restore-at-82-percent.md)
 - [`restore --as scratch.t` made a table in `public`](bug-restore-into-a-schema.md)
 - [Another program's file had the trash purged](bug-trash-purged-for-nothing.md)
+- [An aggregate from a backup of 0.2.0 missed corrections](bug-aggregate-from-an-old-backup.md)
+- [A backup forgot which tables had filled a materialized view](bug-backup-lacked-a-views-origins.md)
+- [A backup's prefix was percent-encoded](bug-backup-prefix-encoded.md)
+- [A second migration asked for `--overwrite` needlessly](bug-migrate-retention-receipt.md)
 
 ### Failing disks and damaged files
 
@@ -249,6 +253,8 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [A new window gave a long-lost node a vote](bug-long-lost-node-votes-in-a-new-window.md)
 - [Process 1 could miss a SIGTERM as it started over](bug-process-1-misses-a-signal.md)
 - [Status said that any node could go while two could not reach each other](bug-status-misses-a-cut-link.md)
+- [A demoted voter can commit its own demotion, and the group then depends on two nodes](bug-demoted-voter-commits-its-demotion.md)
+- [A leader whose links lose many packets stalls the others' writes](bug-lossy-links-stall-writes.md)
 
 ### Memory and overload
 
@@ -288,6 +294,11 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [An empty table refused new keys for good](bug-series-were-never-forgotten.md)
 - [A cached plan's statistics stopped every client of the node](bug-statistics-in-a-cached-plan.md)
 - [A window over one long text took any amount of a node's memory](bug-window-over-a-long-text.md)
+- [A table without a key took a series after each pause](bug-a-series-for-each-pause.md)
+- [The comparison of a large window ran out of memory](bug-comparison-out-of-memory.md)
+- [A large join with long texts ran out of memory, or took minutes](bug-joins-with-long-texts.md)
+- [A row with a long text in a dropped column could not be changed](bug-long-text-in-a-dropped-column.md)
+- [`unnest` over a view copied long texts](bug-unnest-copied-long-texts.md)
 
 ### Old disks and recoveries
 
@@ -342,6 +353,9 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [A recovery deleted a spare that was the last copy](bug-recovery-deletes-a-spare.md)
 - [A recovery passed over a survivor that had yet to open its replica](bug-recovery-passes-over-a-survivor.md)
 - [A retired disk was deleted at once if its node got another number](bug-retired-disk-with-another-number.md)
+- [An aggregate misjudged two kinds of restored table](bug-aggregates-and-older-copies.md)
+- [The last copy of lost writes was deleted with a damaged log](bug-damaged-log-with-last-copy.md)
+- [A restore from copies showed a part of a swapped table, or of a final bucket](bug-filled-between-copies.md)
 
 ### Queries
 
@@ -402,6 +416,12 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [The spellings of `time_bucket` disagreed](bug-two-time-buckets.md)
 - [unnest in a select list lost the order of its array](bug-unnest-order.md)
 - [DROP COLUMN took views that did not use the column](bug-view-used-columns.md)
+- [An aggregate from a backup went by old names of columns](bug-aggregate-forgot-renames.md)
+- [The bucket of a date was a timestamp beside a parameter](bug-bucket-of-a-date-with-a-parameter.md)
+- [Outdated buckets went wrong when their table was made anew](bug-outdated-buckets-and-a-new-table.md)
+- [`FINISH UPGRADE` changed the buckets of views and pins](bug-upgrade-changed-buckets.md)
+- [A restored view followed another table's renamed columns](bug-view-followed-a-strangers-renames.md)
+- [An open bucket lost rows while its aggregate was in the trash](bug-windows-expired-behind-an-aggregate.md)
 
 ### Security
 
@@ -435,6 +455,11 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [A node that was cut off went by rights of the past](bug-rights-at-a-cut-off-node.md)
 - [row_security = off gave a part of a table](bug-row-security-off.md)
 - [A materialized view showed rows that a policy hid](bug-stored-view-origins.md)
+- [A grant showed rows that its transaction had deleted](bug-grant-before-deletion.md)
+- [A row that a view hides could fail a query](bug-hidden-row-fails-a-query.md)
+- [A pin was refused once its policy had changed](bug-pin-refused-after-a-new-policy.md)
+- [`add_retention_policy` refused a parameter](bug-retention-policy-parameter.md)
+- [A view that was dropped before the upgrade lost its grants](bug-upgrade-cost-a-view-its-grants.md)
 
 ### Faulty tests
 
@@ -556,3 +581,41 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [A text that was often replaced made a merge that failed its replica](bug-versions-of-one-text.md)
 - [Fixes of values refused ordinary requests](bug-what-the-fixes-of-values-broke.md)
 - [Fixes of imports and migrations broke other files](bug-what-the-fixes-of-imports-broke.md)
+- [A batch that was sent again across FINISH UPGRADE was saved twice](bug-batch-across-the-upgrade.md)
+- [A cancel request over TLS ended in an error](bug-cancel-over-tls.md)
+- [`CHECKPOINT` passed over a replica that was behind](bug-checkpoint-without-a-replica.md)
+- [One monotonic clock that jumps ahead restarts its peers](bug-clock-jump-restarts-peers.md)
+- [A commit that failed half way left too few rows](bug-commit-leaves-too-few-rows.md)
+- [`import --create` refused versions, and took readings for tags](bug-create-versions-and-readings.md)
+- [A node that was cut off served cursors to dropped users](bug-cursor-at-a-cut-off-node.md)
+- [A definition that a power cut overtook got 72000](bug-definition-and-a-power-cut.md)
+- [A deletion made buckets final](bug-deletion-during-a-comparison.md)
+- [A deletion was saved by the next write to another table, or by a read](bug-deletion-saved-early.md)
+- [Deleted rows came back from the trash](bug-deletions-in-the-trash.md)
+- [The catalog listed no operator, cast or aggregate, and lost a key's name](bug-empty-catalog-relations.md)
+- [A Flight batch with a bad row was saved in part](bug-flight-batch-saved-in-part.md)
+- [Flight SQL refused ordinary numerics](bug-flight-refused-ordinary-numerics.md)
+- [A sum of floats that overflows is infinite](bug-float-sum-overflows.md)
+- [An import read latin1 otherwise than COPY](bug-import-latin1.md)
+- [A late row failed the refresh of a continuous aggregate](bug-late-row-failed-a-refresh.md)
+- [A field with a long name replaced the value of another](bug-long-field-name.md)
+- [A long INSERT ... SELECT was saved in part, or in part twice](bug-long-insert-saved-in-part.md)
+- [A moved data directory waited for an operator beside an emptied disk](bug-moved-directory-waits.md)
+- [Machines of 0.2.0 never gave way to an upgraded replacement](bug-old-release-never-gave-way.md)
+- [A Parquet export to the standard output refused a quotient](bug-parquet-quotient-to-stdout.md)
+- [Valid statements failed as if they were mistakes](bug-plain-statements-other-errors.md)
+- [A bound portal was refused after SET TIME ZONE](bug-portal-in-another-zone.md)
+- [Some rare forms failed needlessly](bug-rare-forms.md)
+- [Readings that a transaction dated by now() replaced one another](bug-readings-dated-alike.md)
+- [Refreshes of one view failed one another](bug-refreshes-at-once.md)
+- [An aggregate refuses some rows of a table that was made anew](bug-remade-table-refusals.md)
+- [Columns that were rolled back count towards a table's limit](bug-rolled-back-columns.md)
+- [A rounded time replaced a reading that waited for its commit](bug-rounded-time-replaces-waiting-reading.md)
+- [A row that was sent again went at another's commit](bug-row-sent-again-goes-at-commit.md)
+- [A swap lost the rows that came between its copy and its drop](bug-rows-between-a-copy-and-a-drop.md)
+- [Snapshots' numbers can fall in a restore from copies](bug-snapshot-numbers-fall.md)
+- [Dropped tables kept line protocol from making new ones](bug-trash-counted-for-lines.md)
+- [A write landed after its node had answered 40003](bug-write-lands-after-40003.md)
+- [Overlapping transactions starved a table's writers](bug-writer-starved-by-definitions.md)
+- [Short transactions that deleted starved a table's writers](bug-writer-starved-by-deletions.md)
+- [A bucket's zone could not be a parameter without a type](bug-zone-as-a-parameter.md)
