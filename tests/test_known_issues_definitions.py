@@ -38,3 +38,24 @@ def test_a_transactions_refresh_commits_although_another_has_ended_first(shared_
             connection.execute("COMMIT")
         except errors.SerializationFailure as error:
             raise StillBroken(error) from error
+
+
+@known_issue("lines are compared by their keys, and not by their fields")
+def test_a_line_may_add_a_field_to_one_with_a_tag_for_a_value(shared_cluster):
+    node = shared_cluster.node(1)
+    node.sql("CREATE TABLE added (time timestamptz, h text, fw text, v float8, w float8, PRIMARY KEY (time, h))")
+    if send(node, "added,h=3,fw=a v=1 60\nadded,h=3 w=2 60")[0] == 422:
+        raise StillBroken("the second line is refused")
+    assert node.sql("SELECT fw, v, w FROM added") == [("a", 1, 2)]
+
+
+@known_issue("a copy is told by the words of its query")
+def test_an_alias_is_no_copy_of_the_table_of_that_name(shared_cluster):
+    shared_cluster.sql("CREATE TABLE aliased (k int)")
+    with shared_cluster.connect() as connection:
+        connection.execute("BEGIN; CREATE TABLE heir AS SELECT 1 AS aliased")
+        shared_cluster.sql("INSERT INTO aliased VALUES (1)")
+        try:
+            connection.execute("DROP TABLE aliased; ALTER TABLE heir RENAME TO aliased; COMMIT")
+        except errors.SerializationFailure as error:
+            raise StillBroken(error) from error
