@@ -619,3 +619,5 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [Overlapping transactions starved a table's writers](bug-writer-starved-by-definitions.md)
 - [Short transactions that deleted starved a table's writers](bug-writer-starved-by-deletions.md)
 - [A bucket's zone could not be a parameter without a type](bug-zone-as-a-parameter.md)
+- [An interrupted commit deleted rows before their archive existed](bug-archive-lost-at-its-commit.md)
+- [Two serializable updates can each miss the other's new row](bug-serializable-updates-skew.md)

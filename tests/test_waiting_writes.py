@@ -278,6 +278,20 @@ def test_transactions_that_each_hold_the_others_table_do_not_stall(one, shared_c
     assert rows(shared_cluster) == shared_cluster.sql("TABLE u") == [(3, 30)]
 
 
+@pytest.mark.parametrize("last", ["ALTER TABLE t ENABLE ROW LEVEL SECURITY", "INSERT INTO t VALUES (9, 9); DROP TABLE spare"])
+def test_archived_rows_go_only_once_their_archive_exists(one, other, last):
+    one.execute("DROP TABLE IF EXISTS spare, bulk")
+    one.execute("CREATE TABLE spare (k int); CREATE TABLE bulk (k int PRIMARY KEY)")
+    slow_to_save = "INSERT INTO bulk SELECT generate_series(1, 50000)"
+    one.execute(f"BEGIN; CREATE TABLE u AS TABLE t; DELETE FROM t; {slow_to_save}; {last}")
+    with other.connect() as reader, ThreadPoolExecutor(1) as thread:
+        commit = thread.submit(one.execute, "COMMIT")
+        while not commit.done():
+            places = "SELECT k FROM t WHERE k = 1 UNION ALL SELECT 1 FROM pg_tables WHERE tablename = 'u'"
+            assert reader.execute(places).fetchall()
+        commit.result()
+
+
 def test_a_pin_shows_no_row_that_was_deleted_in_the_transaction_that_gave_it(one, other):
     one.execute("CREATE USER narrow PASSWORD 'a-long-secret'")
     one.execute("GRANT SELECT ON t TO narrow; ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY one ON t USING (k = 1)")

@@ -47,7 +47,7 @@ impl Session {
 
     /// Commits definitions, and then rows: a deletion must not outlive the failure of the table that its rows were copied to.
     /// Nor may a drop or a retention outlive the failure of rows that were copied from what it removes, so those then come first.
-    /// All rows come before a change of rights, which must not show anybody what was deleted.
+    /// All rows come before a change of rights, which must not show anybody what was deleted. The first rule outranks the others.
     pub(super) async fn commit_waiting(
         &mut self,
         definitions: Uncommitted,
@@ -69,11 +69,18 @@ impl Session {
             _ => false,
         };
         let catalog = self.engine.cluster().catalog();
-        let is_view = |id| catalog.tables.get(id).is_some_and(|it| it.table.query().is_some());
+        let is_view =
+            |id: &TableId| catalog.tables.get(id).is_some_and(|it| it.table.query().is_some());
         let shows_rows = changes.iter().any(|it| {
             matches!(it, Redefinition::Edit(id, Edit::Rights(_)) if !definitions.creates(*id) || is_view(id))
         });
-        let copies = if shows_rows { deferred.tables() } else { deferred.tables_with_copies() };
+        let mut copies = if shows_rows { deferred.tables() } else { deferred.tables_with_copies() };
+        let may_archive = |change: &Redefinition| matches!(change, Redefinition::Show { table, schema, .. } if schema != TEMPORARY && !is_view(table));
+        if changes.iter().any(may_archive) {
+            let loses_values =
+                |table| changes.iter().any(|it| it.table() == Some(table) && drops(it));
+            copies.retain(|&it| !deferred.deletes_from(it) || loses_values(it));
+        }
         if !copies.is_empty() && (shows_rows || changes.iter().any(drops)) {
             // What would fail the definitions is found while nothing is saved.
             let cluster = self.engine.cluster();

@@ -104,6 +104,11 @@ impl Deferred {
         self.tables().into_iter().filter(|id| !self.tables.lock()[id].only_deletes()).collect()
     }
 
+    /// Whether a deletion waits for a table.
+    pub fn deletes_from(&self, table: TableId) -> bool {
+        self.tables.lock().get(&table).is_some_and(|it| it.deletes())
+    }
+
     /// Whether any that a query would see wait for a table.
     pub fn has(&self, table: TableId) -> bool {
         self.tables.lock().get(&table).is_some_and(|it| it.first_change().is_some())

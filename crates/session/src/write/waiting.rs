@@ -107,6 +107,10 @@ impl Waiting {
         self.steps.iter().rev().all(|it| matches!(it.effect, Effect::Deleted(_)))
     }
 
+    pub fn deletes(&self) -> bool {
+        self.series.is_some() || self.steps.iter().any(|it| matches!(it.effect, Effect::Deleted(_)))
+    }
+
     pub fn first_change(&self) -> Option<Moment> {
         self.series.as_ref().map(|it| it.0).or(self.steps.first().map(|it| it.at))
     }
