@@ -621,3 +621,4 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [A bucket's zone could not be a parameter without a type](bug-zone-as-a-parameter.md)
 - [An interrupted commit deleted rows before their archive existed](bug-archive-lost-at-its-commit.md)
 - [Two serializable updates can each miss the other's new row](bug-serializable-updates-skew.md)
+- [A first line with a wrong clock got 404, and stopped the documented bridge](bug-wrong-clock-got-404.md)

@@ -96,6 +96,11 @@ def test_only_an_admins_lines_change_tables_and_the_audit_log_has_that(node):
     assert any("CREATE TABLE" in str(row) and "guarded" in str(row) for row in node.sql("SELECT * FROM system.audit"))
 
 
+def test_a_first_line_with_a_wrong_clock_is_refused_for_its_time(node):
+    status, error = send(node, "unborn v=1 7258118400", path="/api/v2/write?precision=s")
+    assert (status, error["sqlstate"]) == (400, "22008")
+
+
 def test_the_path_of_influxdb_1(node):
     for precision, ticks in [("", 3600 * 10**9), ("u", 3600 * 10**6), ("m", 60), ("h", 1)]:
         assert send(node, f"old,unit={precision}s n=1 {ticks}", path=f"/write?db=any&rp=&precision={precision}")[0] == 204

@@ -254,7 +254,12 @@ impl Request<'_> {
                     let time = point.timestamp.map_or(0, |it| self.precision.split(it).0);
                     error = match target {
                         None if !Table::default_times(self.snapshot.now()).contains(time) => {
-                            error.with_hint("A line makes no table that would refuse its time. Check its clock, and the precision.")
+                            ErrorKind::TimeOutOfRange
+                                .error(format!(
+                                    "{}, and a new one would refuse this time",
+                                    error.message
+                                ))
+                                .with_hint("Check its clock, and the precision.")
                         }
                         _ => self.growth.note(&point, target.map(|it| &*it.load.table), error),
                     };
