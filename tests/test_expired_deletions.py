@@ -1,11 +1,11 @@
 """Rows that a deletion covers do not come back from the trash."""
 
+import psycopg
 import pytest
 
 from harness import wait_until
 from test_identities import rows
 
-ROW_BY_ROW = pytest.mark.xfail(strict=True, raises=AssertionError, reason="expired rows may have missed an update")
 ALL = {(days, tag) for days in (0, 10, 20) for tag in "ab"} | {(20, "old")}
 
 
@@ -49,7 +49,6 @@ def left(db):
         ("DELETE FROM t WHERE tag = 'a'; DELETE FROM t WHERE tag = 'old'", lambda _, tag: tag != "b"),
         ("DELETE FROM t WHERE tag = 'a'; INSERT INTO t VALUES (now(), 'a', 0)", lambda days, tag: tag == "a" and days),
         ("BEGIN; DELETE FROM t WHERE tag = 'old'; SELECT * FROM t; ROLLBACK", lambda *_: False),
-        pytest.param("DELETE FROM t WHERE days <= 10", lambda days, _: days <= 10, marks=ROW_BY_ROW),
     ],
 )
 def test_a_longer_retention_brings_back_no_deleted_row(db, statements, is_deleted):
@@ -84,6 +83,81 @@ def test_a_condition_that_would_mean_something_else_there_leaves_the_trash_alone
     db.execute("UPDATE t SET days = 0")
     assert db.execute(f"DELETE FROM t WHERE {condition}").rowcount == 0
     assert left(db) == ALL
+
+
+COPY = "INSERT INTO t SELECT time, 'z', days FROM t WHERE tag = 'a'"
+EXPIRED = {row for row in ALL if row[0]}
+
+
+@pytest.mark.parametrize(
+    ("statements", "live"),
+    [
+        ([COPY, "DELETE FROM t WHERE tag = 'a'"], "bz"),
+        ([f"BEGIN; {COPY}; DELETE FROM t WHERE tag = 'a'; COMMIT"], "bz"),
+        (["CREATE VIEW v AS TABLE t", "CREATE TABLE archive AS TABLE v", "TRUNCATE t"], ""),
+        (["DELETE FROM t WHERE days <= 10"], ""),
+        (["BEGIN; DELETE FROM t WHERE days <= 10 AND tag = 'a'; COMMIT"], "b"),
+        (["DELETE FROM t WHERE time <= (SELECT max(time) FROM t)"], ""),
+    ],
+)
+def test_windows_that_cannot_take_a_deletion_stay_whole_and_come_back_only_if_asked_for(cluster, statements, live):
+    with cluster.connect() as db:
+        fill(db)
+        expire(db)
+        for statement, node in zip(statements, cluster.nodes, strict=False):
+            with node.connect() as other:
+                other.execute(statement)
+        for statement in ("ALTER TABLE t SET (retention = '15 days')", "SELECT remove_retention_policy('t')"):
+            with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="RESTORE WINDOWS OF t"):
+                db.execute(statement)
+        db.execute("ALTER TABLE t SET (retention = '5 days')")
+        db.execute("RESTORE WINDOWS OF t")
+        assert left(db) == EXPIRED | {(0, tag) for tag in live}
+
+
+@pytest.mark.parametrize(
+    ("statements", "deleted"),
+    [
+        ("DELETE FROM t WHERE days = 0 AND tag = 'a' AND time > now() - interval '1 day'", {(0, "a")}),
+        ("BEGIN; DELETE FROM t WHERE days = 0; ROLLBACK", set()),
+        ("BEGIN; SAVEPOINT s; DELETE FROM t WHERE days = 0; ROLLBACK TO s; COMMIT", set()),
+        ("CREATE TABLE copy AS TABLE t; DELETE FROM t WHERE tag = 'other'", set()),
+    ],
+)
+def test_a_deletion_that_means_no_expired_row_holds_up_no_longer_retention(db, statements, deleted):
+    fill(db)
+    expire(db)
+    db.execute(statements)
+    assert left(db) == ALL - deleted
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a query, a write and an erasure")
+def test_a_series_that_its_client_has_carried_to_a_new_tag_keeps_its_expired_rows(db):
+    fill(db)
+    expire(db)
+    db.cursor().executemany("INSERT INTO t VALUES (%s, 'z', %s)", rows(db, "SELECT time, days FROM t WHERE tag = 'a'"))
+    db.execute("DELETE FROM t WHERE tag = 'a'")
+    db.execute("RESTORE WINDOWS OF t")
+    assert left(db) >= EXPIRED
+
+
+def test_no_window_comes_back_between_a_deletion_and_its_commit(cluster):
+    with cluster.connect() as db, cluster.connect() as other:
+        fill(db)
+        expire(db)
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
+            db.execute("DELETE FROM t WHERE tag = 'a'; ALTER TABLE t RESET (retention)")
+        db.execute("BEGIN; DELETE FROM t WHERE tag = 'a'")
+        assert left(other) == ALL
+        with pytest.raises(psycopg.errors.SerializationFailure):
+            db.execute("COMMIT")
+
+
+def test_a_deletion_after_a_longer_retention_in_one_transaction_takes_the_expired_rows(db):
+    fill(db)
+    expire(db)
+    db.execute("BEGIN; ALTER TABLE t RESET (retention); DELETE FROM t WHERE tag = 'a'; COMMENT ON TABLE t IS 'b'; COMMIT")
+    assert left(db) == {row for row in ALL if row[1] != "a"}
 
 
 def test_final_buckets_follow_a_deletion_only_once_their_rows_are_back(db):

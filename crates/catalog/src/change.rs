@@ -126,6 +126,8 @@ pub enum Change {
     Filled(crate::LastWrites, Box<Change>),
     /// Gives up what a restore has left these partitions short of. Since format 17.
     GiveUpFillings(Vec<PartitionId>),
+    /// Notes what a table's expired windows at these times have missed. Since format 17.
+    NoteMissed(TableId, crate::Missed, trefoil_model::TimeSet),
 }
 
 /// A node that asks to be in the cluster.
@@ -224,6 +226,7 @@ impl Catalog {
                 self.note_fillings(stamp, writes);
             }
             Change::GiveUpFillings(partitions) => self.give_up_fillings(partitions),
+            Change::NoteMissed(table, missed, times) => self.note_missed(*table, *missed, times),
             Change::Recover => self.note_recovery(stamp),
             Change::Restore(request, step) => {
                 self.if_it_fits(|catalog| catalog.restore(stamp, *request, step))?;

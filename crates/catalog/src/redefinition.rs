@@ -172,6 +172,11 @@ impl Catalog {
                 })
             }
             Redefinition::Expect(id, expected) => self.check_expected(stamp, *id, expected),
+            Redefinition::Edit(id, edit @ Edit::Options(options))
+                if options.retention.is_some() =>
+            {
+                self.check_may_return(stamp, *id, &table(id)?.edited(edit)?)
+            }
             Redefinition::Edit(_, Edit::Query(view, _)) => check_sources(Some(view)),
             Redefinition::Edit(id, Edit::Column(at, ColumnEdit::Drop)) => {
                 let table = table(id)?;

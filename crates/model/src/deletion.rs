@@ -22,6 +22,17 @@ pub struct Deletion {
     pub combinations: BTreeSet<Vec<Tag>>,
 }
 
+/// How closely a [`Deletion`] that comes from a statement's plan says which rows that means.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fit {
+    /// Just those.
+    Exact,
+    /// Just those, once its combinations have been filled in.
+    Listed,
+    /// Some that lie within its time.
+    Loose,
+}
+
 impl Deletion {
     /// No rows.
     pub fn of_nothing() -> Self {

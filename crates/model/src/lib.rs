@@ -39,7 +39,7 @@ pub use cost::Cost;
 pub use declaration::{
     Declaration, Declared, SqlType, TEMPORARY, TableKind, View, ViewSource, full_name, stored_name,
 };
-pub use deletion::Deletion;
+pub use deletion::{Deletion, Fit};
 pub use edit::{ColumnEdit, Edit};
 pub use error::{Error, ErrorKind, Result};
 pub use filter::{Filter, TagRange, TagSet, TimeRange, ValueRange};

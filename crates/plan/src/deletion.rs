@@ -11,7 +11,7 @@ use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::expr_rewriter::unnormalize_cols;
 use datafusion::logical_expr::{Expr, LogicalPlan, TableScan, TableSource};
 use trefoil_dialect::bounded;
-use trefoil_model::{Deletion, Error, ErrorKind, Result};
+use trefoil_model::{Deletion, Error, ErrorKind, Fit, Result};
 use trefoil_sql::failure::from_datafusion;
 
 use super::filter;
@@ -37,12 +37,11 @@ pub fn reads_target_twice(plan: &LogicalPlan) -> Result<bool> {
     Ok(scans(plan)?.iter().filter(|it| Arc::ptr_eq(&it.source, &target)).count() > 1)
 }
 
-/// The rows of `target` that an optimised plan gives, and whether that is exact. If not, they are those that
-/// have one of the combinations of the listed tags which the plan gives, and those have yet to be filled in.
-pub fn of(plan: &LogicalPlan, target: &Arc<dyn TableSource>) -> Result<(Deletion, bool)> {
+/// The rows of `target` that an optimised plan gives.
+pub fn of(plan: &LogicalPlan, target: &Arc<dyn TableSource>) -> Result<(Deletion, Fit)> {
     let own = Vec::from_iter(scans(plan)?.into_iter().filter(|it| Arc::ptr_eq(&it.source, target)));
     let (scan, table) = match (&own[..], own.first().and_then(|scan| UserTable::of(scan))) {
-        ([], _) if gives_nothing(plan) => return Ok((Deletion::of_nothing(), true)),
+        ([], _) if gives_nothing(plan) => return Ok((Deletion::of_nothing(), Fit::Exact)),
         ([scan], Some(table)) => (scan, table),
         _ => return Err(unsupported("this DELETE's subqueries are too involved".into())),
     };
@@ -58,19 +57,13 @@ pub fn of(plan: &LogicalPlan, target: &Arc<dyn TableSource>) -> Result<(Deletion
     for name in above.chain(in_residual) {
         match table.column(name) {
             Some(column) if table.tags.contains(&column) => _ = listed.insert(column),
-            Some(column) if column == table.time => {
-                let what = "one range of time, which is the same for all of its series";
-                return Err(unsupported(format!("a DELETE removes {what}")));
-            }
-            _ => {
-                return Err(unsupported(format!("a DELETE cannot depend on the value \"{name}\"")));
-            }
+            _ => return Ok((Deletion { time: filter.time, ..Deletion::default() }, Fit::Loose)),
         }
     }
     let (time, tags, listed) = (filter.time, filter.tags, Vec::from_iter(listed));
     let is_exact = residual.is_empty() && matches!(beneath_names(plan), LogicalPlan::TableScan(_));
-    let listed = if is_exact { Vec::new() } else { listed };
-    Ok((Deletion { time, tags, listed, ..Deletion::default() }, is_exact))
+    let (listed, fit) = if is_exact { (Vec::new(), Fit::Exact) } else { (listed, Fit::Listed) };
+    Ok((Deletion { time, tags, listed, ..Deletion::default() }, fit))
 }
 
 fn scans<'a>(plan: &'a LogicalPlan) -> Result<Vec<&'a TableScan>> {

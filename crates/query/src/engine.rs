@@ -320,7 +320,7 @@ impl Engine {
         query: &Query,
         parameters: &[ScalarValue],
         settings: &Settings,
-    ) -> Result<(trefoil_model::Deletion, bool)> {
+    ) -> Result<(trefoil_model::Deletion, trefoil_model::Fit)> {
         contain(async {
             let fingerprint =
                 QueryFingerprint::of(&query.text, (settings.shortcuts, &settings.layout));
@@ -331,10 +331,10 @@ impl Engine {
             let place = self.workers.place().await?;
             let mut job = self.workers.start(place, order, Some(statement.clone())).await?;
             let report = job.next().await.map_err(|it| statement.discreet(it))?;
-            let Some(Report::Deletion(rows, is_exact)) = report else {
+            let Some(Report::Deletion(rows, fit)) = report else {
                 return Err(out_of_turn());
             };
-            job.finish().await.map(|()| (rows, is_exact))
+            job.finish().await.map(|()| (rows, fit))
         })
         .await
     }

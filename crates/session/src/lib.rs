@@ -436,6 +436,9 @@ impl Session {
         if self.is_isolated() {
             Box::pin(self.isolate(statement)).await?;
         }
+        if modification::expired::stores_its_query(statement) {
+            Box::pin(self.spare_expired_sources(statement)).await?;
+        }
         if self.note_copy(statement) {
             Box::pin(self.note_sources(statement)).await?;
         }

@@ -18,7 +18,8 @@ use datafusion::common::ScalarValue;
 use futures::TryStreamExt;
 use trefoil_cluster::{Counted, Phase, Settings, Snapshot};
 use trefoil_model::{
-    AggregatePart, Deletion, ErrorKind, Privilege, Result, Table, TableId, Tag, stored_name,
+    AggregatePart, Deletion, ErrorKind, Fit, Privilege, Result, Table, TableId, Tag, TimeRange,
+    stored_name,
 };
 use trefoil_query::Running;
 use trefoil_scalar::Type;
@@ -84,15 +85,18 @@ impl Session {
             }
         }
         let (settings, before) = (&settings, &before);
+        // The times at which it may mean expired rows that it does not delete.
+        let mut missed = TimeRange::default();
         if !is_update && !by_series {
-            Box::pin(self.defer_expired(statement, &parameters, (settings, before.0))).await?;
+            let table = (settings, before.0);
+            Box::pin(self.defer_expired(statement, &parameters, table, &mut missed)).await?;
         }
         let outcome = |rows| match statement.is_truncate {
             true => Outcome::Done("TRUNCATE TABLE"),
             false => Outcome::Counted(if is_update { "UPDATE" } else { "DELETE" }, rows),
         };
         let mut rows = match by_series {
-            true => self.delete_series(statement, &parameters, settings).await?,
+            true => self.delete_series(statement, &parameters, settings, &mut missed).await?,
             false => None,
         };
         let mut tries = 1;
@@ -112,11 +116,14 @@ impl Session {
                 count => rows = Some(count? as u64),
             }
         };
-        if !is_update
-            && settings.aggregate_part.is_none()
-            && self.defers_deletions(before.0)
-            && self.deferred.is_empty()
-        {
+        let waits = settings.aggregate_part.is_none() && self.defers_deletions(before.0);
+        if !is_update && rows > 0 {
+            let reach =
+                expired::Reach::new(&self.engine.cluster().catalog(), before.0, missed, None);
+            self.deferred.delete_expired((before.0, before.1.stamp), reach, waits).await?;
+            self.progress.lock().effects.advance();
+        }
+        if !is_update && waits && self.deferred.is_empty() {
             self.deferred.begin(before.0, before.1.stamp)?;
             self.progress.lock().effects.advance();
         }
@@ -194,13 +201,15 @@ impl Session {
         delete: &Modification,
         parameters: &[ScalarValue],
         settings: &Settings,
+        missed: &mut TimeRange,
     ) -> Result<Option<u64>> {
         let running =
             self.engine.queries().begin(&delete.text().into(), &self.variables.settings.client);
         let (turnstile, mut passes) = (self.engine.cluster().turnstile(), Vec::new());
         let count = async {
             let (table, counted) = loop {
-                let found = self.count(&running, delete, parameters.into(), settings).await?;
+                let found =
+                    self.count(&running, delete, parameters.into(), settings, missed).await?;
                 passes.push(turnstile.enter(found.0));
                 if !turnstile.is_closed(found.0, self.sender.author) {
                     break found;
@@ -239,7 +248,7 @@ impl Session {
         if let (Ok(_), Some((table, rows, waits))) = (&outcome, covered)
             && expired::is_meant_by(delete, &rows)
         {
-            outcome = self.deferred.delete_expired(table, rows, waits).await.and(outcome);
+            outcome = self.delete_expired(table, rows, waits, missed).await.and(outcome);
         }
         running.finish(outcome.as_ref().err());
         if let Ok(Some(_)) = outcome {
@@ -260,7 +269,8 @@ impl Session {
         }
         let running = self.engine.queries().begin(&delete.text().into(), &settings.client);
         let stored = Settings { unsaved: Vec::new(), ..settings.clone() };
-        let counted = self.count(&running, delete, parameters.into(), &stored).await;
+        let time = &mut TimeRange::default();
+        let counted = self.count(&running, delete, parameters.into(), &stored, time).await;
         running.finish(None);
         counted.is_ok_and(|(table, counted)| !self.can_list(table, &counted))
     }
@@ -271,6 +281,7 @@ impl Session {
         delete: &Modification,
         parameters: &[ScalarValue],
         (settings, table): (&Settings, TableId),
+        missed: &mut TimeRange,
     ) -> Result<()> {
         let waits = self.defers_deletions(table) && settings.aggregate_part.is_none();
         let trashed = expired::times(&self.engine.cluster().catalog(), table);
@@ -279,10 +290,10 @@ impl Session {
         }
         let running = self.engine.queries().begin(&delete.text().into(), &settings.client);
         let stored = Settings { unsaved: Vec::new(), ..settings.clone() };
-        let counted = self.count(&running, delete, parameters.into(), &stored).await;
+        let counted = self.count(&running, delete, parameters.into(), &stored, missed).await;
         running.finish(None);
         match counted {
-            Ok((table, it)) => self.deferred.delete_expired((table, it.stamp), it.rows, true).await,
+            Ok((table, it)) => self.delete_expired((table, it.stamp), it.rows, true, missed).await,
             Err(error) if matches!(error.kind, ErrorKind::Unsupported | ErrorKind::TooLarge) => {
                 Ok(())
             }
@@ -302,13 +313,14 @@ impl Session {
         counted.total() <= MAX_LISTED_ROWS && may(Privilege::Select) && may(Privilege::Delete)
     }
 
-    /// Finds the rows, and changes nothing.
+    /// Finds the rows, and changes nothing. It may narrow their `time` even if they are no whole series.
     async fn count(
         &self,
         running: &Running,
         delete: &Modification,
         parameters: Vec<ScalarValue>,
         settings: &Settings,
+        time: &mut TimeRange,
     ) -> Result<(TableId, Counted)> {
         let cluster = self.engine.cluster();
         let snapshot = self.fresh_snapshot().await?;
@@ -329,9 +341,12 @@ impl Session {
             return Err(ErrorKind::Unsupported.error("each row must be held against the policies"));
         }
 
-        let (mut rows, is_exact) =
+        let (mut rows, fit) =
             self.engine.plan_deletion(running.part(), &delete.rows, &parameters, &settings).await?;
-        if !is_exact {
+        *time = rows.time;
+        if fit == Fit::Loose {
+            return Err(ErrorKind::Unsupported.error("it goes by its rows' keys"));
+        } else if fit == Fit::Listed {
             self.list_combinations(running, &mut rows, (delete, table), parameters, &settings)
                 .await?;
         }

@@ -92,7 +92,7 @@ fn may_replace(change: &Redefinition) -> bool {
 }
 
 /// The tables that a query may read, also through views of any kind, and the columns.
-fn named_in(
+pub(super) fn named_in(
     query: &str,
     Snapshot { stamp, catalog }: &Snapshot,
 ) -> BTreeSet<(TableId, Option<usize>)> {

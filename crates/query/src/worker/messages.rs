@@ -69,7 +69,7 @@ pub(crate) enum Report {
         columns: Bytes,
     },
     /// See [`deletion::of`](trefoil_plan::deletion::of).
-    Deletion(trefoil_model::Deletion, bool),
+    Deletion(trefoil_model::Deletion, trefoil_model::Fit),
     Batch(Bytes),
     /// The one batch that it has sent is what any query of this shape gives, whenever it is run.
     IsConstant,

@@ -266,8 +266,8 @@ impl Planning<'_> {
         };
         let (plan, _) = execution.without_scalar_subqueries(plan).await?;
         let plan = self.planner(snapshot.as_ref()).optimize(plan).map_err(from_datafusion)?;
-        let (rows, is_exact) = deletion::of(&plan, &target)?;
-        self.report(Report::Deletion(rows, is_exact)).await
+        let (rows, fit) = deletion::of(&plan, &target)?;
+        self.report(Report::Deletion(rows, fit)).await
     }
 
     /// Builds a query's template, tells the node how to do the same, and runs the query from it unless it `hands_back`.

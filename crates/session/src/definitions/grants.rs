@@ -98,8 +98,8 @@ impl Session {
                         self.engine.plan_deletion(running.part(), &query, &[], &settings).await;
                     running.finish(rows.as_ref().err());
                     match rows? {
-                        (rows, true) if rows.time.is_empty() => {}
-                        (rows, true) if rows.time == TimeRange::default() => {
+                        (rows, trefoil_model::Fit::Exact) if rows.time.is_empty() => {}
+                        (rows, trefoil_model::Fit::Exact) if rows.time == TimeRange::default() => {
                             scope.0.push(rows.tags)
                         }
                         _ => return Err(too_free()),

@@ -122,7 +122,15 @@ impl Session {
             return Ok(());
         }
         let Snapshot { stamp, catalog } = self.fresh_snapshot().await?;
-        Catalog::clone(&catalog).redefine(stamp, &changes.list())?;
+        let mut after = Catalog::clone(&catalog);
+        after.redefine(stamp, &changes.list())?;
+        if let [Ok(()), Err(error)] =
+            [&*catalog, &after].map(|it| self.deferred.check_still_expired(it))
+        {
+            return Err(ErrorKind::NotPopulated
+                .error(error.message)
+                .with_hint("Set the retention first."));
+        }
         changes.check_room_beside(&self.variables.settings.uncommitted)?;
         if !self.defers() {
             return self.commit_definitions(changes, None).await;

@@ -2,11 +2,93 @@
 //!
 //! That is a step of its own, after the rows that clients can see. The statement's count leaves these out.
 //! One by values has no such step: expired rows have missed every `UPDATE`, so it could take some that it did not mean.
+//! Nor are rows deleted that have missed a copy. The catalog [notes](Missed) both, and such windows come back only if asked for.
 
-use trefoil_catalog::{Catalog, Change};
+use std::sync::Arc;
+
+use trefoil_catalog::{Catalog, Change, Missed};
 use trefoil_cluster::{Cluster, Snapshot};
-use trefoil_model::{Deletion, Error, ErrorKind, Result, TableId, TimeRange, TimeSet};
-use trefoil_sql::statement::Modification;
+use trefoil_model::{Deletion, Error, ErrorKind, Result, Stamp, TableId, TimeRange, TimeSet};
+use trefoil_sql::statement::{Command, Definition, Modification, Statement};
+
+use crate::Session;
+use crate::replacements::named_in;
+
+/// What a deletion means for its table's expired windows.
+pub(crate) struct Reach {
+    /// Its times that were in the trash when it ran.
+    pub times: TimeSet,
+    /// Its rows, if they are whole series.
+    series: Option<Arc<Deletion>>,
+}
+
+impl Reach {
+    pub(super) fn new(
+        catalog: &Catalog,
+        table: TableId,
+        time: TimeRange,
+        series: Option<Arc<Deletion>>,
+    ) -> Self {
+        Self { times: times(catalog, table).intersect(&time.into()), series }
+    }
+
+    /// Fails if one of those windows is back, with rows that the deletion has not seen.
+    pub fn check_still_expired(&self, catalog: &Catalog, table: TableId) -> Result<()> {
+        let live = catalog.tables.get(&table).into_iter().flat_map(|it| it.windows.values());
+        match TimeSet::from_iter(live.map(|it| it.time)).intersect(&self.times).is_empty() {
+            true => Ok(()),
+            false => Err(ErrorKind::Conflict
+                .error("expired rows cannot come back between a deletion and its commit")),
+        }
+    }
+}
+
+/// Whether a statement makes a copy of rows.
+pub(crate) fn stores_its_query(statement: &Statement) -> bool {
+    match &*statement.0 {
+        Command::Define(it) => matches!(**it, Definition::CreateTableAs { .. }),
+        command => matches!(command, Command::InsertQuery(..)),
+    }
+}
+
+impl Session {
+    /// Keeps later deletions from the expired rows of what such a statement reads.
+    pub(crate) async fn spare_expired_sources(&self, statement: &Statement) -> Result<()> {
+        let snapshot = self.fresh_snapshot().await?;
+        let catalog = &snapshot.catalog;
+        let has_trash = catalog.tables.values().any(|it| !it.trashed_times().is_empty());
+        let Some(query) = statement.source().filter(|_| has_trash) else { return Ok(()) };
+        for (table, _) in named_in(query, &snapshot).into_iter().filter(|it| it.1.is_none()) {
+            note(&**self.engine.cluster(), table, Missed::Copy, &TimeSet::all()).await?;
+        }
+        Ok(())
+    }
+
+    /// Has a deletion of series reach the trash, so that it has `missed` nothing.
+    pub(super) async fn delete_expired(
+        &self,
+        table: (TableId, Stamp),
+        rows: Arc<Deletion>,
+        waits: bool,
+        missed: &mut TimeRange,
+    ) -> Result<()> {
+        *missed = Deletion::of_nothing().time;
+        let reach = Reach::new(&self.engine.cluster().catalog(), table.0, rows.time, Some(rows));
+        self.deferred.delete_expired(table, reach, waits).await
+    }
+}
+
+async fn note(
+    cluster: &dyn Cluster,
+    table: TableId,
+    missed: Missed,
+    times: &TimeSet,
+) -> Result<()> {
+    match cluster.catalog().missing(table, missed, times) {
+        Some(change) => cluster.change(change).await.map(drop),
+        None => Ok(()),
+    }
+}
 
 /// Whether what a statement has come to holds for expired rows too. A subquery has not seen those, so its
 /// bounds do not, and only the series that it has picked whole do.
@@ -20,11 +102,11 @@ pub(crate) fn times(catalog: &Catalog, table: TableId) -> TimeSet {
 }
 
 /// Purges the expired windows that a deletion covers, and has the others log it. Says whether it found any rows.
-pub(crate) async fn delete_series(
-    cluster: &dyn Cluster,
-    table: TableId,
-    rows: &Deletion,
-) -> Result<bool> {
+pub(crate) async fn delete(cluster: &dyn Cluster, table: TableId, reach: &Reach) -> Result<bool> {
+    let Some(rows) = &reach.series else {
+        let noted = note(cluster, table, Missed::Deletion, &reach.times).await;
+        return noted.map(|()| false).map_err(may_be_left);
+    };
     loop {
         let trashed = times(&cluster.catalog(), table).intersect(&rows.time.into());
         if trashed.is_empty() {
@@ -38,7 +120,9 @@ pub(crate) async fn delete_series(
 }
 
 async fn try_delete_series(cluster: &dyn Cluster, table: TableId, rows: &Deletion) -> Result<bool> {
-    let covers = |it: TimeRange| rows.time.contains(it.first) && rows.time.contains(it.last);
+    let spared = cluster.catalog().tables.get(&table).map(|it| it.times_that_missed(Missed::Copy));
+    let spared = spared.unwrap_or_default();
+    let covers = |it: TimeRange| rows.time.intersect(it) == it && !spared.contains(it.first);
     let mut covered = cluster.catalog().trash();
     covered.retain(|it| it.entry.id == table && it.window.iter().any(|it| covers(it.time)));
     let purges = !covered.is_empty() && rows.tags.is_empty() && rows.listed.is_empty();
@@ -50,7 +134,10 @@ async fn try_delete_series(cluster: &dyn Cluster, table: TableId, rows: &Deletio
         return Ok(purges);
     }
     let expired = Snapshot { stamp, catalog: catalog.with_only_expired(table).into() };
-    let counted = cluster.count_to_delete(&expired, table, rows.clone()).await?;
+    let mut counted = cluster.count_to_delete(&expired, table, rows.clone()).await?;
+    let kept = counted.partitions.extract_if(.., |it| spared.contains(it.0.time.first));
+    let kept = TimeSet::from_iter(kept.map(|it| it.0.time));
+    note(cluster, table, Missed::Deletion, &kept).await?;
     let deletes = counted.total() > 0;
     cluster.delete(counted).await.map(|()| purges || deletes)
 }

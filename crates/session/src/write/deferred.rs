@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use trefoil_catalog::table_was_dropped;
+use trefoil_catalog::{Catalog, table_was_dropped};
 use trefoil_cluster::{Cluster, Counted, Recency, Snapshot, Unsaved, recency};
 use trefoil_model::{
     Assignment, Deletion, EncodedRows, Error, ErrorKind, Expectation, Gathered, OnConflict, Result,
@@ -161,18 +161,17 @@ impl Deferred {
         })
     }
 
-    /// Has a deletion of whole series reach the table's expired windows, now or once it is saved.
+    /// Has a deletion reach the table's expired windows, now or once it is saved.
     pub async fn delete_expired(
         &self,
         (table, seen): (TableId, Stamp),
-        rows: Arc<Deletion>,
+        rows: expired::Reach,
         waits: bool,
     ) -> Result<()> {
-        let trashed = expired::times(&self.cluster.catalog(), table);
-        if trashed.intersect(&rows.time.into()).is_empty() {
+        if rows.times.is_empty() {
             return Ok(());
         } else if !waits {
-            let deleted = expired::delete_series(&*self.cluster, table, &rows);
+            let deleted = expired::delete(&*self.cluster, table, &rows);
             return self.in_doubt_during(table, None, deleted).await;
         }
         self.change((table, seen), |waiting, now| {
@@ -295,9 +294,17 @@ impl Deferred {
                 let message = format!("table \"{}\" was renamed meanwhile", before.name);
                 return Err(ErrorKind::Conflict.error(message));
             }
+            waiting.trash.iter().try_for_each(|it| it.1.check_still_expired(catalog, *table))?;
             now.check_takes_rows_of(before, &Vec::from_iter(columns.iter().copied()))?;
         }
         Ok(())
+    }
+
+    /// Fails if a catalog has windows back that were in the trash when a deletion that waits was run.
+    pub fn check_still_expired(&self, catalog: &Catalog) -> Result<()> {
+        self.tables.lock().iter().try_for_each(|(table, waiting)| {
+            waiting.trash.iter().try_for_each(|it| it.1.check_still_expired(catalog, *table))
+        })
     }
 
     /// Saves all before the commit. What stays after a failure must be the first statements, and no others.
@@ -377,7 +384,7 @@ impl Deferred {
         })?;
         let saved = self.tables.lock().remove(&table);
         for (at, rows) in saved.map(|it| it.trash).unwrap_or_default() {
-            let deleted = expired::delete_series(&*self.cluster, table, &rows);
+            let deleted = expired::delete(&*self.cluster, table, &rows);
             self.in_doubt_during(table, Some(at), deleted).await?;
         }
         Ok(())

@@ -53,8 +53,8 @@ pub(super) struct Waiting {
     /// A deletion of too many rows to list their keys. It comes before the steps, and is a write of its own.
     pub series: Option<(Moment, Counted)>,
     steps: Vec<Step>,
-    /// The deletions of whole series that have yet to reach its expired windows.
-    pub trash: Vec<(Moment, Arc<Deletion>)>,
+    /// The deletions that have yet to reach its expired windows.
+    pub trash: Vec<(Moment, crate::modification::expired::Reach)>,
     pub bytes: usize,
     /// The tables that were written from it since its first change.
     pub copies: BTreeSet<TableId>,
