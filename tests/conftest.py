@@ -58,6 +58,18 @@ def cluster(up):
 
 
 @pytest.fixture
+def node(up):
+    """One node for this test alone, whose trash is not purged however full the host's disk is."""
+    return up(1, keep_free="0")
+
+
+@pytest.fixture
+def db(node):
+    with node.connect() as connection:
+        yield connection
+
+
+@pytest.fixture
 def small(up):
     """One node with the least memory, which is killed at twice that."""
     with container.contained(up(1, memory=container.MEMORY)) as cluster:

@@ -13,17 +13,6 @@ QUERY = "SELECT time_bucket({}) AS day, turbine, count(*) AS n, sum(kw) AS total
 LATE = "INSERT INTO r VALUES (now() - interval '6 days', 'T1', 1)"
 
 
-@pytest.fixture
-def node(up):
-    return up(1, keep_free="0")
-
-
-@pytest.fixture
-def db(node):
-    with node.connect() as connection:
-        yield connection
-
-
 def run(db, *statements):
     for statement in statements:
         db.execute(statement)

@@ -100,7 +100,7 @@ def test_the_rows_are_what_the_replies_said(cluster, seed):
                         connection.execute(step, prepare=False)
                     commits += end == "COMMIT"
                 except psycopg.Error as error:
-                    assert error.sqlstate in ("40001", "25000", "40003", "57P03"), error
+                    assert error.sqlstate in ("40001", "25000"), error
                     connection.execute("ROLLBACK")
                 if done.wait(0.1) and commits:
                     break

@@ -11,17 +11,6 @@ RAW = QUERY.format("'1 day', time")
 SWAP = ["DROP TABLE r CASCADE", "ALTER TABLE r2 RENAME TO r", "RESTORE TABLE daily"]
 
 
-@pytest.fixture
-def node(up):
-    return up(1, keep_free="0")
-
-
-@pytest.fixture
-def db(node):
-    with node.connect() as connection:
-        yield connection
-
-
 def copy(db, window="1 day", condition="true"):
     new = READINGS.replace("TABLE r", "TABLE r2")
     run(db, f"{new} WITH (time_window = '{window}')", f"INSERT INTO r2 SELECT * FROM r WHERE {condition}")

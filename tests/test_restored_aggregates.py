@@ -9,17 +9,6 @@ DAYS = QUERY.format("'1 day', time")
 
 
 @pytest.fixture
-def node(up):
-    return up(1, keep_free="0")
-
-
-@pytest.fixture
-def db(node):
-    with node.connect() as connection:
-        yield connection
-
-
-@pytest.fixture
 def tool(node, tmp_path):
     return lambda command, *more: trefoil(command, tmp_path / "backups", "--url", node.url, *more)
 

@@ -1,5 +1,6 @@
 """A transaction keeps its snapshot if it is told to, and drops no table before it commits."""
 
+import contextlib
 import itertools
 
 import pandas
@@ -110,17 +111,19 @@ def test_a_query_sees_its_transactions_writes_or_is_refused(connection, other, t
 
 @pytest.mark.parametrize("level", ["REPEATABLE READ", "SERIALIZABLE"])
 @pytest.mark.parametrize("rows", ["SELECT time, 5 FROM {}", "VALUES (now(), (SELECT 5 FROM {}))"])
-def test_an_insert_that_reads_takes_the_snapshot(connection, other, table, level, rows):
+@pytest.mark.parametrize("fails", [False, True])
+def test_an_insert_that_reads_takes_the_snapshot(connection, other, table, level, rows, fails):
     archive = new_table(other)
     connection.execute(f"BEGIN ISOLATION LEVEL {level}")
     connection.execute(f"INSERT INTO {table} SELECT '2026-03-04', k FROM generate_series(1, 1) k")
     connection.execute(f"INSERT INTO {archive} {rows.format(table)}")
     other.sql(insert(table, 2))
     assert keys(connection, table) == [1]
-    with pytest.raises(errors.FeatureNotSupported), connection.transaction():
+    with pytest.raises(errors.FeatureNotSupported), contextlib.nullcontext() if fails else connection.transaction():
         connection.execute(f"DELETE FROM {table}")
     connection.execute("COMMIT")
-    assert (keys(connection, table), keys(connection, archive)) == ([1, 2], [1, 5])
+    is_undone = fails and level == "SERIALIZABLE"
+    assert (keys(connection, table), keys(connection, archive)) == ([1, 2], [1] if is_undone else [1, 5])
 
 
 def test_serializable_refuses_a_write_after_a_read(connection, table):
