@@ -10,6 +10,7 @@ from test_http import post
 
 READINGS = "CREATE TABLE r (time timestamptz, turbine text, kw float8, PRIMARY KEY (time, turbine))"
 QUERY = "SELECT time_bucket({}) AS day, turbine, count(*) AS n, sum(kw) AS total FROM r GROUP BY 1, 2"
+BY_DAY = "'1 day', time"
 LATE = "INSERT INTO r VALUES (now() - interval '6 days', 'T1', 1)"
 
 
@@ -228,24 +229,39 @@ def test_an_aggregates_windows_that_expired_before_the_upgrade_come_back_with_th
         assert rows(db) == refreshed(db) == before
 
 
-UNTOLD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a backup of 0.2.0 does not say which windows it saw")
+UNTOLD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that these windows are older than the backup")
 
 
-@pytest.mark.parametrize("expires", [False, pytest.param(True, marks=UNTOLD)])
-def test_an_aggregate_from_a_backup_of_the_previous_release_follows_later_corrections(old, tmp_path, expires):
+@pytest.mark.parametrize(("expires", "seal_after"), [(False, "1s"), (True, "1h"), pytest.param(True, "1s", marks=UNTOLD)])
+def test_an_aggregate_from_a_backup_of_the_previous_release_follows_later_corrections(up, tmp_path, expires, seal_after):
+    with releases.previous():
+        old = up(keep_free="0", seal_after=seal_after)
     with old.connect() as db:
-        create(db)
-        if expires:
-            # Windows that are older than the aggregate are known by their ids.
-            db.execute("INSERT INTO r VALUES (now() - interval '20 days', 'T1', 1)")
-            refreshed(db)
+        run(db, READINGS, f"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS {QUERY.format(BY_DAY)}")
+        db.execute("INSERT INTO r SELECT now() - d * interval '1 day', 'T1', d FROM generate_series(2, 8) d")
+        refreshed(db)
     with releases.previous():
         trefoil("backup", tmp_path / "backups", "--url", old.url)
     upgrade(old)
+    if seal_after == "1s":
+        wait_until(lambda: all(it.sealed for it in old.replicas()), "every partition is sealed")
     with old.connect() as db:
         if expires:
             expire(db)
             db.execute("ALTER TABLE r RESET (retention)")
         run(db, "DROP MATERIALIZED VIEW daily", "UPDATE r SET kw = 0")
         trefoil("restore", tmp_path / "backups", "--url", old.url, "--table", "daily")
-        assert refreshed(db) == rows(db, QUERY.format("'1 day', time"))
+        assert refreshed(db) == rows(db, QUERY.format(BY_DAY))
+
+
+def test_such_an_aggregate_takes_no_window_with_a_stray_row_for_the_one_that_it_saw(old, tmp_path):
+    with old.connect() as db:
+        before = create(db)
+    with releases.previous():
+        trefoil("backup", tmp_path / "backups", "--url", old.url)
+    upgrade(old)
+    with old.connect() as db:
+        expire(db)
+        run(db, "DROP MATERIALIZED VIEW daily", "PURGE TRASH", "ALTER TABLE r RESET (retention)", LATE)
+        trefoil("restore", tmp_path / "backups", "--url", old.url, "--table", "daily")
+        assert refreshed(db) == before

@@ -13,7 +13,8 @@ import pyarrow as pa
 import pyarrow.parquet
 import pytest
 
-from harness import eventually, trefoil, wait_until
+from harness import eventually, releases, trefoil, wait_until
+from test_final_buckets import upgrade
 
 TIME = datetime(2026, 3, 1, tzinfo=UTC)
 COLUMNS = "time timestamptz, k int, kw float8, wind float8, note text, PRIMARY KEY (time, k)"
@@ -291,3 +292,16 @@ def test_a_write_keeps_the_text_of_a_column_that_an_open_transaction_has_added_o
         db.execute("BEGIN; ALTER TABLE t DROP doc; UPDATE t SET v = 3; TABLE t")
         db.close()
     assert cluster.value("SELECT doc FROM t") == "kept"
+
+
+def test_a_row_can_be_changed_whose_long_text_the_previous_release_added_and_dropped(up):
+    with releases.previous():
+        cluster = up()
+    cluster.sql("CREATE TABLE t (time timestamptz PRIMARY KEY, v int)")
+    cluster.sql("ALTER TABLE t ADD doc text, ADD note text")
+    cluster.sql("INSERT INTO t VALUES ('2026-01-01', 1, repeat('x', 9000000), 'kept')")
+    cluster.sql("ALTER TABLE t DROP doc")
+    upgrade(cluster)
+    cluster.sql("UPDATE t SET v = 2")
+    cluster.sql("ALTER TABLE t ADD doc text")
+    assert cluster.value("SELECT concat(v, note, doc) FROM t") == "2kept"

@@ -98,11 +98,16 @@ def test_an_aggregate_stores_a_null_in_what_was_a_tag_of_its_old_table(db):
     db.execute("CALL refresh_continuous_aggregate('daily', NULL, NULL)")
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.DatetimeFieldOverflow, reason="a query pays for each range of final buckets")
-def test_equal_buckets_between_many_that_differ_take_rows(db):
-    hours = "SELECT timestamptz '2026-01-01 00:00Z' + h * interval '1 hour', 'T1', h % 2 FROM generate_series(0, 23, {}) h"
-    run(db, READINGS, f"INSERT INTO r {hours.format(1)}")
-    db.execute(f"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS {RAW.replace('1 day', '1 hour')}")
-    refreshed(db)
+@pytest.mark.parametrize(("width", "buckets"), [("1 hour", 24), ("1 minute", 1440)])
+def test_equal_buckets_between_many_that_differ_take_rows(db, width, buckets):
+    readings = f"SELECT timestamptz '2026-01-01 00:00Z' + n * interval '{width}', '{{}}', n % 2 FROM generate_series(0, {buckets - 1}, {{}}) n"
+    run(db, READINGS, f"INSERT INTO r {readings.format('T1', 1)}")
+    db.execute(f"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS {RAW.replace('1 day', width)}")
+    before = refreshed(db)
     copy(db)
-    run(db, "UPDATE r2 SET kw = 2 * kw", *SWAP, f"INSERT INTO r {hours.format(2)}")
+    run(db, "UPDATE r2 SET kw = 2 * kw", *SWAP, f"INSERT INTO r {readings.format('T2', 2)}")
+    expected = sorted(before + [(start, "T2", 1, 0) for start, *_ in before[::2]])
+    assert rows(db) == expected
+    db.execute("CALL refresh_continuous_aggregate('daily', NULL, '2026-01-01 02:00Z')")
+    assert rows(db) == expected
+    assert rows(db, f"SELECT * FROM daily WHERE day >= '{before[-2][0]}'") == expected[-3:]

@@ -177,6 +177,12 @@ impl Catalog {
             {
                 self.check_may_return(stamp, *id, &table(id)?.edited(edit)?)
             }
+            Redefinition::Edit(id, Edit::Show(stored, _)) => match table(id)?.column(stored) {
+                Some(at) if self.tables[id].hides_old_text(at) => Err(ErrorKind::Conflict
+                    .error("the upgrade was finished while the column was being added")
+                    .with_hint("Run the transaction again.")),
+                _ => Ok(()),
+            },
             Redefinition::Edit(_, Edit::Query(view, _)) => check_sources(Some(view)),
             Redefinition::Edit(id, Edit::Column(at, ColumnEdit::Drop)) => {
                 let table = table(id)?;
@@ -325,6 +331,14 @@ impl TableEntry {
     /// Its id, or that which it had before it was ever refreshed.
     pub fn first_id(&self) -> TableId {
         self.lineage.copy_of.unwrap_or(self.id)
+    }
+
+    /// Whether a column of text is hidden, and older than format 17. It counts as dropped, though no drop was noted then.
+    pub fn hides_old_text(&self, at: usize) -> bool {
+        let mut added = (0..self.table.columns.len()).rev().zip(self.columns_added.iter().rev());
+        added.any(|(it, &stamp)| it == at && Some(stamp) < self.lineage.upgraded)
+            && self.table.columns[at].ty == trefoil_model::ColumnType::Text
+            && self.table.hides(at)
     }
 
     /// Gives it another definition, and keeps what earlier snapshots need of the last one.

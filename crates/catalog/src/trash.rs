@@ -31,7 +31,7 @@ pub struct Trash {
     /// When a window last expired or was restored. Later snapshots see just the live ones.
     pub(crate) changed: Stamp,
     /// Snapshots below this would see something that has been purged.
-    readable_from: Option<Stamp>,
+    pub(crate) readable_from: Option<Stamp>,
     /// The stamps that forced recoveries have leapt over. They are no running time.
     skipped: Vec<std::ops::Range<Stamp>>,
 }

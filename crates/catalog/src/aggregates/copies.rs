@@ -8,7 +8,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trefoil_model::{Continuous, SnapshotId, Stamp, Table, TableId, TimeRange, TimeSet};
 
-use crate::{Catalog, TableEntry};
+use crate::{Catalog, Phase, TableEntry};
 
 /// Tells a table from those of any cluster, by the random number of the request that made it.
 type Identity = (u64, TableId);
@@ -41,6 +41,19 @@ impl TableEntry {
         (self.request, self.id)
     }
 
+    /// An id up to which none of its windows has taken the place of one that a backup saw, given a `known` one.
+    /// Unless they are purged by hand, windows go oldest first. So one that is still there vouches for all later ones.
+    fn last_id_given(&self, known: u64, is_earlier: impl Fn(Stamp) -> bool) -> u64 {
+        let windows = || self.all_windows().map(|it| (it.time.first, it.partitions[0].id.0));
+        let oldest = windows().filter(|it| it.1 <= known).min();
+        let Some(oldest) = oldest.filter(|_| self.trash.readable_from.is_none_or(is_earlier))
+        else {
+            return known;
+        };
+        let doubtful = windows().filter(|it| *it < oldest).map(|it| it.1 - 1).min();
+        doubtful.or(windows().map(|it| it.1).max()).unwrap_or(known).max(known)
+    }
+
     /// The times before `end` of the windows that it has had since `last_id` was the latest.
     fn windows_until(&self, last_id: u64, end: i64) -> TimeSet {
         let old = self.all_windows().filter(|it| it.partitions[0].id.0 <= last_id);
@@ -67,9 +80,19 @@ impl Catalog {
         // Only if a window has expired since can another have taken its place.
         let last_id = match raw.trash.changed == Stamp::default() || is_earlier(raw.trash.changed) {
             true => self.last_id,
-            false => self.tables.values().rfind(|it| is_earlier(it.created))?.id.0,
+            false => raw.last_id_given(self.last_id_known_by(is_earlier)?, is_earlier),
         };
         Some(Original { table: raw.identity(), first: raw.identity(), parted: None, last_id })
+    }
+
+    /// The highest id of a table or a partition that has a stamp which `is_earlier`.
+    fn last_id_known_by(&self, is_earlier: impl Fn(Stamp) -> bool) -> Option<u64> {
+        let tables = self.tables.values().filter(|it| is_earlier(it.created));
+        let partitions =
+            tables.clone().flat_map(|it| it.all_windows()).flat_map(|it| &it.partitions);
+        let open =
+            partitions.filter(|it| matches!(it.phase, Phase::Open { since } if is_earlier(since)));
+        open.map(|it| it.id.0).chain(tables.map(|it| it.id.0)).max()
     }
 
     pub(crate) fn note_originals(&mut self, request: u64, time: i64, all: &[Option<Original>]) {

@@ -5,13 +5,16 @@ use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use datafusion::common::{Result, ScalarValue};
-use datafusion::logical_expr::{Expr, lit};
+use datafusion::logical_expr::{Case, Expr, lit};
 use trefoil_catalog::TableEntry;
 use trefoil_model::{AggregatePart, ErrorKind, Materialized, TimeRange, TimeSet};
 use trefoil_sql::failure::into_datafusion;
 
 use super::stored::Stored;
 use super::{Binder, Relation, filter};
+
+/// Beyond so many, ranges of time share their scans and their conditions.
+const FEW_RANGES: usize = 16;
 
 impl Binder<'_> {
     /// The rows of a materialized view, with the columns at these positions under these names.
@@ -65,8 +68,9 @@ impl Binder<'_> {
         if materialized.continuous.is_some() {
             self.typer.conventions.date_order = materialized.view.date_order;
         }
-        for time in computed.iter() {
-            self.raw_time = materialized.continuous.as_ref().map(|_| time);
+        for time in computed.coarsened(FEW_RANGES, |_| true).iter() {
+            self.raw_time =
+                materialized.continuous.as_ref().map(|_| computed.intersect(&time.into()));
             let rows = self.view_as(&entry.table, &materialized.view, shown, 0)?;
             branches.push(Relation { order: Vec::new(), ..rows });
         }
@@ -83,7 +87,10 @@ impl Binder<'_> {
         let at = |micros| lit(ScalarValue::TimestampMicrosecond(Some(micros), zone.clone()));
         let outside =
             |gap: TimeRange| time.clone().lt(at(gap.first)).or(time.clone().gt(at(gap.last)));
-        let mut conditions: Vec<Expr> = times.gaps().map(outside).collect();
+        let mut conditions: Vec<Expr> = match times.iter().len() <= FEW_RANGES {
+            true => times.gaps().map(outside).collect(),
+            false => vec![is_among(time, &Vec::from_iter(times.iter()), &at)],
+        };
         match times.hull() {
             None => conditions.push(lit(false)),
             Some(TimeRange { first, last }) => {
@@ -94,4 +101,15 @@ impl Binder<'_> {
         rows.relation.plan = filter(rows.relation.plan, conditions)?;
         Ok(rows)
     }
+}
+
+/// Searches some ranges, which are in order, for a time that is not before the first.
+fn is_among(time: &Expr, ranges: &[TimeRange], at: &impl Fn(i64) -> Expr) -> Expr {
+    let (earlier, later) = ranges.split_at(ranges.len() / 2);
+    if earlier.is_empty() {
+        return time.clone().lt_eq(at(later[0].last));
+    }
+    let [then, otherwise] = [earlier, later].map(|it| Box::new(is_among(time, it, at)));
+    let is_earlier = Box::new(time.clone().lt(at(later[0].first)));
+    Expr::Case(Case::new(None, vec![(is_earlier, then)], Some(otherwise)))
 }

@@ -15,8 +15,9 @@ use trefoil_sql::Query;
 
 use super::filler::{Filler, Look, Values, Work, column_name, ends_of, rows_of, sql_name};
 
-/// The buckets that stay final among those of one window form at most so many ranges, since a query pays for each.
-const MAX_RANGES: usize = 8;
+/// Once an aggregate's buckets form so many ranges, a window adds only a few. The catalog holds them all, and so does each plan.
+const MAX_RANGES: usize = 4096;
+const FEW_RANGES: usize = 8;
 const BUCKETS_AT_ONCE: usize = 1000;
 
 /// All that a comparison rests on. Final buckets take no rows, so one that has failed needs no second try until this changes.
@@ -71,7 +72,10 @@ impl Filler {
                 look.snapshot.catalog.replaced_buckets(self.id).intersect(&left.into())
             && let Some(time) = look.first_job(&replaced, 1).or(replaced.iter().next())
         {
-            let kept = self.irreplaceable(&look, time).await?.coarsened(MAX_RANGES, |_| true);
+            let used =
+                look.aggregate.continuous().map_or(0, |it| it.holdings.finals().iter().len());
+            let most = MAX_RANGES.saturating_sub(used).max(FEW_RANGES);
+            let kept = self.irreplaceable(&look, time).await?.coarsened(most, |_| true);
             let buckets = TimeSet::from(time).without(&kept);
             if !buckets.is_empty() {
                 let step = Upkeep::Revive(self.id, look.snapshot.stamp, buckets);

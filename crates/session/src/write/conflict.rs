@@ -53,6 +53,7 @@ impl super::Load {
                 && table.hides(at)
                 && self.table.hides(at)
                 && (at + entry.columns_added.len() < table.columns.len()
+                    || entry.hides_old_text(at)
                     || table.declaration.notes.dropped.contains(&at))
         };
         // A rounded row may change no stored value.

@@ -20,10 +20,10 @@ const STEP_MICROS: u64 = 1000;
 const MOST_ROWS: u64 = 300_000_000_000;
 /// After a longer one, the machine may have been resumed from an old image.
 const LONGEST_PAUSE: Duration = Duration::from_secs(10);
-/// A paced name's clock is so many times slower than the stamps.
-const SLOWNESS: u64 = 100;
-/// How far its times may lead that clock. That is half a second of stamps, in which no machine takes another's place.
-const MOST_AHEAD: u64 = 5000;
+/// How far a paced name's times may lead its clock: half a second of stamps, in which no machine takes another's place.
+const LEAD_MICROS: u64 = 500_000;
+/// The rows that its clock goes on by in that time, at least. A slow one keeps few rows in few segments.
+const LEAST_LEAD: u64 = 5000;
 const PACED_FOR: Duration = Duration::from_secs(8 * 3600);
 /// A name is used for no more rows, so that they spread over the shards, and no name sees its numbers start over. Each name is a series.
 const NAME_ROWS: u64 = 1_000_000;
@@ -53,8 +53,10 @@ struct Writer {
     next: Numbers,
     last_write: Stamp,
     rows: u64,
-    /// If it is paced, the stamp and the time with which the name began.
-    pace: Option<(Stamp, u64)>,
+    /// The rows since the last pause, and between that and the one before.
+    bursts: [u64; 2],
+    /// If it is paced, the stamp and the time with which the name began, and by how many rows it may lead.
+    pace: Option<(Stamp, u64, u64)>,
 }
 
 static WRITERS: LazyLock<Mutex<HashMap<TableId, Writer>>> = LazyLock::new(Mutex::default);
@@ -65,32 +67,43 @@ pub(super) fn reserve(table: TableId, rows: usize, now: Stamp) -> Numbers {
     if writers.len() > MAX_TABLES {
         writers.clear();
     }
-    writers.entry(table).or_insert_with(|| Writer::new(0, now, false)).reserve(rows as u64, now)
+    writers.entry(table).or_insert_with(|| Writer::new(0, now, None)).reserve(rows as u64, now)
 }
 
 impl Writer {
-    fn new(time: u64, now: Stamp, is_paced: bool) -> Self {
-        let (name, step) =
-            (rand::random::<u64>() ^ now.0 as u64, if is_paced { 1 } else { STEP_MICROS });
+    fn new(time: u64, now: Stamp, lead: Option<u64>) -> Self {
+        let (name, step) = (rand::random::<u64>() ^ now.0 as u64, lead.map_or(STEP_MICROS, |_| 1));
         let next = Numbers { name, time: time.next_multiple_of(step), step };
-        Self { next, last_write: now, rows: 0, pace: is_paced.then_some((now, time)) }
+        Self {
+            next,
+            last_write: now,
+            rows: 0,
+            bursts: [0; 2],
+            pace: lead.map(|it| (now, time, it)),
+        }
     }
 
     fn reserve(&mut self, rows: u64, now: Stamp) -> Numbers {
         let now = now.max(self.last_write);
         let has_paused = self.last_write.plus(LONGEST_PAUSE) < now;
+        let [this, last] = self.bursts;
+        let bursts = if has_paused { [rows, this] } else { [this + rows, last] };
         let mut goes_on = !has_paused;
-        if let Some((began, first)) = self.pace {
-            let clock = first + now.0.abs_diff(began.0) / SLOWNESS;
+        if let Some((began, first, lead)) = self.pace {
+            let age = now.0.abs_diff(began.0);
+            let clock = first + age.saturating_mul(lead) / LEAD_MICROS;
             goes_on = now < began.plus(PACED_FOR);
             if has_paused && goes_on {
                 self.next.time = self.next.time.max(clock);
             }
-            goes_on &= self.next.time + rows <= clock + MOST_AHEAD;
+            goes_on &= self.next.time + rows <= clock + lead;
         }
         if !goes_on || self.rows >= NAME_ROWS {
-            *self = Self::new(self.next.time, now, has_paused && rows <= MOST_AHEAD);
+            let lead = (2 * bursts[0].max(bursts[1])).clamp(LEAST_LEAD, LEAD_MICROS);
+            let is_paced = (has_paused || self.pace.is_some()) && bursts[0] <= lead;
+            *self = Self::new(self.next.time, now, is_paced.then_some(lead));
         }
+        self.bursts = bursts;
         let numbers = self.next;
         self.next.time += rows * numbers.step;
         (self.last_write, self.rows) = (now, self.rows + rows);
@@ -186,11 +199,21 @@ mod tests {
     }
 
     #[test]
+    fn one_whose_writes_are_large_and_far_apart_takes_about_one_for_a_million_rows() {
+        for (parts, rows) in [(1, 6000), (10, 1000), (1, 100_000), (3, 100_000)] {
+            let mut writer = Writer::new(0, Stamp(0), None);
+            let write = |nth| writer.reserve(rows, Stamp((nth / parts) as i64 * 15_000_000)).name;
+            let names = BTreeSet::from_iter((0..1000 * parts).map(write)).len() as u64;
+            assert!(names <= parts * rows / 1000 + 2, "{names} for {parts} parts of {rows}");
+        }
+    }
+
+    #[test]
     fn a_machine_that_is_resumed_from_an_image_repeats_no_key() {
         use rand::prelude::*;
         let rng = &mut SmallRng::seed_from_u64(0);
         let (mut now, mut ends) = (Stamp(0), HashMap::default());
-        let (mut writer, mut image) = (Writer::new(0, now, false), None::<Writer>);
+        let (mut writer, mut image) = (Writer::new(0, now, None), None::<Writer>);
         for _ in 0..100_000 {
             now.0 += [1, 1000, 1_000_000, 60_000_000].choose(rng).unwrap();
             if rng.random_bool(0.1) {
@@ -199,7 +222,7 @@ mod tests {
                     None => image = Some(Writer { ..writer }),
                 }
             }
-            let rows = *[1, 1, 100, 2000, 5000, 9000].choose(rng).unwrap();
+            let rows = *[1, 1, 100, 2000, 5000, 9000, 200_000, 600_000].choose(rng).unwrap();
             let Numbers { name, time, step } = writer.reserve(rows, now);
             assert!(ends.insert(name, time + rows * step).is_none_or(|end| end <= time));
         }

@@ -29,6 +29,21 @@ const SHORT_PAUSE: Duration = Duration::from_millis(20);
 /// A reservation that grows by less makes no progress.
 const LEAST_PROGRESS: usize = 32 << 10;
 
+/// Fails if the encoded rows of one write are too many for this node. It may hold four copies: the call, the entry,
+/// the log's batch, and the write before.
+pub(super) fn check_size(bytes: usize) -> Result<()> {
+    let most = trefoil_resources::Budget::current().total() / 6;
+    if bytes as u64 <= most {
+        return Ok(());
+    }
+    Err(ErrorKind::TooLarge
+        .error(format!(
+            "the statement's rows take over {} MiB even when compressed, a sixth of --memory",
+            most >> 20
+        ))
+        .with_hint("Send fewer rows in each statement, or give the nodes more memory."))
+}
+
 /// Memory that the connections of one node share. Cheap to clone.
 #[derive(Clone, Debug)]
 pub struct Budget {

@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use trefoil_catalog::TableEntry;
-use trefoil_model::{ErrorKind, Gathered, MAX_ENCODED_BYTES, Result, Rows, ShardMap};
+use trefoil_model::{ErrorKind, Gathered, Result, Rows, ShardMap};
+
+use super::memory::check_size;
 
 /// A window's first time, and a shard.
 type Place = (i64, u32);
@@ -46,15 +48,16 @@ impl Rounds {
         };
         for (place, rows) in rows.split(&entry.table, shards) {
             if self.from <= Some(place) && self.until.is_none_or(|until| place < until) {
-                self.held.entry(place).or_default().push(&rows).map_err(with_advice)?;
+                let held = self.held.entry(place).or_default();
+                held.push(&rows)
+                    .and_then(|()| check_size(held.earlier.size()))
+                    .map_err(with_advice)?;
             } else if self.from.is_none() {
                 let mut encoded = Gathered::default();
                 encoded.push(&rows)?;
                 let bytes = self.left_out.entry(place).or_default();
                 *bytes += encoded.earlier.size();
-                if *bytes > MAX_ENCODED_BYTES {
-                    return Err(with_advice(trefoil_model::too_large_for_the_log()));
-                }
+                check_size(*bytes).map_err(with_advice)?;
             }
         }
         let mut bytes = self.bytes();
