@@ -38,7 +38,6 @@ def test_the_largest_writes_fit_three_of_the_smallest_nodes(up):
         with contextlib.suppress(adbc_driver_manager.Error):
             flight.ingest(cluster.nodes[second % 3], "t", largest_write(second, 900))
     wait_until(lambda: cluster.value("SELECT max(k) FROM t") == 899, "only the smaller ones are saved")
-    print([status_bytes(node, "VmHWM") // MIB for node in cluster.nodes])
     check_peaks(cluster)
 
 

@@ -98,7 +98,8 @@ impl Trash {
 }
 
 impl Catalog {
-    /// All that is in the trash, in the order in which it is given up for room: oldest first.
+    /// All that is in the trash, in the order in which it is given up for room: the copies that refreshes have
+    /// replaced, and then the oldest first.
     pub fn trash(&self) -> Vec<TrashItem> {
         let mut items = Vec::new();
         for entry in self.tables.values() {
@@ -112,7 +113,9 @@ impl Catalog {
             let dropped = entry.dropped.filter(|_| !entry.is_purged());
             items.extend(dropped.map(|at| item(None, at, entry.table.table_grace())));
         }
-        items.sort_by_key(|item| item.trashed);
+        let latest = BTreeMap::from_iter(self.tables.values().map(|it| (it.first_id(), it.id)));
+        let is_replaced = |it: &TableEntry| self.has_format_17() && it.id < latest[&it.first_id()];
+        items.sort_by_key(|item| (!is_replaced(&item.entry), item.trashed));
         items
     }
 

@@ -23,6 +23,8 @@ struct Shared {
     schema: String,
     subjects: Vec<Subject>,
     serial: AtomicU64,
+    /// For each node, after how many restores its swapped tables were last seen to be whole.
+    whole_after: Vec<AtomicU64>,
     /// The stamps of earlier looks at the buckets.
     pins: Mutex<Vec<(Instant, i64)>>,
 }
@@ -49,8 +51,15 @@ impl Workload {
         let tallies = [Tally::Aggregated, Tally::Updated, Tally::Keyless].map(Subject::Tally);
         let others = self.nodes().flat_map(|node| [Subject::Swapped(node), Subject::Buckets]);
         let (subjects, pins) = (others.chain(tallies).collect(), Mutex::default());
-        let shared =
-            Arc::new(Shared { workload: self.clone(), schema, subjects, serial: 1.into(), pins });
+        let whole_after = self.nodes().map(|_| 0.into()).collect();
+        let shared = Arc::new(Shared {
+            workload: self.clone(),
+            schema,
+            subjects,
+            serial: 1.into(),
+            whole_after,
+            pins,
+        });
         for node in self.nodes() {
             let rng = SmallRng::seed_from_u64(self.seed ^ (node as u64) << 32);
             clients.spawn(
@@ -61,6 +70,14 @@ impl Workload {
     }
 }
 
+impl Shared {
+    /// The number of the last restore, unless a node's swapped tables have been seen to be whole since.
+    fn unseen_restore(&self, node: usize) -> Option<u64> {
+        let restores = self.workload.restores.load(Relaxed);
+        (self.whole_after[node - 1].load(Relaxed) < restores).then_some(restores)
+    }
+}
+
 impl Deriver {
     async fn run(mut self, mut rng: SmallRng, patience: Duration) -> Result<()> {
         let Shared { workload, subjects, serial, pins, .. } = &*self.shared.clone();
@@ -68,12 +85,8 @@ impl Deriver {
         while !workload.stopping() {
             let serial = serial.fetch_add(1, Relaxed);
             let act = Act::choose(self.node, (recorder.now() / SECOND) as u32, serial, &mut rng);
-            let sql = act.sql(serial, &mut rng);
-            if let Some((connection, start)) = self.begin(Snapshot::Fresh).await {
-                let reply = connection.execute(&sql).await;
-                let call = self.end(connection, start, reply.as_ref().err());
-                recorder.record(&Event::Did(Done { act, rows: reply.unwrap_or(0), call }))?;
-            }
+            self.act(act, &act.sql(serial, &mut rng)).await?;
+            self.mend(&rng).await?;
             pins.lock().retain(|(taken, _)| taken.elapsed() < PIN_LIFE);
             let pin = pins.lock().choose(&mut rng).map(|it| Snapshot::Pinned(it.1));
             if let Some(pin) = pin.filter(|_| rng.random_ratio(1, 4)) {
@@ -89,8 +102,47 @@ impl Deriver {
                     let detail = format!("node {} answers no look at {subject:?}", self.node);
                     return recorder.record(&Event::Stuck { at: recorder.now(), detail });
                 }
+                self.mend(&rng).await?;
                 sleep(RETRY_PAUSE).await;
             }
+        }
+        Ok(())
+    }
+
+    async fn act(&mut self, act: Act, sql: &str) -> Result<()> {
+        let Some((connection, start)) = self.begin(Snapshot::Fresh).await else { return Ok(()) };
+        let reply = connection.execute(sql).await;
+        let call = self.end(connection, start, reply.as_ref().err());
+        self.shared.workload.recorder.record(&Event::Did(Done {
+            act,
+            rows: reply.unwrap_or(0),
+            call,
+        }))
+    }
+
+    /// Does what an operator does after a restore, before readers are let back: makes its tables anew if `status` says that they lack rows.
+    async fn mend(&mut self, rng: &SmallRng) -> Result<()> {
+        let (shared, node) = (self.shared.clone(), self.node);
+        let Some(restore) = shared.unseen_restore(node) else { return Ok(()) };
+        let Some((connection, start)) = self.begin(Snapshot::Fresh).await else { return Ok(()) };
+        let sql = format!(
+            "SELECT 1 FROM system.problems WHERE kind = 'table_incomplete' AND message ~ '(table|copy)_{node}\"'"
+        );
+        // The `system` tables answer before the node has the restored catalog.
+        let reply = match connection.query("SELECT trefoil_snapshot()").await {
+            Ok(_) => connection.query(&sql).await,
+            failed => failed,
+        };
+        self.end(connection, start, reply.as_ref().err());
+        match reply.map(|warnings| warnings.is_empty()) {
+            Ok(true) => shared.whole_after[node - 1].store(restore, Relaxed),
+            Ok(false) => {
+                let serial = shared.serial.fetch_add(1, Relaxed);
+                let act = Act::Swap(node, serial);
+                println!("making the swapped tables of node {node} anew");
+                self.act(act, &act.sql(serial, &mut rng.clone())).await?;
+            }
+            Err(_) => {}
         }
         Ok(())
     }
@@ -98,6 +150,10 @@ impl Deriver {
     /// Says whether it was answered.
     async fn look(&mut self, subject: Subject, snapshot: Snapshot) -> Result<bool> {
         let Some((connection, start)) = self.begin(snapshot).await else { return Ok(false) };
+        if matches!(subject, Subject::Swapped(node) if self.shared.unseen_restore(node).is_some()) {
+            self.connection = Some(connection);
+            return Ok(false);
+        }
         let reply = connection.query(&subject.sql()).await;
         let call = self.end(connection, start, reply.as_ref().err());
         let rows = reply.iter().flatten().map(|row| (0..row.len()).map(|at| row.get(at)).collect());
