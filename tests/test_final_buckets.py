@@ -64,6 +64,17 @@ def assert_live(db):
     assert rows(db) == refreshed(db) == rows(db, QUERY.format("'1 day', time"))
 
 
+def test_buckets_with_keys_that_are_too_long_for_tags_outlive_their_rows(db):
+    db.execute(READINGS.replace("(time, turbine)", "(time)"))
+    notes = ["x" * 4095, "x" * 4096, "\\é" * 3000, "\\é" * 3000 + "!", None]
+    for second, note in enumerate(notes * 2):
+        db.execute(f"INSERT INTO r VALUES ('2026-01-01 00:00:0{second}Z', %s, 1)", [note])
+    db.execute(f"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS {QUERY.format(BY_DAY)}")
+    db.execute("CALL refresh_continuous_aggregate('daily', NULL, NULL)")
+    expire(db)
+    assert {tuple(it) for it in db.execute("SELECT turbine, n FROM daily")} == {(it, 2) for it in notes}
+
+
 def test_a_refused_row_leaves_nothing_that_could_pass_for_the_expired_ones(db):
     before = create(db)
     expire(db)

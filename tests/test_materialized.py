@@ -217,6 +217,7 @@ def test_a_query_whose_buckets_could_change_by_themselves_is_refused(db):
         f"SELECT {bucket}, count(*) FROM r WHERE time < now() GROUP BY 1",
         f"SELECT {bucket}, count(*) FROM r WHERE time < 'now' GROUP BY 1",
         f"SELECT {bucket}, count(*) FROM r WHERE turbine = current_user GROUP BY 1",
+        f'SELECT {bucket}, count(*) FROM r WHERE turbine = "current_user"() GROUP BY 1',
         f"SELECT {bucket}, count(*) FROM r WHERE kw > (SELECT avg(kw) FROM r) GROUP BY 1",
         f"SELECT {bucket}, count(*) FROM r TABLESAMPLE BERNOULLI (50) GROUP BY 1",
         f"SELECT {bucket}, count(*) FROM r, generate_series(1, 2) GROUP BY 1",

@@ -84,3 +84,15 @@ def test_a_table_that_could_not_fill_its_retention_is_refused(up):
     with pytest.raises(psycopg.errors.ProgramLimitExceeded, match="room for"):
         create(cluster, "more", "shards = 8, time_window = '1 hour', retention = '30 days'")
     assert cluster.sql("SELECT table_name, shards FROM system.tables") == [("hourly", 8)]
+
+
+def test_the_copies_that_refreshes_leave_make_room_before_a_dropped_table_does(up):
+    cluster = up(1, max_replicas=40, keep_free="0")
+    wait_until(lambda: cluster.value("SELECT max_replicas FROM system.nodes") == 40, "it has said")
+    cluster.sql("CREATE TABLE t AS SELECT 1 AS n")
+    cluster.sql("DROP TABLE t")
+    cluster.sql("CREATE MATERIALIZED VIEW m AS SELECT 2 AS n")
+    for _ in range(50):
+        cluster.sql("REFRESH MATERIALIZED VIEW m")
+    cluster.sql("RESTORE TABLE t")
+    assert cluster.value("TABLE t") == 1

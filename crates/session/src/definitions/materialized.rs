@@ -15,7 +15,7 @@ use trefoil_model::{
 };
 use trefoil_plan::bucketing::refusal;
 use trefoil_sql::Query;
-use trefoil_sql::lexer::Lexer;
+use trefoil_sql::lexer::{Lexer, Token};
 use trefoil_sql::statement::{Alteration, Materialization, NewMaterializedView, Noun, TableName};
 
 use super::create::{columns_of, schema_of};
@@ -218,7 +218,12 @@ fn continuous(
         if let Some(word) = words.any_of(&OF_THE_CONNECTION) {
             return Err(refusal(&format!("with {word}")));
         }
-        words.next()?;
+        if let Token::Quoted(name) = words.next()?
+            && OF_THE_CONNECTION.contains(&&*name)
+            && words.symbol(b'(')
+        {
+            return Err(refusal(&format!("with {name}")));
+        }
     }
     let (Some(Bucketing { grid, column: time, mut keys }), [raw]) =
         (bucketing.transpose()?, sources)

@@ -12,8 +12,8 @@ use futures::TryStreamExt;
 use trefoil_catalog::{Change, TableEntry, Upkeep};
 use trefoil_cluster::{Answer, Distribute, Settings, Snapshot, recency};
 use trefoil_model::{
-    AggregatePart, Buckets, Deletion, Error, ErrorKind, GroupKey, Result, Table, TableId,
-    TimeRange, TimeSet,
+    AggregatePart, Buckets, Deletion, Error, ErrorKind, GroupKey, MAX_TAG_BYTES, Result, Table,
+    TableId, TimeRange, TimeSet,
 };
 use trefoil_query::Engine;
 use trefoil_scalar::quote_name;
@@ -273,7 +273,9 @@ impl Filler {
         let keys = table.continuous().iter().flat_map(|it| it.keys.clone()).collect::<Vec<_>>();
         // A tag is never null, and has at most 4 KiB.
         let hidden = keys.iter().filter(|it| it.tag.is_none()).map(|key| {
-            format!(", coalesce('=' || CAST({} AS text), '')", column_name(table, key.column))
+            let text = format!("CAST({} AS text)", column_name(table, key.column));
+            let hash = format!(r"encode(sha256(decode(replace({text}, '\', '\\'), 'escape')), 'hex')");
+            format!(", CASE WHEN octet_length({text}) >= {MAX_TAG_BYTES} THEN {hash} ELSE coalesce('=' || {text}, '') END")
         });
         let mut sql = format!("SELECT *{} FROM {}", String::from_iter(hidden), sql_name(table));
         let mut parameters = Vec::new();
