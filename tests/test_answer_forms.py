@@ -113,12 +113,6 @@ def test_flight_changes_no_exact_numeric(shared_cluster):
                 cursor.fetchall()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the planner takes both for text")
-def test_a_bpchar_parameter_finds_a_varchar_that_ends_in_spaces(both):
-    ours, theirs = (it.pgconn.exec_params(b"SELECT 'E1  '::varchar(4) = $1", [b"E1  "], [1042]) for it in both)
-    assert ours.get_value(0, 0) == theirs.get_value(0, 0)
-
-
 @pytest.mark.parametrize(
     "sql",
     [

@@ -224,6 +224,40 @@ def test_the_padding_of_a_character_parameter_is_not_compared(both):
     assert ours == theirs == [[b"a"]]
 
 
+@pytest.mark.parametrize("key", ["", ", PRIMARY KEY (at, code, wide)"])
+@pytest.mark.parametrize(
+    "sql",
+    [
+        *(
+            f"SELECT n FROM codes WHERE {test.format(column)} ORDER BY n"
+            for column in ["code", "wide", "note", "code::text"]
+            for test in ["{} = $1", "$1 < {}", "{} IN ($1)", "{} IN ($1, 'x')", "{} = ANY($1)", "{} LIKE $1", "{} = $1::text"]
+        ),
+        "WITH c AS (SELECT n, code AS k FROM codes) SELECT n FROM (TABLE c) s WHERE k = $1 ORDER BY n",
+        "SELECT n FROM (SELECT n, code::text FROM codes) s WHERE code = $1 ORDER BY n",
+        "SELECT $1, $1 || 'x', length($1), coalesce($1, 'x') = 'E1', 'E1  '::varchar(4) = $1",
+        "SELECT min($1), count(DISTINCT $1) FROM codes",
+        "SELECT note FROM codes UNION SELECT $1 ORDER BY 1",
+        "DELETE FROM codes WHERE code = $1",
+        "DELETE FROM codes WHERE wide = ANY($1)",
+        "UPDATE codes SET note = $1 WHERE code = $1",
+        "INSERT INTO codes VALUES ('2026-01-02', 4, $1, $1, lower($1))",
+        "INSERT INTO codes SELECT '2026-01-02', 4, $1, $1, $1",
+    ],
+)
+def test_a_bpchar_parameter_finds_a_varchar_that_ends_in_spaces(both, key, sql):
+    def tried(it):
+        run(it, f"CREATE TEMP TABLE codes (at timestamptz, n int, code varchar(4), wide varchar(99), note text{key})")
+        run(it, "INSERT INTO codes SELECT '2026-01-01', n, k, k, k FROM (VALUES (1, 'E1'), (2, 'E1  '), (3, 'E2')) v(n, k)")
+        answer = outcome(it, sql, *(([b"{E1}"], [1014]) if "ANY" in sql else ([b"E1"], [1042])))
+        left = run(it, "SELECT n, code, wide, note FROM codes ORDER BY n")
+        run(it, "DROP TABLE codes")
+        return answer, left
+
+    ours, theirs = map(tried, both)
+    assert ours == theirs
+
+
 def test_the_padding_in_an_array_of_characters_is_not_compared(both):
     query = "SELECT k FROM (VALUES ('a'), ('a ')) v(k) WHERE k = ANY($1)"
     ours, theirs = (outcome(it, query, [b'{"a "}'], [1014]) for it in both)

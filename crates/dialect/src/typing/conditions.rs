@@ -102,6 +102,8 @@ impl Typer<'_> {
             Operator::NotEq => "<>".into(),
             other => other.to_string(),
         };
+        let padded = (left.is_padded(), right.is_padded());
+        let (left, right) = (self.unpadded(left, padded.1)?, self.unpadded(right, padded.0)?);
         let labels = (left.label, right.label);
         let (left, right) = (self.beside(left, labels.1)?, self.beside(right, labels.0)?);
         let types = (left.ty, right.ty);
@@ -235,6 +237,7 @@ impl Typer<'_> {
     ) -> Result<Expr> {
         value.check_is_text()?;
         let is_comparison = comparison(operator).is_some();
+        let value = self.unpadded(value, is_comparison && array.is_padded())?;
         let is_unread = array.ty == Type::Unknown || array.inferred_text().is_some();
         match value.label.filter(|_| is_comparison && is_unread) {
             Some(Label::Name) => array = self.cast_to_label(array, Label::Names)?,

@@ -13,6 +13,7 @@ mod calls;
 mod collation;
 mod conditions;
 mod labels;
+mod padding;
 mod syntax;
 mod type_names;
 
@@ -54,11 +55,13 @@ pub struct Typed {
     may_be_double: bool,
     /// Its type in PostgreSQL, if that is one which is held as text.
     pub label: Option<Label>,
+    /// Whether it is a column that was declared as a `varchar`, which otherwise passes for a text.
+    pub is_varchar: bool,
 }
 
 impl Typed {
     fn new(expr: Expr, ty: Type) -> Self {
-        Self { expr, ty, held_as: None, may_be_double: false, label: None }
+        Self { expr, ty, held_as: None, may_be_double: false, label: None, is_varchar: false }
     }
 
     /// An expression that has been bound already, and has this Arrow type.

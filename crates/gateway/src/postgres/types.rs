@@ -106,6 +106,12 @@ pub(crate) fn arrow(ty: &Type) -> Option<DataType> {
 
 /// The same, for the planner. It must tell a `varchar` from a `text`, since only that gives way to a `name`.
 pub(super) fn declared(ty: &Type) -> Option<DataType> {
+    // By this the planner knows a text whose padding does not count.
+    match *ty {
+        Type::BPCHAR => return Some(DataType::LargeUtf8),
+        Type::BPCHAR_ARRAY => return Some(DataType::new_list(DataType::LargeUtf8, true)),
+        _ => {}
+    }
     match *ty {
         Type::VARCHAR => Some(DataType::LargeUtf8),
         Type::NAME_ARRAY | Type::CHAR_ARRAY => arrow(&Type::TEXT_ARRAY),

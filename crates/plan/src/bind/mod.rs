@@ -80,6 +80,7 @@ pub(super) fn bind(
         ),
         decimals: RefCell::default(),
         labels: RefCell::default(),
+        varchars: RefCell::default(),
         types: Types::default(),
         qualifiers: HashSet::new(),
         levels: Vec::new(),
@@ -121,6 +122,8 @@ struct Binder<'a> {
     decimals: RefCell<HashSet<Expr>>,
     /// The texts that stand for a type of PostgreSQL's catalog, such as `name`.
     labels: RefCell<HashMap<Expr, Label>>,
+    /// The columns that are of the type `varchar`, each with whether those that are defined as it are too.
+    varchars: RefCell<HashMap<Column, bool>>,
     types: Types,
     /// The names that scans have in the plan.
     qualifiers: HashSet<String>,

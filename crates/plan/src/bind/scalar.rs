@@ -51,7 +51,11 @@ impl Binder<'_> {
             self.labels.borrow_mut().insert(expr.clone(), label);
             return Ok(expr);
         }
-        let Typed { expr, ty, .. } = typed;
+        let Typed { expr, ty, is_varchar, .. } = typed;
+        // A cast to text leaves no trace in the plan.
+        if let Some(column) = expr.try_as_col().filter(|_| !is_varchar && ty != Type::Varchar) {
+            self.varchars.borrow_mut().entry(column.clone()).and_modify(|it| *it = false);
+        }
         if self.label_of(&expr).is_some() {
             return Ok(cast(expr, self.typer.arrow(ty)));
         }
@@ -83,8 +87,22 @@ impl Binder<'_> {
         }
     }
 
+    fn varchar(&self, expr: &Expr) -> Option<bool> {
+        let (Expr::Column(column) | Expr::OuterReferenceColumn(_, column)) = expr else {
+            return None;
+        };
+        self.varchars.borrow().get(column).copied()
+    }
+
+    fn inherit_varchar(&self, column: &Column, other: &Expr) {
+        if self.varchar(other) == Some(true) {
+            self.varchars.borrow_mut().insert(column.clone(), true);
+        }
+    }
+
     /// Notes that an expression has the type of another, where its Arrow type does not tell.
     pub(super) fn inherit_meaning(&self, expr: &Expr, other: &Expr) {
+        expr.try_as_col().into_iter().for_each(|column| self.inherit_varchar(column, other));
         let (is_decimal, label) = (self.is_decimal(other), self.label_of(other));
         self.decimals.borrow_mut().extend(is_decimal.then(|| expr.clone()));
         self.labels.borrow_mut().extend(label.map(|label| (expr.clone(), label)));
@@ -99,7 +117,9 @@ impl Binder<'_> {
     fn typed(&self, expr: Expr) -> Result<Typed> {
         let (arrow, is_decimal) = (self.type_of(&expr)?, self.is_decimal(&expr));
         let label = self.label_of(&expr);
+        let is_varchar = self.varchar(&expr).is_some();
         let mut typed = Typed::of(expr, arrow)?;
+        typed.is_varchar = is_varchar;
         typed.label = label;
         if is_decimal {
             typed.ty = typed.ty.element().map_or(Type::Decimal, |_| Type::Decimal.array());
@@ -121,6 +141,7 @@ impl Binder<'_> {
             _ => ("", &[][..]),
         };
         self.typer.collation.define(column, Some(expr));
+        self.inherit_varchar(column, expr);
         let picks_one =
             name.ends_with("_value") || matches!(name, "lag" | "lead" | "mode" | "percentile_disc");
         let label = match (name, arguments.first().and_then(|it| self.label_of(it))) {

@@ -109,6 +109,9 @@ impl Binder<'_> {
         for (at, name) in shown {
             let mut column = stored[at].clone();
             self.has_modifiers |= table.converted(at).is_some_and(|it| !it.modifiers.is_empty());
+            if table.converted(at).is_some_and(|it| it.name == "varchar") {
+                self.varchars.get_mut().insert(column.clone(), true);
+            }
             is_renamed |= name != column.name;
             if let Some(value) = self.converted(&table, at, column.clone().into())? {
                 let (new, definition) = self.define(&name, value)?;

@@ -1,0 +1,11 @@
+# A `bpchar` parameter missed a `varchar` that ends in spaces
+
+**Found by** an independent test of the clients.
+
+**How it showed.** `code = $1` found no row for `'E1  '`.
+
+**Cause.** The parameter lost its padding as it was read, and the planner took both sides for `text`.
+
+**Fix.** Such a parameter has its own Arrow type, and the binder notes which columns are `varchar(n)`. Those are trimmed where they are compared with it. A column of `varchar` without a length is stored as a `text`, and so is compared as PostgreSQL compares that.
+
+**Test.** `test_a_bpchar_parameter_finds_a_varchar_that_ends_in_spaces` in tests/test_values.py, beside PostgreSQL.
