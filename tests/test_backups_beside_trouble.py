@@ -79,3 +79,35 @@ def test_another_programs_file_does_not_have_a_small_table_purged(up):
     time.sleep(4)
     cluster.sql("RESTORE TABLE t")
     assert cluster.value("SELECT count(*) FROM t") == 1000
+
+
+@pytest.mark.usefixtures("small_disks")
+def test_a_large_trash_gives_way_to_the_nodes_own_rows_but_to_no_other_programs_file(up):
+    node = (cluster := up(1)).add_node("--wal-size=16MiB", "--buffer=1MiB")
+    cluster.node(1).kill(signal.SIGTERM)
+    cluster.node(1).configure(keep_free="0")
+    cluster.node(1).start()
+    cluster.settle()
+
+    def fill(table):
+        noise = ", ".join(f"random() AS v{n}" for n in range(20))
+        cluster.sql(f"CREATE TABLE {table} AS SELECT {noise} FROM generate_series(1, 80000)")
+
+    def stored():
+        return sum(it.stat().st_size for it in (data_of(node) / "replicas").glob("*/*"))
+
+    fill("t")
+    wait_until(lambda: stored() > 10 * MIB, "the small disk has the table")
+    cluster.sql("DROP TABLE t")
+    leave_free(node, 100 * MIB)
+    # A node looks at its disk every second.
+    time.sleep(4)
+    cluster.sql("RESTORE TABLE t")
+    assert cluster.value("SELECT count(*) FROM t") == 80000
+
+    (data_of(node) / "filler").unlink()
+    cluster.sql("DROP TABLE t")
+    while (before := stored()) < 72 * MIB and cluster.sql("TABLE system.trash"):
+        fill(f"more{before}")
+        wait_until(lambda: stored() > before + 10 * MIB or not cluster.sql("TABLE system.trash"), "it has that too")
+    wait_until(lambda: not cluster.sql("TABLE system.trash"), "the trash is purged")
