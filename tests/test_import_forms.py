@@ -180,14 +180,40 @@ def test_versions_are_made_a_text(table):
     assert [it.firmware for it in table.rows()] == versions
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing tells them from a tag such as a version")
 def test_readings_that_parquet_holds_as_texts_stay_out_of_the_key(table):
     table.file = table.file.with_suffix(".parquet")
     for kw in "1.5", "1.75":
         pyarrow.parquet.write_table(pa.table({"time": TIMES, "string": ["1.1"] * 2, "kw": [kw, "2"]}), table.file)
-        assert table.load(None, "--create") == ""
+        if kw == "1.5":
+            assert 'column "kw" has numbers as texts' in table.load(None, "--create")
+        assert table.load(None, "--create --key=time,string") == ""
     assert table.rows() == [(TIMES[0], "1.1", "1.75"), (TIMES[1], "1.1", "2")]
     assert table.cluster.value(f"SELECT tags FROM system.tables WHERE table_name = '{table.name}'") == "string"
+
+
+@pytest.mark.parametrize("versions, times", [(["1.1", "1.2"] * 5, range(10)), ([f"1.{n}" for n in range(1, 10)], [0] * 9)])
+def test_fractions_in_parquets_texts_are_tags_if_they_are_few_or_tell_rows_apart(table, versions, times):
+    table.file = table.file.with_suffix(".parquet")
+    times = pa.array([1767268800 + it for it in times], pa.timestamp("s", "UTC"))
+    for turbine in "T1", "T2":
+        rows = {"time": times, "version": versions, "turbine": [turbine] * len(times), "kw": [1.5] * len(times)}
+        pyarrow.parquet.write_table(pa.table(rows), table.file)
+        assert table.load(None, "--create") == ""
+    assert len(table.rows()) == 2 * len(times)
+
+
+def test_a_text_that_may_name_the_files_series_is_not_left_out_of_the_key_unasked(table):
+    first, second = (f"time,kw,turbine\n2026-01-01,1,{it}\n2026-01-02,2,{it}\n" for it in ("T1", "T2"))
+    assert "--key time,turbine" in table.load(first, "--create")
+    assert table.load(first, "--create --key time,turbine") == table.load(second, "--create") == ""
+    assert len(table.rows()) == 4
+
+
+def test_a_number_with_a_comma_is_not_taken_for_a_day_of_a_year(table):
+    content = 'time,turbine,kw\n2026-01-01,T1,"12,345"\n'
+    assert "--thousands" in table.load(content, "--create")
+    assert table.load(content, "--create --thousands ,") == ""
+    assert table.rows()[0].kw == 12345
 
 
 def test_parquet_on_the_standard_output_has_every_digit_of_a_quotient(shared_cluster):

@@ -6,7 +6,7 @@ use std::collections::HashSet;
 
 use anyhow::{Context, Result, bail, ensure};
 use arrow::array::{Array, ArrayRef, AsArray};
-use arrow::datatypes::{DataType, Int64Type};
+use arrow::datatypes::{DataType, Float64Type, Int64Type};
 use trefoil_model::ColumnType;
 
 use super::columns::{Column, ColumnOptions, Fate, plain_name};
@@ -19,6 +19,8 @@ use crate::table_name::TableName;
 
 /// So many chunks are looked at.
 const SAMPLED: usize = 16;
+/// A text that repeats so few fractions is taken for a tag.
+const MOST_VERSIONS: usize = 8;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Making the table")]
@@ -147,7 +149,12 @@ impl CreateOptions {
             };
         }
         if self.key.is_empty() {
-            check_tells_apart(&Vec::from_iter(drafts.iter().filter(|it| key.contains(&it.name))))?;
+            let key = Vec::from_iter(drafts.iter().filter(|it| key.contains(&it.name)));
+            check_tells_apart(&key)?;
+            check_has_no_readings(&key, conventions)?;
+            if let [time] = key[..] {
+                drafts.iter().try_for_each(|it| check_names_no_series(it, time))?;
+            }
         }
         let columns =
             drafts.iter().map(|it| format!("{} {}", quoted_name(&it.name), it.sql_type()));
@@ -219,12 +226,15 @@ fn type_of(
             _ => ColumnType::Float64,
         };
     }
+    // SQL would read `12,345` as a year and its day.
+    let has_one_mark =
+        |text: &str| matches!(text.trim_matches(|it: char| it.is_ascii_digit()), "," | ".");
     // A time that is ambiguous is a time, and reading it will name the flag that it needs.
     let is_time =
         times.read(&texts).err().is_none_or(|(_, error)| error.message.contains("ambiguous"));
     match () {
         () if all().all(is_flag) => ColumnType::Boolean,
-        () if is_time => ColumnType::Timestamp,
+        () if is_time && !all().any(has_one_mark) => ColumnType::Timestamp,
         () => ColumnType::Text,
     }
 }
@@ -245,4 +255,46 @@ fn check_tells_apart(key: &[&Draft]) -> Result<()> {
         );
     }
     Ok(())
+}
+
+/// Parquet may hold readings as texts. In the key, each would make a series, and a correction another row. But without
+/// a true tag, such as a version, files would replace one another's rows.
+fn check_has_no_readings(key: &[&Draft], conventions: &Conventions) -> Result<()> {
+    for draft in key.iter().rev().filter(|it| it.ty == ColumnType::Text) {
+        let [sample] = &draft.sample[..] else { continue };
+        let texts = plain(sample, ColumnType::Text).map_err(|it| it.1)?;
+        let Ok(numbers) = conventions.numbers.convert(&texts, ColumnType::Float64) else {
+            continue;
+        };
+        let numbers = || numbers.as_primitive::<Float64Type>().iter().flatten();
+        let distinct = HashSet::<u64>::from_iter(numbers().map(f64::to_bits)).len();
+        let others = Vec::from_iter(key.iter().copied().filter(|it| it.name != draft.name));
+        if distinct > (texts.len() / 2).clamp(1, MOST_VERSIONS)
+            && numbers().any(|it| it.fract() != 0.0)
+            && check_tells_apart(&others).is_ok()
+        {
+            bail!(
+                "column \"{}\" has numbers as texts, which may be readings or tags\nGive --key with the time, and \
+                 then the columns that tell series apart.",
+                draft.name
+            );
+        }
+    }
+    Ok(())
+}
+
+/// With the time alone as the key, the file of another series would replace these rows.
+fn check_names_no_series(draft: &Draft, time: &Draft) -> Result<()> {
+    let ([sample], ColumnType::Text) = (&draft.sample[..], draft.ty) else { return Ok(()) };
+    let texts = plain(sample, ColumnType::Text).map_err(|it| it.1)?;
+    let (mut rest, name, time) = (texts.as_string_view().iter(), &draft.name, &time.name);
+    match rest.next().flatten() {
+        Some(first) if texts.len() > 1 && !first.is_empty() && rest.all(|it| it == Some(first)) => {
+            bail!(
+                "column \"{name}\" is the same in every row, so it may tell this file's series from others\nGive --key \
+             {time},{name} if it does, or else --key {time}."
+            )
+        }
+        _ => Ok(()),
+    }
 }
