@@ -6,6 +6,6 @@
 
 **Cause.** Each such row is a write of its own, so that it has its own time.
 
-**Fix.** A record batch's rows are first checked and forgotten, which evaluates each twice. One time for all would be quicker, but would merge rows whose key has it. A statement with a subquery is not checked so, since a row may need those before it. After that, a duplicate key or a later record batch, the error counts the saved rows and says to send only the others.
+**Fix.** The rows join one batch, which takes a new snapshot and new defaults for each. One time for all would be quicker, but would merge rows whose key has it. A first fix checked each record batch and then wrote row by row, which still saved a part before a duplicate key or a later bad message. With a subquery a row may need those before it, so it stays a write of its own, and an error counts the saved rows.
 
-**Test.** `test_a_flight_batch_with_a_bad_row_and_a_computed_default_saves_nothing` in tests/test_conversions.py.
+**Tests.** `test_a_flight_batch_with_a_bad_row_and_a_computed_default_saves_nothing` and the one after it, in tests/test_conversions.py.

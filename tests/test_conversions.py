@@ -141,6 +141,13 @@ def test_an_ingest_reads_arrows_types_as_their_client_means_them(node, type, arr
     assert texts(node, table) == ([] if isinstance(stored, str) else stored)
 
 
+@pytest.mark.parametrize("value", [True, None])
+def test_an_ingest_takes_rows_of_less_than_a_byte(node, value):
+    node.sql(f"CREATE TABLE {(table := next(_names))} (ok bool)")
+    flight.ingest(node, table, pa.table({"ok": [value] * 1000}))
+    assert node.sql(f"TABLE {table}") == [(value,)] * 1000
+
+
 def test_an_ingest_goes_by_the_search_path(node):
     node.sql("CREATE SCHEMA work; CREATE TABLE work.twin (n int); CREATE TABLE twin (n int)")
     options = {"adbc.flight.sql.rpc.call_header.search_path": "work"}
@@ -301,10 +308,16 @@ def test_a_reading_on_a_whole_microsecond_replaces_none_that_was_rounded_to_it(n
     assert (1,) in node.sql("SELECT v FROM vibration")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the driver sends the same double as for 1")
+class Rounded(Exception):
+    """Another number was stored than was set."""
+
+
+@pytest.mark.xfail(strict=True, raises=Rounded, reason="the driver sends the same double as for 1")
 def test_flight_jdbc_rounds_no_long_decimal_to_a_short_one(node):
     table, sent = table_of(node, "numeric"), "1.00000000000000000001"
     by_jdbc(node, [(f"INSERT INTO {table} VALUES (1, ?)", "decimal", sent)])
+    if texts(node, table) == ["1"]:
+        raise Rounded
     assert texts(node, table) in ([], [sent])
 
 
@@ -320,22 +333,48 @@ def test_a_flight_batch_with_a_bad_row_and_a_computed_default_saves_nothing(node
     assert node.sql(f"SELECT code FROM {table} ORDER BY 1") == [(1,), (2,), (3,)]
 
 
+@pytest.mark.parametrize("values", ["(code) VALUES (?)", "VALUES (?, now())"])
+@pytest.mark.parametrize("bad, code", [(70000, "22003"), (1, "23505"), (9, "23505")])
+def test_nor_does_one_with_a_duplicate_key_or_a_bad_row_in_a_later_message(node, values, bad, code):
+    node.sql(f"CREATE TABLE {(table := next(_names))} (code smallint PRIMARY KEY, at timestamptz DEFAULT now())")
+    node.sql(f"INSERT INTO {table} VALUES (9)")
+
+    def send(last):
+        rows = pa.Table.from_batches([pa.record_batch({"code": it}) for it in ([1, 2], [3, last])])
+        cursor.executemany(f"INSERT INTO {table} {values}", rows)
+
+    with flight.connect(node) as connection, connection.cursor() as cursor:
+        with pytest.raises(adbc.Error, match=code):
+            send(bad)
+        assert node.sql(f"SELECT code FROM {table}") == [(9,)]
+        send(4)
+    assert node.sql(f"SELECT code FROM {table} ORDER BY at, code DESC") == [(9,), (1,), (2,), (3,), (4,)]
+
+
 class Unfit(Exception):
     """An answer was refused since no double holds it."""
 
 
 @pytest.mark.xfail(strict=True, raises=Unfit, reason="nothing tells their digits from those that somebody has chosen")
 def test_flight_reads_stored_quotients_and_long_products(node):
-    node.sql("""CREATE TABLE shares AS SELECT n / 7 AS share, n::numeric(12, 4), (n / 7)::float8 AS f
+    node.sql("""CREATE TABLE shares AS SELECT n / 7 AS share, n::numeric(12, 4)
         FROM unnest(ARRAY[0.001, 1, 50, 12345678.1234]) n""")
     with flight.connect(node) as connection, connection.cursor() as cursor:
-        for it in "share", "sum(share)", "n * 1.19 * 0.453592", "sum(n * n)", "sum(f::numeric)", "f::numeric * 3.6":
+        for it in "share", "sum(share)", "n * 1.19 * 0.453592", "sum(n * n)":
             try:
                 cursor.execute(f"SELECT {it} FROM shares ORDER BY 1")
                 found = cursor.fetchall()
             except Exception as error:
                 raise Unfit if "22003" in str(error) else error from None
             assert found == node.sql(f"SELECT ({it})::float8 FROM shares ORDER BY 1"), it
+
+
+def test_flight_reads_numerics_that_come_of_floats(node):
+    node.sql("CREATE TABLE floats AS SELECT (n / 7)::float8 AS f FROM unnest(ARRAY[0.001, 1, 50, 12345678.1234]) n")
+    with flight.connect(node) as connection, connection.cursor() as cursor:
+        for it in "sum(f::numeric)", "f::numeric * 3.6", "sum((f + 1)::numeric) OVER ()":
+            cursor.execute(f"SELECT {it} FROM floats ORDER BY 1")
+            assert cursor.fetchall() == node.sql(f"SELECT ({it})::float8 FROM floats ORDER BY 1"), it
 
 
 def test_flight_reads_the_quotients_of_a_materialized_view(node):

@@ -102,18 +102,24 @@ pub(crate) struct Repeated<'a> {
     statement: &'a Statement,
     /// Those of the first row. Arrow's columns have one type each.
     types: Option<Vec<DataType>>,
+    /// With one, a row may have to see those before it, and so is a write of its own.
+    has_subquery: bool,
     saved: usize,
     /// The node's memory for loads, while its rows are counted elsewhere.
     loads: Option<Budget>,
 }
 
 impl<'a> Repeated<'a> {
-    pub fn new(session: &'a mut Session, statement: &'a Statement) -> Result<Self> {
+    pub fn new(
+        session: &'a mut Session,
+        statement: &'a Statement,
+        has_subquery: bool,
+    ) -> Result<Self> {
         if statement.is_query() {
             return Err(ErrorKind::Unsupported.error("a query cannot be sent as an update"));
         }
         session.batch_inserts();
-        Ok(Self { session, statement, types: None, saved: 0, loads: None })
+        Ok(Self { session, statement, types: None, has_subquery, saved: 0, loads: None })
     }
 
     /// From now on the caller has the memory for its rows, so it neither holds nor waits for that of loads.
@@ -134,7 +140,9 @@ impl<'a> Repeated<'a> {
     }
 
     pub async fn push(&mut self, parameters: Vec<ScalarValue>) -> Result<()> {
-        if !self.session.joins_batch(self.statement) {
+        if !self.session.joins_batch(self.statement)
+            && (self.has_subquery || !self.session.renew_batch(self.statement).await?)
+        {
             self.saved += self.session.save_batch().await?;
         }
         let types = match &self.types {
@@ -149,27 +157,6 @@ impl<'a> Repeated<'a> {
                 return Err(ErrorKind::Unsupported.error("a query cannot be sent as an update"));
             }
             _ => return Err(needs_a_connection()),
-        }
-        Ok(())
-    }
-
-    /// Checks rows that are about to be pushed, if each will be a write of its own, as it is with its own `now()`.
-    pub async fn rehearse(
-        &mut self,
-        rows: impl ExactSizeIterator<Item = Result<Vec<ScalarValue>>>,
-    ) -> Result<()> {
-        let are_joined = self.session.joins_batch(self.statement);
-        if are_joined || rows.len() < 2 || !self.statement.inserts_values() {
-            return Ok(());
-        }
-        for row in rows {
-            self.push(row?).await?;
-            let are_joined = self.session.joins_batch(self.statement);
-            self.session.drop_batch();
-            if are_joined {
-                break;
-            }
-            tokio::task::coop::consume_budget().await;
         }
         Ok(())
     }

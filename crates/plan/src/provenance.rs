@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use arrow::datatypes::{Field, Schema};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, ScalarValue};
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
 use trefoil_dialect::called;
 use trefoil_model::SqlType;
 use trefoil_scalar::Type;
@@ -72,6 +72,8 @@ struct Definitions {
     stored: HashMap<Column, SqlType>,
     /// Those of materialized views, which may hold quotients.
     derived: HashSet<Column>,
+    /// The casts of floats to numerics, which round them.
+    of_floats: HashSet<Expr>,
 }
 
 impl Definitions {
@@ -85,6 +87,21 @@ impl Definitions {
     }
 
     fn note(&mut self, node: &LogicalPlan) {
+        let is_float = |expr: &Expr| {
+            node.inputs()
+                .iter()
+                .any(|it| expr.get_type(it.schema()).is_ok_and(|it| it.is_floating()))
+        };
+        // A numeric that is only held as a double has a cast of another name.
+        let is_plain = |it: &Expr| matches!(it, Expr::ScalarFunction(it) if it.name() == "numeric");
+        let mut note_cast = |expr: &Expr| {
+            if matches!(called(expr), Some(("numeric", [value])) if is_float(value) && is_plain(expr))
+            {
+                self.of_floats.insert(expr.clone());
+            }
+            Ok(TreeNodeRecursion::Continue)
+        };
+        let _ = node.apply_expressions(|it| it.apply(&mut note_cast));
         let columns = node.schema().columns();
         let mut define_last = |exprs: &[Expr]| {
             for (column, expr) in columns.iter().rev().zip(exprs.iter().rev()) {
@@ -170,6 +187,7 @@ impl Definitions {
             let is_inexact = |part: &Expr| {
                 left.extend(self.behind(part, &mut seen).unwrap_or_default());
                 Ok(part.try_as_col().is_some_and(|it| self.derived.contains(it))
+                    || self.of_floats.contains(part)
                     || INEXACT.contains(&match part {
                         Expr::AggregateFunction(call) => call.func.name(),
                         Expr::WindowFunction(call) => call.fun.name(),

@@ -129,9 +129,12 @@ impl Decoder {
         let batch =
             message.header_as_record_batch().ok_or_else(|| malformed("expected a batch"))?;
         let bytes = checked_size(batch, &body)?;
-        // A row takes at least a byte, unless it is one of parameters that are all null.
-        if !usize::try_from(batch.length()).is_ok_and(|rows| rows <= bytes.max(1)) {
-            return Err(malformed("a batch has more rows than bytes"));
+        // A row takes at least a bit, unless all its values are null. It counts as a byte.
+        let rows =
+            usize::try_from(batch.length()).ok().filter(|&it| it <= (8 * bytes).max(1 << 16));
+        let bytes = bytes.max(rows.ok_or_else(|| malformed("a batch has more rows than bits"))?);
+        if bytes > MAX_MESSAGE_BYTES {
+            return Err(message_too_large());
         }
         let read =
             || read_record_batch(&body, batch, schema.clone(), &self.dictionaries, None, &version);

@@ -160,11 +160,10 @@ impl Handle {
     ) -> Result<usize> {
         let (statement, time_out) = (self.statement()?, session.time_out());
         let for_the_rest = session.time_out();
-        let mut repeated = Repeated::new(session, &statement)?;
-        // With one, a row may be good only once those before it are saved.
         let mut lexer = Lexer::new(&self.sql);
         let has_subquery = std::iter::from_fn(|| lexer.next().ok().filter(|it| *it != Token::End))
-            .any(|it| matches!(it, Token::Word(word) if word.eq_ignore_ascii_case("select")));
+            .any(|it| matches!(it, Token::Word(word) if ["select", "table"].iter().any(|it| word.eq_ignore_ascii_case(it))));
+        let mut repeated = Repeated::new(session, &statement, has_subquery)?;
         // It may cover the last rows, until they are saved.
         let mut memory = INFLATED.reservation();
         let push_all = async {
@@ -185,10 +184,6 @@ impl Handle {
                     Decoded::Schema(sent) => schema = sent,
                     Decoded::Batch(batch, _) if batch.num_columns() > 0 => {
                         let (batch, mut row) = (asked::as_needed(batch)?, 0);
-                        if !has_subquery {
-                            let rows = (0..batch.num_rows()).map(|row| values(&batch, row));
-                            repeated.rehearse(rows).await?;
-                        }
                         while row < batch.num_rows() {
                             repeated.push(values(&batch, row)?).await?;
                             row += 1 + repeated.repeat(&batch, row + 1).await?;

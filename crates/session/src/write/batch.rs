@@ -11,10 +11,12 @@ use datafusion::common::ScalarValue;
 use trefoil_cluster::Settings;
 use trefoil_model::{ErrorKind, OnConflict, Result};
 use trefoil_query::Engine;
-use trefoil_sql::statement::{Target, Values};
+use trefoil_sql::statement::{Command, Statement, Target, Values};
 
 use super::builder::RowsBuilder;
+use super::declared::Rules;
 use super::{Budget, Load, Tally, insert, target_columns};
+use crate::Session;
 
 /// A batch that has this many bytes of statements and parameters takes no more.
 pub(super) const FULL_BYTES: usize = 8 << 20;
@@ -39,6 +41,25 @@ pub(crate) struct Batch {
     pub(super) is_whole: bool,
     pub(super) statements: usize,
     pub(super) bytes: usize,
+}
+
+impl Session {
+    /// Gives the batch a later `now()` and new defaults, so that it takes another statement with expressions.
+    /// Those cannot see its rows. Says whether there is a batch with room for it.
+    pub async fn renew_batch(&mut self, statement: &Statement) -> Result<bool> {
+        let Command::InsertValues(target, values) = &*statement.0 else { return Ok(false) };
+        let Some(batch) = self.batch.as_mut().filter(|it| it.has_room(target, values)) else {
+            return Ok(false);
+        };
+        batch.load.refresh().await?;
+        if batch.has_computed_default()
+            && let Some(rules) = Rules::of(&batch.load.table, batch.load.style)
+        {
+            let settings = insert::at_snapshot_of(&batch.load, &self.variables.settings);
+            batch.builder.follow(Box::pin(rules.with_defaults(&self.engine, &settings)).await?);
+        }
+        Ok(true)
+    }
 }
 
 impl Batch {
@@ -86,11 +107,17 @@ impl Batch {
     /// Whether another statement may be added. One with an expression may not, since that has to
     /// see the rows before it, and a later `now()`.
     pub fn takes(&self, target: &Target, values: &Values) -> bool {
-        self.is_whole
-            && !self.load.rules.as_ref().is_some_and(|it| it.has_computed)
-            && self.bytes + values.bytes() < FULL_BYTES
-            && self.is_for(target, values)
+        self.has_room(target, values)
+            && !self.has_computed_default()
             && insert::is_plain(values, &self.load.table, &self.columns)
+    }
+
+    fn has_room(&self, target: &Target, values: &Values) -> bool {
+        self.is_whole && self.bytes + values.bytes() < FULL_BYTES && self.is_for(target, values)
+    }
+
+    fn has_computed_default(&self) -> bool {
+        self.load.rules.as_ref().is_some_and(|it| it.has_computed)
     }
 
     /// Checks a statement's rows and adds them. Returns their number.

@@ -15,8 +15,8 @@ use trefoil_model::{
     ColumnRole, ColumnType, DISTINCT_TAG_BYTES, Error, ErrorKind, Keys, Nulls, Result, Rows, Table,
     Tag, TagColumn,
 };
-use trefoil_scalar::TimeStyle;
-use trefoil_sql::literal::{self, POSTGRES_EPOCH, fixed, out_of_range};
+use trefoil_scalar::{TimeStyle, Type, Value};
+use trefoil_sql::literal::{self, out_of_range};
 
 use super::conform::Fields;
 use super::declared::Rules;
@@ -54,9 +54,7 @@ impl<'a> Field<'a> {
         match self {
             Self::Time(time) => Ok(time),
             Self::Text(text) => literal::timestamp(literal::text(text)?, style),
-            Self::Binary(bytes) => {
-                Ok(i64::from_be_bytes(fixed(bytes)?).saturating_add(POSTGRES_EPOCH))
-            }
+            Self::Binary(bytes) => Ok(binary(bytes, Type::Timestamptz)?.int()),
             _ => Err(self.mismatch(ColumnType::Timestamp)),
         }
     }
@@ -72,9 +70,9 @@ impl<'a> Field<'a> {
             (Self::Float(value), _) => {
                 return Err(ErrorKind::BadData.error(format!("{value} is not an integer")));
             }
-            (Self::Binary(bytes), ColumnType::Int16) => i16::from_be_bytes(fixed(bytes)?).into(),
-            (Self::Binary(bytes), ColumnType::Int32) => i32::from_be_bytes(fixed(bytes)?).into(),
-            (Self::Binary(bytes), _) => i64::from_be_bytes(fixed(bytes)?),
+            (Self::Binary(bytes), ColumnType::Int16) => binary(bytes, Type::Int2)?.int(),
+            (Self::Binary(bytes), ColumnType::Int32) => binary(bytes, Type::Int4)?.int(),
+            (Self::Binary(bytes), _) => binary(bytes, Type::Int8)?.int(),
             _ => return Err(self.mismatch(ty)),
         };
         let fits = match ty {
@@ -91,7 +89,7 @@ impl<'a> Field<'a> {
             Self::Integer(value) => Ok(value as f64),
             Self::Text(text) => literal::float(literal::text(text)?),
             Self::Number(number) => literal::float(number),
-            Self::Binary(bytes) => fixed(bytes).map(f64::from_be_bytes),
+            Self::Binary(bytes) => Ok(binary(bytes, Type::Float8)?.float()),
             _ => Err(self.mismatch(ColumnType::Float64)),
         }
     }
@@ -107,7 +105,7 @@ impl<'a> Field<'a> {
             Self::Integer(value) => Ok(value as f32),
             Self::Text(text) => literal::float(literal::text(text)?),
             Self::Number(number) => literal::float(number),
-            Self::Binary(bytes) => fixed(bytes).map(f32::from_be_bytes),
+            Self::Binary(bytes) => Ok(binary(bytes, Type::Float4)?.float() as f32),
             _ => Err(self.mismatch(ColumnType::Float32)),
         }
     }
@@ -116,7 +114,7 @@ impl<'a> Field<'a> {
         match self {
             Self::Boolean(value) => Ok(value),
             Self::Text(text) => literal::boolean(literal::text(text)?),
-            Self::Binary(bytes) => fixed(bytes).map(|[byte]| byte != 0),
+            Self::Binary(bytes) => Ok(matches!(binary(bytes, Type::Bool)?, Value::Bool(true))),
             _ => Err(self.mismatch(ColumnType::Boolean)),
         }
     }
@@ -134,6 +132,11 @@ impl<'a> Field<'a> {
     fn unless_null<T>(self, convert: impl FnOnce(Self) -> Result<T>) -> Result<Option<T>> {
         if matches!(self, Self::Null) { Ok(None) } else { convert(self).map(Some) }
     }
+}
+
+#[inline(always)]
+fn binary(bytes: &[u8], ty: Type) -> Result<Value<'_>> {
+    Ok(literal::binary(bytes, ty)?.0)
 }
 
 pub(super) fn null_key() -> Error {
@@ -305,6 +308,11 @@ impl RowsBuilder {
             values: table.values.iter().map(value).collect(),
             table,
         }
+    }
+
+    /// Gives the next rows other defaults.
+    pub fn follow(&mut self, rules: Rules) {
+        self.rules = Some(rules.into());
     }
 
     pub fn has_rules(&self) -> bool {

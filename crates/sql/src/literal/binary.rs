@@ -8,6 +8,8 @@ use super::{POSTGRES_EPOCH, fixed, numeric, text};
 const DAY: i64 = 86_400_000_000;
 
 /// A value that is no array, and the type that it has been read as. That is text for a numeric.
+// `COPY` calls it for each field, with a constant type.
+#[inline(always)]
 pub fn binary(bytes: &[u8], ty: Type) -> Result<(Value<'_>, Type)> {
     let int = |bytes| fixed(bytes).map(i32::from_be_bytes);
     let long = |bytes| fixed(bytes).map(i64::from_be_bytes);
