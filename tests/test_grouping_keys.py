@@ -58,3 +58,18 @@ def test_bands_of_values_are_counted_by_the_store(node, columns, keys, is_pushed
     for _ in range(3):
         assert node.sql(query) == node.sql(query, distribute="on") != []
     assert ("Totals: " in "".join(line for line, in node.sql(f"EXPLAIN {query}"))) == is_pushed
+
+
+def test_group_by_all_takes_no_label_for_a_key(node):
+    for _ in range(3):
+        assert node.sql("SELECT 'all', count(*) FROM readings WHERE value > 1e9 GROUP BY ALL") == [("all", 0)]
+        assert node.sql("SELECT %s::text, count(*) FROM readings WHERE value > 1e9 GROUP BY ALL", ["a"]) == [("a", 0)]
+        assert node.sql("SELECT 'all', site, count(*) FROM readings WHERE value > 1e9 GROUP BY ALL") == []
+        assert node.sql("SELECT 'all' FROM readings GROUP BY ALL") == [("all",)]
+
+
+def test_a_key_may_go_by_two_zones_whose_offsets_have_changed(node):
+    node.sql("""CREATE TABLE early (time timestamptz PRIMARY KEY);
+        INSERT INTO early SELECT timestamptz '1920-03-01Z' + i * interval '20 s' FROM generate_series(1, 9000) i""")
+    key = " = ".join(f"extract(hour FROM time AT TIME ZONE 'Pacific/{it}')::int" for it in ["Apia", "Tongatapu"])
+    assert node.sql(f"SELECT {key}, count(*) FROM early GROUP BY 1 ORDER BY 1") == [(False, 1650), (True, 7350)]

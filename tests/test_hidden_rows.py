@@ -107,6 +107,21 @@ def test_no_byte_of_any_reply_is_from_a_hidden_row(secure, user, hiding):
             assert not [it for it in FORMS if it in reply], (door, statement, reply[:2000])
 
 
+@pytest.mark.parametrize("table", ["queries", "query_totals"])
+def test_the_work_of_a_query_does_not_tell_whether_a_hidden_row_has_a_tag(secure, table):
+    told = []
+    for guess in "hidden", "absent":
+        user = new_user(secure)
+        secure.sql(f"""{PAY.format(user.name + '_t')}; CREATE VIEW {user.name} AS SELECT * FROM {user.name}_t WHERE firm < 'b';
+            GRANT SELECT ON {user.name} TO {user.name}""")
+        secure.sql("CHECKPOINT")
+        assert user.run("postgres", f"SELECT * FROM {user.name} WHERE name = '{guess}'") == []
+        work = f"SELECT sum(blocks) FROM system.{table} WHERE user_name = '{user.name}'"
+        assert bool(user.node.value(work)) == (guess == "hidden")
+        told.append(user.run("postgres", work))
+    assert told[0] == told[1]
+
+
 def now(cluster):
     return cluster.value("SELECT trefoil_snapshot()")
 

@@ -68,6 +68,13 @@ def test_a_condition_after_an_asof_join_tests_the_nearest_row_and_picks_no_other
     )
 
 
+def test_using_takes_no_tag_for_the_time(both):
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match='Name "time" last'):
+        both[0].execute("SELECT count(*) FROM power ASOF JOIN log USING (time, turbine)")
+    curve = "SELECT * FROM (VALUES ('a', 7)) p(model, wind) ASOF JOIN (VALUES ('a', 5, 9)) c(model, wind, kw) USING (model, wind)"
+    assert both[0].execute(curve).fetchall() == [("a", 7, 9)]
+
+
 def test_rows_that_tie_for_the_nearest_give_one_answer_from_every_layout(both):
     sql = "SELECT p.time, p.turbine, e.n FROM power p ASOF JOIN log e USING (turbine, time) ORDER BY 1, 2"
     answers = set()

@@ -117,3 +117,18 @@ def test_longer_names_that_are_stored_are_found_whole_and_cut(restored):
         assert connection.execute(f"DELETE FROM {STEM}_a").rowcount == 1
         connection.execute(f"DROP TABLE {STEM}_b; RESTORE TABLE {STEM}_b")
         assert [len(rows(f"TABLE {STEM}{end}")) for end in ["", "_a", "_b"]] == [1, 0, 1]
+
+
+def test_the_catalog_hides_no_table_that_format_12_could_name(up):
+    cluster, name = up(1), "pg_stat_activity"
+    queries = [f"SELECT count(*) FROM {name} WHERE state = 'idle'", f"SELECT count(*) FROM {name}, pg_am WHERE false"] * 3
+    assert {cluster.value(it) for it in queries} == {0}
+    cluster.sql(f"CREATE TABLE {name} AS SELECT 'idle' AS state")
+    for query in queries:
+        with pytest.raises(errors.FeatureNotSupported, match=f"Write public.{name} or pg_catalog.{name}"):
+            cluster.sql(query)
+    for schema, count in ("public", 1), ("pg_catalog", 0):
+        assert cluster.value(queries[0].replace(name, f"{schema}.{name}")) == count
+    with cluster.connect() as db:
+        db.execute("SET search_path = public, pg_catalog")
+        assert db.execute(queries[0]).fetchall() == [(1,)]

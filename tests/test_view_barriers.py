@@ -47,6 +47,14 @@ CONSTANTS = [
     "k = 'x' AND n < 1 / {}",
     "coalesce(nullif(n < 1, true), 1 / {} = 1)",
     "CASE WHEN n < 1 THEN (SELECT true FROM generate_series({}, 1)) END",
+    "n = 1 OR 1 / (SELECT {} * i FROM mine) = 1",
+    "n = 1 OR k ~ 'a{{1,{}}}'",
+    "k = 'x' AND note ~* 'a{{1,{}}}'",
+    "CASE WHEN n < 1 THEN k !~ 'a{{1,{}}}' END",
+    "CASE WHEN n < 1 THEN regexp_like(k, 'a{{1,' || {} || '}}') END",
+    "CASE WHEN n < 1 THEN k ~ (SELECT 'a{{1,' || {} * i || '}}' FROM mine) END",
+    "CASE WHEN n < 1 THEN k ILIKE 'a{}' ESCAPE '0' END",
+    "k ~ ('a{{1,' || n + {} || '}}')",
 ]
 
 
@@ -74,11 +82,18 @@ def test_a_row_that_a_view_hides_fails_no_query(shared_secure_cluster, view):
     assert not wrong
 
 
-def test_a_list_of_tags_still_narrows_the_scan(shared_secure_cluster):
+@pytest.mark.parametrize(
+    "test, value",
+    [("= ANY({})", "{y,z}"), ("~ {}", "^(y|z)$"), ("~* {}", "y"), ("ILIKE {}", "Y_"), ("SIMILAR TO {}", "y|z"), ("^@ {}", "y")],
+)
+def test_a_list_of_tags_or_a_pattern_still_narrows_the_scan(shared_secure_cluster, test, value):
     user = new_user(shared_secure_cluster)
     shared_secure_cluster.sql(f"""CREATE SCHEMA {user.name}; SET search_path = {user.name}; {ROWS};
         CREATE VIEW v AS {VIEWS["value"]}; GRANT SELECT ON v TO {user.name}""")
     shared_secure_cluster.sql("CHECKPOINT")
     with user.postgres() as db:
-        db.execute(f"SELECT n FROM {user.name}.v WHERE k = ANY(%s)", [["y", "z"]])
-        assert db.execute("SELECT blocks FROM system.queries WHERE sql LIKE 'SELECT n %'").fetchall() == [(0,)]
+        query = f"SELECT n FROM {user.name}.v WHERE k {test}"
+        for _ in range(3):
+            db.execute(query.format("%s"), [["y", "z"] if "ANY" in test else value])
+            db.execute(query.format(f"'{value}'"))
+    assert user.node.sql("SELECT blocks FROM system.queries WHERE user_name = %s", [user.name]) == [(0,)] * 6

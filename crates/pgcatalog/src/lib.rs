@@ -30,7 +30,7 @@ use trefoil_scalar::{Type, to_array};
 use catalog::Catalog;
 pub use database::{Activity, Database, Size, User};
 use eval::{Binder, Column, Env, Parameter, Plan};
-pub use reach::{holds_names, is_catalog_relation, reads_only_the_catalog};
+pub use reach::{NEWER_RELATION, holds_names, is_catalog_relation, reads_only_the_catalog};
 
 /// The name of the one database.
 pub const DATABASE: &str = "trefoil";

@@ -16,6 +16,9 @@ pub fn is_catalog_relation(schema: Option<&str>, name: &str) -> bool {
     built_in(schema, name).is_some()
 }
 
+/// The relation that format 12 lacked. Its bare name is refused if it may also be that of a user's table.
+pub const NEWER_RELATION: &str = "pg_stat_activity";
+
 /// Whether a column of such a relation is of the type `name`.
 pub fn holds_names(schema: Option<&str>, relation: &str, column: &str) -> bool {
     let mut columns = built_in(schema, relation).into_iter().flat_map(|it| &it.columns);
@@ -36,12 +39,13 @@ pub fn reads_only_the_catalog(query: &Query) -> bool {
 
 impl Database {
     /// Whether a query has a name that would be the catalog's, if `search_path` did not lead to a
-    /// user's table first.
+    /// user's table first, or for [`NEWER_RELATION`] at all.
     pub fn hides_the_catalog_from(&self, query: &Query) -> bool {
-        let mut earlier = self.searched();
-        earlier.truncate(earlier.iter().take_while(|&&it| it != "pg_catalog").count());
+        let searched = self.searched();
+        let earlier = &searched[..searched.iter().take_while(|&&it| it != "pg_catalog").count()];
         let hides = |table: &Table, name: &str| {
-            table.own_name() == name && earlier.contains(&table.schema())
+            let schemas = if name == NEWER_RELATION { &searched } else { earlier };
+            table.own_name() == name && schemas.contains(&table.schema())
         };
         let visit = |name: &ObjectName| match relation_name(name) {
             (None, name) if self.tables.iter().any(|it| hides(&it.1, &name)) => {
@@ -49,7 +53,7 @@ impl Database {
             }
             _ => ControlFlow::Continue(()),
         };
-        !earlier.is_empty() && visit_relations(query, visit).is_break()
+        visit_relations(query, visit).is_break()
     }
 }
 

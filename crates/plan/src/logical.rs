@@ -33,7 +33,7 @@ use trefoil_model::{
     AggregatePart, Conventions, ErrorKind, FIRST_USER, Namespace, SearchPath, Table, TableId, View,
     ViewSource,
 };
-use trefoil_pgcatalog::{DATABASE, is_catalog_relation};
+use trefoil_pgcatalog::{DATABASE, NEWER_RELATION, is_catalog_relation};
 use trefoil_scan::states::ZoneStates;
 use trefoil_sql::failure::into_datafusion;
 
@@ -266,10 +266,11 @@ impl<'a> Planner<'a> {
             Some(schema) => vec![schema],
             None => path.searched(self.schemas().into_iter()),
         };
-        for schema in schemas {
+        for &schema in &schemas {
             if let Some(own) = Namespace::named(schema).filter(|&it| it != Namespace::Public) {
                 match self.computed(own, name.table())? {
                     Some(table) => {
+                        self.check_hides_none(name.table(), &schemas)?;
                         if (own, name.schema()) == (Namespace::System, None)
                             && ["pg_catalog", "information_schema"]
                                 .iter()
@@ -299,6 +300,21 @@ impl<'a> Planner<'a> {
             return Err(into_datafusion(error.with_hint("Call it in the select list.")));
         }
         Err(undefined(ErrorKind::UndefinedTable, "table", name))
+    }
+
+    /// Fails if a relation of the catalog would hide a table that an older release read by that name.
+    fn check_hides_none(&self, name: &str, schemas: &[&str]) -> Result<()> {
+        let Some(Snapshot { stamp, catalog }) = self.snapshot.filter(|_| name == NEWER_RELATION)
+        else {
+            return Ok(());
+        };
+        let own = schemas.iter().find(|it| catalog.table_in(it, name, *stamp).is_some());
+        own.map_or(Ok(()), |own| {
+            let error = ErrorKind::Unsupported.error(format!("the name \"{name}\" is ambiguous"));
+            Err(into_datafusion(
+                error.with_hint(format!("Write {own}.{name} or pg_catalog.{name}.")),
+            ))
+        })
     }
 
     fn note_view(&self, table: &Arc<Table>) {

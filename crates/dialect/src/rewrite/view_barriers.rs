@@ -7,9 +7,10 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, ExprSchema, Result};
+use datafusion::common::{Column, ExprSchema, Result, ScalarValue};
+use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
-use datafusion::logical_expr::{Expr, Filter, LogicalPlan};
+use datafusion::logical_expr::{Expr, Filter, LogicalPlan, ScalarFunctionArgs, lit};
 
 use super::rule::{Inner, Rewritten};
 use crate::fill::has_placeholder;
@@ -50,6 +51,7 @@ pub fn calls_to_fill(plan: &LogicalPlan) -> Result<Vec<Expr>> {
     let mut note = |part: &Expr| {
         has_barrier |= matches!(part, Expr::ScalarVariable(..));
         if !matches!(part, Expr::ScalarFunction(_)) || !is_filled_in(part) {
+            calls.extend(trial_of(part).map(Expr::ScalarFunction).filter(is_filled_in));
             return Ok(TreeNodeRecursion::Continue);
         }
         calls.push(part.clone());
@@ -99,7 +101,9 @@ fn can_fail(condition: &Expr) -> bool {
         Expr::ScalarFunction(call) => {
             !([&CANONICAL, &RANK, &POSITION].iter().any(|it| it.name() == call.name())
                 || compares_with_array(expr)
-                || is_filled_in(expr))
+                || is_filled_in(expr)
+                || trial_of(expr)
+                    .is_some_and(|it| succeeds(&it) || is_filled_in(&Expr::ScalarFunction(it))))
         }
         Expr::Like(like) => like.pattern.any_column_refs(),
         _ => false,
@@ -110,6 +114,33 @@ fn can_fail(condition: &Expr) -> bool {
 fn compares_with_array(call: &Expr) -> bool {
     let Some(("any" | "all", [_, _, operator])) = called(call) else { return false };
     matches!(operator.as_literal().and_then(|it| it.try_as_str()?), Some("=" | "<>"))
+}
+
+/// The same match against an empty text, if a call is one that fails for every text or for none.
+fn trial_of(expr: &Expr) -> Option<ScalarFunction> {
+    const MATCHES: &str = "~ ~* !~ !~* ~~* !~~* ^@ starts_with regexp_like";
+    let (Expr::ScalarFunction(call), (name, [_, rest @ ..])) = (expr, called(expr)?) else {
+        return None;
+    };
+    MATCHES.split(' ').any(|it| it == name).then(|| {
+        let empty = lit(ScalarValue::new_utf8view(""));
+        ScalarFunction::new_udf(call.func.clone(), [&[empty], rest].concat())
+    })
+}
+
+/// Whether a test has only constants for its arguments, and does not fail for them.
+fn succeeds(test: &ScalarFunction) -> bool {
+    let args = test.args.iter().map(|it| Some(it.as_literal()?.clone().into()));
+    args.collect::<Option<_>>().is_some_and(|args| {
+        let call = ScalarFunctionArgs {
+            args,
+            arg_fields: Vec::new(),
+            number_rows: 1,
+            return_field: Field::new("", DataType::Boolean, true).into(),
+            config_options: Arc::default(),
+        };
+        test.func.invoke_with_args(call).is_ok()
+    })
 }
 
 /// Whether a template works a call out before it reads a row. Any other constant call has failed to be folded,

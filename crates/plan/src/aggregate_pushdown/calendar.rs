@@ -2,7 +2,9 @@
 //!
 //! Days in a time zone, months and the hour of the day are such keys: they change only on the hour, or
 //! in some zones on the quarter. This is a guess about time zones, which the store checks. All that it
-//! relies on is that a key changes at most once within a bucket.
+//! relies on is that a key changes at most once within a bucket. So it may go by only one zone's clocks.
+
+use std::collections::BTreeSet;
 
 use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
@@ -27,15 +29,16 @@ const SAMPLES: [i64; 2] = [19_737 * DAY, 19_919 * DAY];
 /// Such a grid, if the key depends only on the time and one can be found.
 pub(super) fn grid_beneath(time: &Time, key: &Expr) -> Option<Grid> {
     let mut found: Option<Option<Grid>> = None;
+    let mut zones = BTreeSet::new();
     let walk = key.apply(|expr| {
-        let own = match time.grid(expr).or_else(|| of_calendar(time, expr)) {
+        let own = match time.grid(expr).or_else(|| of_calendar(time, expr, &mut zones)) {
             None if expr.try_as_col().is_none() => return Ok(TreeNodeRecursion::Continue),
             own => own,
         };
         found = Some(found.map_or(own, |before| common_grid(before?, own?)));
         Ok(TreeNodeRecursion::Jump)
     });
-    walk.ok().and(found.flatten())
+    walk.ok().and(found.flatten()).filter(|_| zones.len() <= 1)
 }
 
 /// The widest grid that begins a bucket wherever either of two does, unless that is a new and fine one.
@@ -48,8 +51,8 @@ fn divisor(a: i64, b: i64) -> i64 {
     if b == 0 { a.abs() } else { divisor(b, a % b) }
 }
 
-/// The grid, if `expr` reads a field or a bucket of the calendar off the time.
-fn of_calendar(time: &Time, expr: &Expr) -> Option<Grid> {
+/// The grid, if `expr` reads a field or a bucket of the calendar off the time. Adds the zones that it goes by to `zones`.
+fn of_calendar(time: &Time, expr: &Expr, zones: &mut BTreeSet<String>) -> Option<Grid> {
     let text = |expr: &Expr| Some(expr.as_literal()?.try_as_str()??.to_owned());
     let (unit, clock, rest) = match called(expr)? {
         ("date", [clock]) => (DAY, clock, &[][..]),
@@ -81,7 +84,9 @@ fn of_calendar(time: &Time, expr: &Expr) -> Option<Grid> {
     let rest = rest.iter().filter(|it| {
         !it.as_literal().is_some_and(|it| *it == ScalarValue::IntervalMonthDayNano(None))
     });
-    let named = zone.into_iter().chain(rest).map(|zone| Zone::named(&text(zone)?).ok());
+    let names: Vec<_> = zone.into_iter().chain(rest).map(text).collect::<Option<_>>()?;
+    zones.extend(names.iter().cloned().chain(names.is_empty().then(|| time.zone.into())));
+    let named = names.iter().map(|name| Zone::named(name).ok());
     let mut width = unit;
     for zone in named.chain([Zone::of_connection(time.zone).ok()]) {
         for offset in SAMPLES.map(|at| zone.map(|zone| zone.offset_at(at))) {

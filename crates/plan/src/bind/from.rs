@@ -338,7 +338,7 @@ impl Binder<'_> {
                 names.filter(|name| right_columns.iter().any(|it| it.name == *name)).collect()
             }
         };
-        let (mut merged, mut conditions) = (Vec::new(), Vec::new());
+        let (mut merged, mut conditions, mut time) = (Vec::new(), Vec::new(), None);
         for name in &shared {
             let side = |columns| -> Result<Expr> {
                 let missing = format!("column \"{name}\" of USING is not in both tables");
@@ -349,6 +349,12 @@ impl Binder<'_> {
             };
             let sides = [side(left_columns)?, side(right_columns)?];
             sides.iter().for_each(|it| self.note_use(it));
+            if is_as_of
+                && let Type::Timestamptz | Type::Timestamp | Type::Date =
+                    self.common_sql_type(&[&sides[0]])?
+            {
+                time = Some(name);
+            }
             let (value, condition) = match is_as_of && Some(name) == shared.last() {
                 true => {
                     let [a, b] = sides.clone().map(|side| self.embed(side));
@@ -359,6 +365,11 @@ impl Binder<'_> {
             };
             merged.push(Named { name: name.clone(), expr: value });
             conditions.push(condition);
+        }
+        if let Some((time, last)) = time.zip(shared.last()).filter(|(time, last)| time != last) {
+            let what =
+                format!("an ASOF JOIN whose last shared column is \"{last}\", and not its time,");
+            return Err(refusal(&what, &format!("Name \"{time}\" last in USING, or write ON.")));
         }
         scope.columns.retain(|column| !shared.contains(&column.name));
         scope.columns.splice(..0, merged);

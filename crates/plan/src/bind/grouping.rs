@@ -80,9 +80,14 @@ impl Binder<'_> {
                     level.aggregates.iter().chain(&level.windows).any(|it| it.0 == *column)
                         || level.gaps.computes(column)
                 };
+                // As a key, a label beside a total would take away the row that no input gives.
+                let is_label = |expr: &Expr| {
+                    !level.aggregates.is_empty() && !expr.any_column_refs() && !expr.is_volatile()
+                };
                 let outputs = level.outputs.iter().map(|output| output.expr.clone());
                 Ok(Some(vec![
                     outputs
+                        .filter(|expr| !is_label(expr))
                         .filter(|expr| !expr.column_refs().into_iter().any(is_computed))
                         .collect(),
                 ]))

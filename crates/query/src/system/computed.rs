@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow::array::{
     ArrayRef, BooleanArray, Float64Array, Int64Array, RecordBatch, StringArray,
-    TimestampMicrosecondArray,
+    TimestampMicrosecondArray, new_null_array,
 };
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::catalog::TableProvider;
@@ -45,6 +45,16 @@ impl<Row> Columns<'_, Row> {
     pub fn time(&mut self, name: &str, get: impl Fn(&Row) -> Option<i64>) {
         let micros: TimestampMicrosecondArray = self.rows.iter().map(get).collect();
         self.push(name, Arc::new(micros.with_timezone_utc()));
+    }
+
+    /// Adds the columns of `describe`, with nulls in those that have one of these names.
+    pub fn all_but(&mut self, names: &str, describe: Describe<Row>) {
+        describe(self);
+        for (field, array) in self.fields.iter().zip(&mut self.arrays) {
+            if names.split(' ').any(|it| it == field.name()) {
+                *array = new_null_array(field.data_type(), self.rows.len());
+            }
+        }
     }
 
     fn push(&mut self, name: &str, array: ArrayRef) {

@@ -33,6 +33,9 @@ pub use self::queries::Running;
 pub(crate) use self::queries::cancel_query;
 use crate::monitor::rows_of_all;
 
+/// The columns about what a query has read. They would tell whether a hidden row meets its conditions.
+const WORK: &str = "layouts blocks bytes_read requests replica_cpu_ms slowest_node slowest_node_ms";
+
 pub(crate) struct System {
     pub cluster: Arc<dyn Cluster>,
     pub queries: Arc<Queries>,
@@ -93,6 +96,11 @@ impl SystemTables for System {
         let (cluster, queries) = (self.cluster.clone(), self.queries.clone());
         let ((catalog, tables), only) = (self.catalog(snapshot), self.only_own());
         let of_all = self.unrestricted_only(name);
+        macro_rules! of_queries {
+            ($columns:path) => {
+                if of_all().is_ok() { $columns } else { |it| it.all_but(WORK, $columns) }
+            };
+        }
         Some(match name {
             "nodes" => guarded(replicas::node_columns, of_all, move || {
                 replicas::nodes(cluster.clone(), catalog.clone())
@@ -117,16 +125,16 @@ impl SystemTables for System {
                 async move { find_problems(&*cluster).await }
             }),
             "clocks" => guarded(clocks::columns, of_all, move || clocks::clocks(cluster.clone())),
-            "queries" => computed(queries::columns, move || {
+            "queries" => computed(of_queries!(queries::columns), move || {
                 queries::list(queries.clone(), cluster.clone(), only())
             }),
-            "query_totals" => computed(monitoring::totals_columns, move || {
+            "query_totals" => computed(of_queries!(monitoring::totals_columns), move || {
                 rows_of_all(
                     cluster.clone(),
                     MonitorRequest::Totals(Selection::new(&*cluster, only())),
                 )
             }),
-            "slow_queries" => computed(monitoring::slow_columns, move || {
+            "slow_queries" => computed(of_queries!(monitoring::slow_columns), move || {
                 rows_of_all(
                     cluster.clone(),
                     MonitorRequest::Slow(Selection::new(&*cluster, only())),

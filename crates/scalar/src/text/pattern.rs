@@ -316,6 +316,9 @@ impl Translation<'_> {
                 '[' => self.bracket()?,
                 '(' if self.rest.next_if_eq(&'?').is_some() => match self.rest.next() {
                     Some(':') => self.out += "(?:",
+                    Some('#') => {
+                        return Err(unsupported("comments").with_hint("Leave (?#...) out."));
+                    }
                     Some('=' | '!' | '<') => return Err(unsupported("look-ahead or look-behind")),
                     _ => return Err(invalid("quantifier operand invalid")),
                 },
