@@ -9,7 +9,7 @@ import adbc_driver_manager
 import psycopg
 import pytest
 
-from harness import trefoil
+from harness import trefoil, wait_until
 from harness.clients import Refused
 from test_users import new_user, refused
 
@@ -120,6 +120,22 @@ def test_the_work_of_a_query_does_not_tell_whether_a_hidden_row_has_a_tag(secure
         assert bool(user.node.value(work)) == (guess == "hidden")
         told.append(user.run("postgres", work))
     assert told[0] == told[1]
+
+
+@pytest.mark.parametrize("explain", ["EXPLAIN", "EXPLAIN ANALYZE"])
+def test_nor_does_its_plan(secure, user, explain):
+    name = user.name
+    secure.sql(f"""CREATE TABLE {name} (time timestamptz, firm text, site text, PRIMARY KEY (time, firm, site));
+        INSERT INTO {name} VALUES ('2026-03-01', 'acme', 'own'), ('2026-03-01', 'other', 'hidden'), ('2026-03-05', 'acme', 'own');
+        GRANT SELECT ON {name} TO {name}; CREATE POLICY p ON {name} USING (firm = 'acme');
+        ALTER TABLE {name} ENABLE ROW LEVEL SECURITY""")
+    query = f"{explain} SELECT count(*) FROM {name} WHERE site = '{{}}'"
+    wait_until(lambda: "partitions: 0 of" in str(user.node.sql(query.format("absent"))), "the node knows the tags")
+    plans = [
+        [line.replace(guess, "") for line, in user.run("postgres", query.format(guess)) if not line.startswith("time:")]
+        for guess in ["hidden", "absent"]
+    ]
+    assert plans[0] == plans[1]
 
 
 def now(cluster):

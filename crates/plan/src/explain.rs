@@ -11,6 +11,7 @@ use chrono::DateTime;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::display::DisplayableExecutionPlan;
 use datafusion_distributed::{DistributedExec, display_plan_ascii};
+use trefoil_cluster::Clearance;
 use trefoil_model::{Filter, Result, Table, Tag, TagRange, TagSet};
 use trefoil_router::Quote;
 use trefoil_scan::route::Route;
@@ -29,32 +30,46 @@ pub(crate) fn schema() -> SchemaRef {
     Arc::new(Schema::new(vec![Field::new("QUERY PLAN", DataType::Utf8, false)]))
 }
 
-/// The answer to `EXPLAIN`, a row for each line.
+/// The answer to `EXPLAIN`, a row for each line. If policies hide rows of a table, it has no estimates and no plan,
+/// since those depend on such rows too.
 pub fn explain(
     routes: &[Arc<Route>],
     plan: &dyn ExecutionPlan,
     analysis: Option<Analysis>,
+    clearance: &Clearance,
 ) -> Result<RecordBatch> {
+    let sees_all = routes.iter().all(|route| clearance.scope(route.entry.id).is_none());
     let mut lines = Vec::new();
     for route in routes {
-        describe_scan(route, analysis.is_some(), &mut lines);
+        lines.push(format!("scan of {}", route.entry.table.name));
+        lines.push(format!("  filter: {}", describe_filter(&route.entry.table, &route.filter)));
+        if sees_all {
+            describe_scan(route, analysis.is_some(), &mut lines);
+        }
     }
-    let (place, text) = match (plan.is::<DistributedExec>(), &analysis) {
-        (true, _) => ("in stages across nodes", display_plan_ascii(plan, false)),
-        (false, None) => {
-            ("on this node", DisplayableExecutionPlan::new(plan).indent(false).to_string())
-        }
-        (false, Some(_)) => {
-            ("on this node", DisplayableExecutionPlan::with_metrics(plan).indent(false).to_string())
-        }
-    };
-    lines.push(format!("plan, {place} (lines marked | run on the replicas)"));
-    lines.extend(align_fragments(&text));
+    match sees_all {
+        true => describe_plan(plan, analysis.is_some(), &mut lines),
+        false => lines.push("plan: shown only to users who may read all rows of its tables".into()),
+    }
     if let Some(Analysis { rows, time }) = analysis {
         lines.push(format!("rows: {rows}"));
         lines.push(format!("time: {:.3} ms", time.as_secs_f64() * 1000.0));
     }
     RecordBatch::try_new(schema(), vec![Arc::new(StringArray::from(lines))]).map_err(from_arrow)
+}
+
+fn describe_plan(plan: &dyn ExecutionPlan, analyzed: bool, lines: &mut Vec<String>) {
+    let (place, text) = match (plan.is::<DistributedExec>(), analyzed) {
+        (true, _) => ("in stages across nodes", display_plan_ascii(plan, false)),
+        (false, false) => {
+            ("on this node", DisplayableExecutionPlan::new(plan).indent(false).to_string())
+        }
+        (false, true) => {
+            ("on this node", DisplayableExecutionPlan::with_metrics(plan).indent(false).to_string())
+        }
+    };
+    lines.push(format!("plan, {place} (lines marked | run on the replicas)"));
+    lines.extend(align_fragments(&text));
 }
 
 /// A leaf cannot know how far it is indented, so its fragment is put under it here. In a stage,
@@ -79,8 +94,6 @@ fn align_fragments(plan: &str) -> Vec<String> {
 
 fn describe_scan(route: &Route, analyzed: bool, lines: &mut Vec<String>) {
     let (table, partitions) = (&route.entry.table, route.targets.len());
-    lines.push(format!("scan of {}", table.name));
-    lines.push(format!("  filter: {}", describe_filter(table, &route.filter)));
     lines.push(format!("  partitions: {partitions} of {}", route.all_partitions));
     let mut prices = Vec::new();
     for (layout, quotes) in table.layouts.iter().zip(&route.quotes) {

@@ -268,9 +268,11 @@ impl<'a> Planner<'a> {
         };
         for &schema in &schemas {
             if let Some(own) = Namespace::named(schema).filter(|&it| it != Namespace::Public) {
+                if own == Namespace::PgCatalog {
+                    self.check_hides_none(name.table(), &schemas)?;
+                }
                 match self.computed(own, name.table())? {
                     Some(table) => {
-                        self.check_hides_none(name.table(), &schemas)?;
                         if (own, name.schema()) == (Namespace::System, None)
                             && ["pg_catalog", "information_schema"]
                                 .iter()

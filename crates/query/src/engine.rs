@@ -378,6 +378,7 @@ impl Engine {
             pools: self.pools.clone(),
             states,
             distribute: settings.distribute,
+            clearance: settings.clearance.clone(),
             snapshot: Some(snapshot),
             wanted: Wanted::Rows,
             push_aggregates: true,

@@ -21,7 +21,7 @@ use datafusion::physical_plan::aggregates::AggregateExec;
 use futures::future::{OptionFuture, try_join_all};
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use trefoil_cluster::{Answer, Distribute, Snapshot};
+use trefoil_cluster::{Answer, Clearance, Distribute, Snapshot};
 use trefoil_dialect::bounded;
 use trefoil_dialect::fill::Filler;
 use trefoil_model::{Error, ErrorKind, PartitionId, Result, Stamp};
@@ -65,6 +65,7 @@ pub(crate) struct Execution {
     pub distribute: Distribute,
     pub snapshot: Option<Snapshot>,
     pub wanted: Wanted,
+    pub clearance: Clearance,
     /// Whether the store is offered the aggregates that it can work out. It may decline.
     pub push_aggregates: bool,
     pub rewrites: Rewrites,
@@ -444,7 +445,8 @@ impl Cursor {
         self.is_explained = true;
         let routes = [&self.earlier_routes[..], &self.attempt.routes].concat();
         self.execution.host.refresh(&routes).await?;
-        explain::explain(&routes, &*self.attempt.plan, analysis).map(Some)
+        let clearance = &self.execution.clearance;
+        explain::explain(&routes, &*self.attempt.plan, analysis, clearance).map(Some)
     }
 
     /// The value of a scalar subquery.
