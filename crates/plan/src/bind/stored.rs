@@ -67,7 +67,7 @@ impl Binder<'_> {
         }
         let rows = self.declared(name, entry, shown)?;
         match self.raw_time.take() {
-            Some(time) => self.only_at(rows, &time.into()),
+            Some(time) => self.only_at(rows, &time),
             None => Ok(rows),
         }
     }

@@ -274,7 +274,7 @@ impl Filler {
         // A tag is never null, and has at most 4 KiB.
         let hidden = keys.iter().filter(|it| it.tag.is_none()).map(|key| {
             let text = format!("CAST({} AS text)", column_name(table, key.column));
-            let hash = format!(r"encode(sha256(decode(replace({text}, '\', '\\'), 'escape')), 'hex')");
+            let hash = format!(r"encode(sha256(replace({text}, '\', '\\')::bytea), 'hex')");
             format!(", CASE WHEN octet_length({text}) >= {MAX_TAG_BYTES} THEN {hash} ELSE coalesce('=' || {text}, '') END")
         });
         let mut sql = format!("SELECT *{} FROM {}", String::from_iter(hidden), sql_name(table));
