@@ -78,9 +78,15 @@ def test_a_line_with_a_name_that_is_cut_changes_no_other_lines_value(node):
     for line in f"{STEM} {STEM}b=2 60", f"{STEM}b {STEM}=2 60":
         status, error = send(node, line)
         assert status == 400 and "63 bytes" in error["message"]
-    assert send(node, f"{STEM} {STEM}b=3 61")[0] == send(node, f"{STEM} {STEM}b=3 61")[0] == 204
-    assert send(node, f"{STEM} {STEM}a=4 62", f"{STEM} {STEM}b=5 62")[0] == 422
-    assert node.sql(f"SELECT {STEM} FROM {STEM} ORDER BY time") == [(1,), (3,), (4,)]
+    assert send(node, f"{STEM} {STEM}b=3 61")[0] == send(node, f"{STEM}b {STEM}=3 61")[0] == 400
+    assert node.sql(f"SELECT {STEM} FROM {STEM}") == [(1,)]
+
+
+def test_a_column_takes_only_the_first_of_the_names_that_are_cut_to_its_own(node):
+    node.sql(f"CREATE TABLE cut (time timestamptz PRIMARY KEY, {STEM}a float8)")
+    assert send(node, f"cut {STEM}a=1 60", f"cut {STEM}b=2 61")[0] == 422
+    assert [send(node, f"cut {STEM}{it}")[0] for it in ("=3 60", "b=4 62", "a=5 63")] == [400, 400, 204]
+    assert node.sql(f"SELECT {STEM} FROM cut ORDER BY time") == [(1,), (5,)]
 
 
 def test_only_an_admins_lines_change_tables_and_the_audit_log_has_that(node):

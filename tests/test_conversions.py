@@ -282,6 +282,13 @@ def test_points_that_only_a_value_column_tells_apart_do_not_replace_one_another(
     assert node.sql("SELECT host, idle FROM cpu") == [("a", 10)]
 
 
+def test_a_line_may_add_a_field_to_one_with_a_tag_for_a_value(node):
+    node.sql("CREATE TABLE hub (time timestamptz PRIMARY KEY, fw text, v float8, w float8)")
+    assert post(node, f"hub,fw=a v=1 {NOON}\nhub w=2 {NOON}") == 204
+    assert post(node, "\n".join(f"{it} {NOON + 1000}" for it in ["hub v=1", "hub,fw=a w=2", "hub w=3"])) == 422
+    assert node.sql("SELECT fw, v, w FROM hub") == [("a", 1, 2)] * 2
+
+
 def test_a_line_whose_time_is_refused_gives_no_new_field_its_type(node):
     assert post(node, f"pitch angle=true {NOON * 2}\npitch angle=4.5 {NOON}") == 422
     assert node.sql("SELECT angle FROM pitch") == [(4.5,)]
@@ -292,13 +299,6 @@ def test_a_line_changes_a_row_of_an_ordinary_table(node):
     node.sql("INSERT INTO assets VALUES ('T1', NULL, 2000, 'north')")
     assert post(node, f"assets,turbine=T1 kw=3000i {NOON + 1}") == 204
     assert node.sql("SELECT time = '2026-01-01 12:00Z', kw, site FROM assets") == [(True, 3000, "north")]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a row keeps no bucket")
-def test_a_point_of_one_bucket_replaces_none_of_another(node):
-    post(node, f"bucketed v=1 {NOON}", "?bucket=north")
-    post(node, f"bucketed v=2 {NOON}", "?bucket=south")
-    assert (1,) in node.sql("SELECT v FROM bucketed")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is just what a correction sends")

@@ -2,17 +2,7 @@
 
 from psycopg import errors
 
-from test_collectors import send
 from test_known_issues_disks import StillBroken, known_issue
-
-
-@known_issue("a column does not remember the name that was cut to its own")
-def test_a_field_of_63_bytes_replaces_no_value_of_a_longer_one(shared_cluster):
-    node, name = shared_cluster.node(1), "x" * 63
-    assert send(node, f"cut {name}=1 60")[0] == 204
-    statuses = [send(node, f"cut {field} 61")[0] for field in (f"{name}b=2", f"{name}=3")]
-    if statuses == [204, 204] and not any(2 in row for row in node.sql("TABLE cut")):
-        raise StillBroken("the longer field's value is gone")
 
 
 @known_issue("a transaction reserves its columns at once, and may have written to them")
@@ -38,15 +28,6 @@ def test_a_transactions_refresh_commits_although_another_has_ended_first(shared_
             connection.execute("COMMIT")
         except errors.SerializationFailure as error:
             raise StillBroken(error) from error
-
-
-@known_issue("lines are compared by their keys, and not by their fields")
-def test_a_line_may_add_a_field_to_one_with_a_tag_for_a_value(shared_cluster):
-    node = shared_cluster.node(1)
-    node.sql("CREATE TABLE added (time timestamptz, h text, fw text, v float8, w float8, PRIMARY KEY (time, h))")
-    if send(node, "added,h=3,fw=a v=1 60\nadded,h=3 w=2 60")[0] == 422:
-        raise StillBroken("the second line is refused")
-    assert node.sql("SELECT fw, v, w FROM added") == [("a", 1, 2)]
 
 
 @known_issue("a copy is told by the words of its query")

@@ -50,6 +50,9 @@ pub struct TableBackup {
     /// Lets a materialized view be locked once one of these gets row security.
     #[serde(default)]
     pub former_sources: Vec<FormerSource>,
+    /// Keeps one bucket's points from replacing those of another.
+    #[serde(default)]
+    pub feeds: Arc<trefoil_catalog::Feeds>,
 }
 
 /// One window of a table.

@@ -139,6 +139,7 @@ impl World {
             windows,
             original: None,
             former_sources: Vec::new(),
+            feeds: Default::default(),
         }];
         let name = repository.commit(&start, &record(stamp, tables), "0Z", cluster).await?;
         self.confirmed.lock().unwrap().insert(name, stamp);

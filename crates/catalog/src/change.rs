@@ -128,6 +128,8 @@ pub enum Change {
     GiveUpFillings(Vec<PartitionId>),
     /// Notes what a table's expired windows at these times have missed. Since format 17.
     NoteMissed(TableId, crate::Missed, trefoil_model::TimeSet),
+    /// Notes what is about to feed a table. Since format 17.
+    Feed(TableId, Arc<crate::Feeds>),
 }
 
 /// A node that asks to be in the cluster.
@@ -227,6 +229,7 @@ impl Catalog {
             }
             Change::GiveUpFillings(partitions) => self.give_up_fillings(partitions),
             Change::NoteMissed(table, missed, times) => self.note_missed(*table, *missed, times),
+            Change::Feed(table, feeds) => self.note_feeds(stamp, *table, feeds),
             Change::Recover => self.note_recovery(stamp),
             Change::Restore(request, step) => {
                 self.if_it_fits(|catalog| catalog.restore(stamp, *request, step))?;

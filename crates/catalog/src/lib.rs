@@ -15,6 +15,7 @@ mod epoch;
 #[cfg(test)]
 mod example;
 mod expectation;
+mod feeds;
 mod fillings;
 mod fork;
 mod former;
@@ -52,6 +53,7 @@ pub use cluster_id::ClusterId;
 pub use coverage::Coverage;
 pub use epoch::{Basis, Epoch};
 pub use expectation::Expected;
+pub use feeds::{Feed, Feeds};
 pub use fillings::{Filling, LastWrites};
 pub use former::FormerDeclaration;
 pub use lineage::{FormerSource, Lineage};

@@ -13,7 +13,7 @@ use trefoil_model::{Stamp, TableId, View};
 use crate::aggregates::Restored;
 use crate::fillings::Fillings;
 use crate::reunion::{by_name, presumed_ties};
-use crate::{Catalog, Missed, Redefinition, TableEntry};
+use crate::{Catalog, Feeds, Missed, Redefinition, TableEntry};
 
 /// The default is that of any other table.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +31,8 @@ pub struct Lineage {
     pub(crate) fillings: Fillings,
     /// When format 17 began, in any table that is older.
     pub upgraded: Option<Stamp>,
+    /// What has sent it line protocol.
+    pub feeds: Arc<Feeds>,
     /// What its expired windows have missed, by their starts and when they expired. Since format 17.
     pub(crate) missed: BTreeSet<(i64, Stamp, Missed)>,
 }
@@ -52,6 +54,7 @@ enum Stored {
     Filled(Fillings, Box<Stored>),
     Upgraded(Stamp, Box<Stored>),
     Missed(BTreeSet<(i64, Stamp, Missed)>, Box<Stored>),
+    Fed(Arc<Feeds>, Box<Stored>),
 }
 
 impl From<Stored> for Lineage {
@@ -64,6 +67,7 @@ impl From<Stored> for Lineage {
             }
             Stored::Upgraded(at, rest) => Self { upgraded: Some(at), ..Self::from(*rest) },
             Stored::Missed(missed, rest) => Self { missed, ..Self::from(*rest) },
+            Stored::Fed(feeds, rest) => Self { feeds, ..Self::from(*rest) },
             Stored::Filled(fillings, rest) => Self { fillings, ..Self::from(*rest) },
         }
     }
@@ -71,7 +75,7 @@ impl From<Stored> for Lineage {
 
 impl From<Lineage> for Stored {
     fn from(
-        Lineage { copy_of, origins, ties, restored, fillings, upgraded, missed }: Lineage,
+        Lineage { copy_of, origins, ties, restored, fillings, feeds, upgraded, missed }: Lineage,
     ) -> Self {
         let rest = match origins.is_empty() && ties.is_empty() && restored.is_none() {
             true => copy_of.map_or(Self::First, Self::CopyOf),
@@ -79,6 +83,7 @@ impl From<Lineage> for Stored {
         };
         let rest = upgraded.into_iter().fold(rest, |rest, at| Self::Upgraded(at, rest.into()));
         let rest = if missed.is_empty() { rest } else { Self::Missed(missed, rest.into()) };
+        let rest = if *feeds == Feeds::default() { rest } else { Self::Fed(feeds, rest.into()) };
         if fillings == Fillings::default() { rest } else { Self::Filled(fillings, rest.into()) }
     }
 }

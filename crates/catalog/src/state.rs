@@ -215,6 +215,7 @@ impl Catalog {
             entry.windows.clear();
             entry.trash.windows.clear();
             entry.lineage.fillings = Default::default();
+            entry.lineage.feeds = Default::default();
         }
         outline
     }

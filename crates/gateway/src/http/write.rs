@@ -1,6 +1,7 @@
 //! `POST /api/v2/write`, which takes InfluxDB's line protocol as InfluxDB 2 does, and InfluxDB 1's `/write`.
 //!
-//! The organisation, bucket or database that clients must name are ignored, since there is one database.
+//! The organisation, bucket or database that clients must name choose no table, since there is one database. They
+//! only keep the points of one from replacing those of another.
 
 use std::sync::Arc;
 
@@ -25,6 +26,10 @@ pub(super) struct OptionsOf1 {
     precision: String,
     #[serde(rename = "trefoil.cluster")]
     cluster: Option<String>,
+    #[serde(default)]
+    db: String,
+    #[serde(default)]
+    rp: String,
     u: Option<String>,
     #[serde(default)]
     p: String,
@@ -36,6 +41,11 @@ pub(super) struct Options {
     precision: Precision,
     #[serde(rename = "trefoil.cluster")]
     cluster: Option<String>,
+    org: Option<String>,
+    #[serde(rename = "orgID")]
+    org_id: Option<String>,
+    #[serde(default)]
+    bucket: String,
 }
 
 pub(super) async fn write(
@@ -57,7 +67,7 @@ pub(super) async fn write_as_1(
     request: Request,
 ) -> Result<Response, Failure> {
     let invalid = || ErrorKind::InvalidParameter.error("the precision must be n, u, ms, s, m or h");
-    let Query(OptionsOf1 { precision, cluster, .. }) = options.map_err(|_| invalid())?;
+    let Query(OptionsOf1 { precision, cluster, db, rp, .. }) = options.map_err(|_| invalid())?;
     let precision = match &*precision {
         "" | "n" | "ns" => Precision::Nanoseconds,
         "u" | "us" => Precision::Microseconds,
@@ -67,7 +77,10 @@ pub(super) async fn write_as_1(
         "h" => Precision::Hours,
         _ => return Err(invalid().into()),
     };
-    let refused = save(shared, client, Options { precision, cluster }, request).await?;
+    // As InfluxDB names such a bucket.
+    let bucket = if rp.is_empty() { db } else { format!("{db}/{rp}") };
+    let options = Options { precision, cluster, org: None, org_id: None, bucket };
+    let refused = save(shared, client, options, request).await?;
     Ok(answer(refused.map(|(_, mut body)| {
         body["error"] =
             format!("partial write: {}", body["message"].as_str().unwrap_or_default()).into();
@@ -92,7 +105,7 @@ fn answer(refused: Option<(StatusCode, Value)>) -> Response {
 async fn save(
     shared: Shared,
     client: Arc<Client>,
-    Options { precision, cluster }: Options,
+    Options { precision, cluster, org, org_id, bucket }: Options,
     request: Request,
 ) -> Result<Option<(StatusCode, Value)>, Failure> {
     let ((head, body), mut memory) = (request.into_parts(), shared.messages.reservation());
@@ -104,7 +117,10 @@ async fn save(
         session.configure("trefoil.cluster", &cluster).await?;
     }
     let time_out = session.time_out();
-    let outcome = supervise(session.write_points(&text, precision), time_out).await;
+    // InfluxDB 2's clients give a dash where a server has no organisations.
+    let org = org.or(org_id).filter(|it| it != "-" && !bucket.is_empty()).unwrap_or_default();
+    let bucket = [&*org, bucket.trim_end_matches("/autogen").trim_end_matches('/')];
+    let outcome = supervise(session.write_points(&text, precision, &bucket), time_out).await;
     let refusals = outcome.map_err(|error| with_advice(session.fail(error)))?;
     let Some(error) = refusals.error() else { return Ok(None) };
 

@@ -125,6 +125,12 @@ impl Job<'_> {
                 if !traces.is_empty() {
                     self.change(Change::Redefine(traces)).await?;
                 }
+                let tables = Vec::from_iter(snapshot.catalog.tables_of_restore(id).map(|it| it.id));
+                for (table, it) in tables.into_iter().zip(&backup.tables) {
+                    if it.feeds != Default::default() {
+                        self.change(Change::Feed(table, it.feeds.clone())).await?;
+                    }
+                }
             }
             let (users, decoys) = (backup.users.clone(), backup.decoys);
             let by = (!users.is_empty()).then_some(by);

@@ -192,6 +192,7 @@ impl Job<'_> {
                 table: entry.table.clone(),
                 windows: windows.collect(),
                 original: catalog.original_of(entry),
+                feeds: entry.lineage.feeds.clone(),
                 former_sources: catalog.former_sources(entry, *stamp),
             }
         };

@@ -77,7 +77,8 @@ impl Writer {
         let _room = rows.room.take();
         let (author, columns) =
             (rows.sender.as_ref().map(|it| it.author), std::mem::take(&mut rows.columns));
-        let premise = Premise { author, seen: stamp, columns, deadline: stamp };
+        let premise =
+            Premise { author, seen: stamp, columns, bucket: rows.bucket, deadline: stamp };
         // Only a connection keeps its snapshot fresh.
         let origin = Origin {
             attempt: rows.attempt,

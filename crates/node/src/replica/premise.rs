@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::Catalog;
-use trefoil_model::{Author, ErrorKind, PartitionId, Result, Stamp, TableId, Term};
+use trefoil_model::{Author, ErrorKind, PartitionId, Result, ShardKey, Stamp, TableId, Term};
 
 use super::Replica;
 use super::lead::APPLYING_PATIENCE;
@@ -22,6 +22,8 @@ pub(crate) struct Premise {
     /// The snapshot in which its statement found the table, and the columns that it gives values.
     pub seen: Stamp,
     pub columns: Vec<usize>,
+    /// As its [rows](trefoil_model::Gathered::bucket) have it.
+    pub bucket: Option<(ShardKey, u64)>,
     /// It is not logged at a later stamp, since its client may have given up, and corrected the rows.
     pub deadline: Stamp,
 }
@@ -48,6 +50,9 @@ impl Premise {
         let entry = catalog.tables.get(&table).filter(|_| catalog.changed > self.seen);
         // The cluster's own writes go by ids.
         let Some(entry) = entry.filter(|_| self.author.is_some()) else { return Ok(()) };
+        if self.bucket.is_some_and(|(it, rivals)| entry.lineage.feeds.rivals_of(it) > rivals) {
+            return Err(ErrorKind::Conflict.error("another bucket has begun to feed these series"));
+        }
         if let Some((old, new)) = entry.name_at(self.seen).zip(entry.name_at(stamp))
             && old != new
         {

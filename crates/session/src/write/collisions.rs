@@ -46,6 +46,38 @@ pub(super) fn find(mut traces: Vec<Trace>, mut report: impl FnMut(usize, usize))
     }
 }
 
+/// The same, but only of the points that would change a value which one with another mark has given.
+pub(super) fn find_changes(
+    mut traces: Vec<Trace>,
+    rows: &Rows,
+    mut report: impl FnMut(usize, usize),
+) {
+    traces.sort_unstable_by_key(|it| (it.key, it.number));
+    let value = |column: usize, of: Trace| rows.values[column].slice(of.number as usize, 1);
+    let is_mixed = |all: &&[Trace]| all.iter().any(|it| it.nanoseconds != all[0].nanoseconds);
+    for of_key in traces.chunk_by(|a, b| a.key == b.key).filter(is_mixed) {
+        // For each column, up to two points with different marks that have given its value.
+        let mut givers = vec![[None::<Trace>; 2]; rows.values.len()];
+        for &point in of_key {
+            let is_other = |it: &Trace| it.nanoseconds != point.nanoseconds;
+            let given =
+                (0..givers.len()).filter(|&at| rows.values[at].is_valid(point.number as usize));
+            let others = Vec::from_iter(
+                given.map(|at| (at, givers[at].into_iter().flatten().find(is_other))),
+            );
+            let changed = |&(at, other): &(usize, Option<Trace>)| {
+                other.filter(|it| value(at, *it) != value(at, point))
+            };
+            match others.iter().find_map(changed) {
+                Some(other) => report(point.number as usize, other.number as usize),
+                None => {
+                    others.into_iter().for_each(|(at, other)| givers[at] = [other, Some(point)])
+                }
+            }
+        }
+    }
+}
+
 /// The error for a point that collides with the one at another place.
 pub(super) fn collision_with(other: &str) -> Error {
     ErrorKind::BadData

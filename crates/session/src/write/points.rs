@@ -4,6 +4,9 @@
 //! A collector puts the points of many sources in one request, and drops it if it is refused. So each line is
 //! judged by itself, and the good ones are saved.
 
+mod feed;
+
+use std::collections::BTreeMap;
 use std::fmt::Write;
 use std::hash::BuildHasher;
 
@@ -11,13 +14,14 @@ use foldhash::HashMap;
 use trefoil_cluster::{Snapshot, find_table, recency};
 use trefoil_model::{
     Assignment, Collisions, Error, ErrorKind, MAX_PART_BYTES, NAME_BYTES, OnConflict, Privilege,
-    Result, Rounded, Rows, Table, TableKind,
+    Result, Rounded, Rows, ShardKey, Table, TableKind,
 };
 use trefoil_resources::Budget;
 use trefoil_sql::literal::excerpt;
 use trefoil_sql::off_the_reactor;
 use trefoil_sql::statement::TableName;
 
+use self::feed::{is_long, long_name};
 use super::builder::{Field, RowsBuilder, in_column};
 use super::collisions::{self, collision_with};
 use super::growth::Growth;
@@ -63,8 +67,8 @@ struct Target {
     rows: RowsBuilder,
     /// The column of each tag and field of the line before, which the next most likely repeats.
     columns: Vec<usize>,
-    /// The name by which the request has given each column.
-    names: Vec<Option<String>>,
+    /// The [long names](trefoil_catalog::Feeds::names) of its good lines.
+    names: BTreeMap<ShardKey, ShardKey>,
     /// Which columns the current line has filled.
     filled: Vec<bool>,
     /// One for each of `rows`.
@@ -89,10 +93,17 @@ struct Request<'a> {
 
 impl Session {
     /// Saves the good points of one request, and returns the others. Those without a time get `now()`.
+    /// `bucket` has the parts of their bucket's name, which are empty if they have none.
     ///
     /// An error is about the request as a whole, and good points may then be unsaved.
-    pub async fn write_points(&mut self, text: &[u8], precision: Precision) -> Result<Refusals> {
+    pub async fn write_points(
+        &mut self,
+        text: &[u8],
+        precision: Precision,
+        bucket: &[&str],
+    ) -> Result<Refusals> {
         self.check_writable()?;
+        let bucket = bucket.iter().any(|it| !it.is_empty()).then(|| feed::hash(bucket));
         let (mut growth, mut readings, mut passes) = (Growth::new(self), 0, Vec::new());
         let (targets, mut refusals, mut memory) = loop {
             let read = self.read_points(text, precision, &mut growth).await?;
@@ -115,8 +126,19 @@ impl Session {
             let cut = Vec::from_iter(
                 target.origins.iter().filter(|it| it.has_cut_name).map(|it| it.line as usize),
             );
-            let rows = off_the_reactor(text.len() / 8, || target.take(&mut refusals))?;
+            let (mut rows, lines) = off_the_reactor(text.len() / 8, || target.take(&mut refusals))?;
+            // The rows of an ordinary table are there to be changed.
+            let bucket = bucket.filter(|_| !target.is_ordinary());
             let mut load = target.load;
+            let mut shared = load.feed(&rows, bucket, target.names).await?;
+            if !shared.is_empty() {
+                rows.rounded.numbers.resize(lines.len(), 0);
+                rows.rounded.skips_collisions = true;
+            }
+            for it in &mut shared {
+                rows.rounded.numbers[*it] = lines[*it];
+                *it = lines[*it] as usize;
+            }
             // A null leaves its column as it is, so that column may be dropped meanwhile.
             let unused = load
                 .table
@@ -134,6 +156,9 @@ impl Session {
             refusals.refused += count - first.len();
             for line in first.into_iter().map(|line| line as usize) {
                 let error = || match load.collision() {
+                    it if it.kind == ErrorKind::BadData && shared.binary_search(&line).is_ok() => {
+                        may_replace_another_buckets()
+                    }
                     it if it.kind == ErrorKind::BadData && cut.contains(&line) => {
                         shares_a_name("another field's")
                     }
@@ -318,7 +343,7 @@ impl Target {
             load,
             rows,
             columns: Vec::new(),
-            names: vec![None; all.len()],
+            names: BTreeMap::new(),
             filled,
             origins: Vec::new(),
             loose_tags: HashMap::default(),
@@ -334,8 +359,11 @@ impl Target {
         if point.text_bytes() > self.most_text {
             return Err(too_much_text());
         }
+        let names = self.long_names(point)?;
         let outcome = self.push_fields(point, time, in_key);
-        if outcome.is_err() {
+        if outcome.is_ok() {
+            self.names.extend(names);
+        } else {
             // A builder takes nothing back, so the row is completed and then left out.
             for column in (0..self.filled.len()).filter(|&column| !self.filled[column]) {
                 let any = if self.rows.is_key(column) { Field::Integer(0) } else { Field::Null };
@@ -350,6 +378,21 @@ impl Target {
                 .is_any_cut(point.pairs.iter().map(|it| &*it.0).zip(self.columns.iter().copied()));
         self.origins.push(Origin { line, nanoseconds, loose_tags, has_cut_name, is_refused });
         outcome
+    }
+
+    /// Fails if other lines have had another name that is cut to the same.
+    fn long_names(&self, point: &Point) -> Result<Vec<(ShardKey, ShardKey)>> {
+        let names =
+            point.pairs.iter().map(|it| ("column", &it.0)).chain([("table", &point.measurement)]);
+        let checked = names.filter(|it| is_long(it.1)).map(|(kind, name)| {
+            let (cut, whole) = long_name(kind, name);
+            let noted = &self.load.snapshot.catalog.tables[&self.load.id].lineage.feeds.names;
+            match noted.get(&cut).or(self.names.get(&cut)).is_none_or(|it| *it == whole) {
+                true => Ok((cut, whole)),
+                false => Err(shares_a_name("another line's")),
+            }
+        });
+        checked.collect()
     }
 
     /// Whether the measurement is longer than its table's name, or one of these than its column's.
@@ -377,8 +420,8 @@ impl Target {
         *self.loose_tags.entry(hash).or_insert(next)
     }
 
-    /// Takes the rows of the good lines.
-    fn take(&mut self, refusals: &mut Refusals) -> Result<Rows> {
+    /// Takes the rows of the good lines, and their numbers.
+    fn take(&mut self, refusals: &mut Refusals) -> Result<(Rows, Vec<u32>)> {
         let (mut rows, mut origins) = (self.rows.take(), std::mem::take(&mut self.origins));
         // Such a row may be another reading than the one that has its key, and so must change nothing of that.
         let is_doubtful =
@@ -387,17 +430,24 @@ impl Target {
             let numbers = origins.iter().map(|it| if is_doubtful(it) { it.line } else { 0 });
             rows.rounded = Rounded { numbers: numbers.collect(), skips_collisions: true };
             let trace = collisions::tracer(&rows);
-            let mut refuse = |mark: fn(&Origin) -> i16, error: fn(&str) -> Error| {
-                let traces = good_rows(&origins).map(|row| trace(row, row, mark(&origins[row])));
-                collisions::find(traces.collect(), |row, other| {
+            let traces = |origins: &[Origin], mark: fn(&Origin) -> i16| {
+                Vec::from_iter(good_rows(origins).map(|row| trace(row, row, mark(&origins[row]))))
+            };
+            let mut refuse =
+                |origins: &mut [Origin], row: usize, other: usize, error: fn(&str) -> Error| {
                     origins[row].is_refused = true;
                     let (line, other) = (origins[row].line as usize, origins[other].line);
                     refusals.add(line, || at_line(error(&format!("line {other}")), line));
-                });
-            };
-            refuse(|it| it.nanoseconds, collision_with);
+                };
+            collisions::find(traces(&origins, |it| it.nanoseconds), |row, other| {
+                refuse(&mut origins, row, other, collision_with)
+            });
             if !self.loose_tags.is_empty() {
-                refuse(|it| it.loose_tags, would_replace);
+                collisions::find_changes(
+                    traces(&origins, |it| it.loose_tags),
+                    &rows,
+                    |row, other| refuse(&mut origins, row, other, would_replace),
+                );
             }
         }
         for row in self.load.outside(&rows, &self.load.scopes()?) {
@@ -408,10 +458,10 @@ impl Target {
         }
         self.load.spare_stored_values(&mut rows, |row| origins[row].line);
         rows.rounded.skips_collisions = !rows.rounded.is_empty();
-        Ok(match origins.iter().any(|origin| origin.is_refused) {
-            true => rows.select(good_rows(&origins).map(|row| row as u32).collect()),
-            false => rows,
-        })
+        if origins.iter().any(|origin| origin.is_refused) {
+            rows = rows.select(good_rows(&origins).map(|row| row as u32).collect());
+        }
+        Ok((rows, good_rows(&origins).map(|row| origins[row].line).collect()))
     }
 
     fn push_fields(&mut self, point: &Point, time: i64, in_key: i64) -> Result<()> {
@@ -428,11 +478,6 @@ impl Target {
             }
             if self.filled[*column] {
                 return Err(in_column(ErrorKind::BadData.error("the line gives it twice"), name));
-            }
-            if name.len() + char::MAX.len_utf8() > NAME_BYTES
-                && *self.names[*column].get_or_insert_with(|| name.to_string()) != *name
-            {
-                return Err(shares_a_name("another line's"));
             }
             self.rows.push(*column, value.as_field())?;
             self.filled[*column] = true;
@@ -484,6 +529,15 @@ fn shares_a_name(whose: &str) -> Error {
             "it could replace {whose} value, since only {NAME_BYTES} bytes of a name count"
         ))
         .with_hint("Send shorter names.")
+}
+
+fn may_replace_another_buckets() -> Error {
+    ErrorKind::BadData
+        .error("it would change a value of a stored point, which may be of another bucket")
+        .with_hint(
+            "All buckets share the tables, so give them different measurements or tags. To \
+             correct a point, use SQL, or name no bucket.",
+        )
 }
 
 fn at_line(error: Error, line: usize) -> Error {

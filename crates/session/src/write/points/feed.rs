@@ -1,0 +1,84 @@
+//! Has the catalog note what [feeds](Feeds) a table, before its points are saved.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use trefoil_catalog::{Change, Feed, Feeds};
+use trefoil_model::{ErrorKind, NAME_BYTES, Result, Rows, ShardKey, Tag, cut_name};
+use trefoil_sql::off_the_reactor;
+
+use super::Load;
+
+pub(super) fn hash(words: &[&str]) -> ShardKey {
+    ShardKey::of(&Vec::from_iter(words.iter().map(|&it| Tag::from(it))))
+}
+
+/// Whether a longer name can be cut to the same as this.
+pub(super) fn is_long(name: &str) -> bool {
+    name.len() + char::MAX.len_utf8() > NAME_BYTES
+}
+
+/// The entry in [`Feeds::names`] for a long name of some kind.
+pub(super) fn long_name(kind: &str, name: &str) -> (ShardKey, ShardKey) {
+    (hash(&[kind, cut_name(name)]), hash(&[name]))
+}
+
+impl Load {
+    /// Notes the bucket and the long names of some points. Returns those whose keys another bucket may have.
+    pub(super) async fn feed(
+        &mut self,
+        rows: &Rows,
+        bucket: Option<ShardKey>,
+        names: BTreeMap<ShardKey, ShardKey>,
+    ) -> Result<Vec<usize>> {
+        if rows.is_empty()
+            || bucket.is_none() && names.is_empty()
+            || !self.snapshot.catalog.has_format_17()
+        {
+            return Ok(Vec::new());
+        }
+        let keys = &rows.keys;
+        let (hashes, feed) = off_the_reactor(rows.len(), || {
+            let hashes = Vec::from_iter(
+                keys.tags
+                    .iter()
+                    .map(|tag| Vec::from_iter(tag.dictionary.iter().map(|it| ShardKey::of([it])))),
+            );
+            // A dictionary also has the values of refused lines.
+            let used = |(tag, all): (usize, &Vec<ShardKey>)| {
+                let mut is_used = vec![false; all.len()];
+                keys.rows().for_each(|row| is_used[keys.code(tag, row) as usize] = true);
+                BTreeSet::from_iter(all.iter().zip(is_used).filter(|it| it.1).map(|it| *it.0))
+            };
+            let feed = bucket.map(|it| Feed::new(it, hashes.iter().enumerate().map(used)));
+            (hashes, feed)
+        });
+        let new = Arc::new(Feeds { buckets: feed.into_iter().collect(), names });
+        let noted = self.noted(&new, keys.times.iter().fold(i64::MIN, |a, &b| a.max(b))).await?;
+        let others = Vec::from_iter(new.buckets.iter().flat_map(|it| noted.beside(it)));
+        let is_shared = |&(burst, row): &(usize, usize)| {
+            let tag = |at: usize| hashes[at][keys.code(at, (burst, row)) as usize];
+            others.iter().any(|it| it.may_have(keys.times[burst], tag))
+        };
+        let shared: Vec<usize> = off_the_reactor(rows.len() * others.len(), || {
+            keys.rows().filter(is_shared).map(|it| it.1).collect()
+        });
+        let bucket = bucket.filter(|_| shared.len() < rows.len());
+        self.held.bucket = bucket.map(|it| (it, noted.rivals_of(it)));
+        Ok(shared)
+    }
+
+    /// The table's feeds, once they cover `new` as far as this time.
+    async fn noted(&mut self, new: &Arc<Feeds>, last_time: i64) -> Result<Arc<Feeds>> {
+        let (cluster, id) = (&self.cluster, self.id);
+        let covering = || {
+            let feeds = cluster.catalog().tables.get(&id)?.lineage.feeds.clone();
+            feeds.cover(new, last_time).then_some(feeds)
+        };
+        if let Some(feeds) = covering() {
+            return Ok(feeds);
+        }
+        cluster.change(Change::Feed(id, new.clone())).await?;
+        covering().ok_or_else(|| ErrorKind::Conflict.error("another request has changed the table"))
+    }
+}

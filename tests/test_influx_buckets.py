@@ -1,0 +1,64 @@
+"""InfluxDB's buckets share the tables, but a point of one replaces none of another."""
+
+import itertools
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness import wait_until
+from test_backup import backup, restore
+from test_collectors import send
+
+BUCKET = "/api/v2/write?precision=s&bucket="
+_names = (f"fed_{n}" for n in itertools.count())
+
+
+def status(node, bucket, *lines, way=BUCKET):
+    return send(node, *lines, path=way + bucket)[0]
+
+
+@pytest.mark.parametrize("way", [BUCKET, f"{BUCKET}b&org=", "/write?precision=s&db=", "/write?precision=s&db=d&rp="])
+def test_a_point_of_one_bucket_replaces_none_of_another(shared_cluster, way):
+    table, nodes = next(_names), itertools.cycle(shared_cluster.nodes)
+    for time, (first, second) in enumerate(["ns", "ns", "sn", "se", "ne"]):
+        points = (first, 1), (second, 2), (first, 1)
+        assert [status(next(nodes), it, f"{table} v={v} {time}", way=way) for it, v in points] == [204, 400, 204]
+    assert shared_cluster.sql(f"SELECT v FROM {table}") == [(1,)] * 5
+
+
+def test_buckets_correct_the_series_that_they_do_not_share(shared_cluster):
+    node, table = shared_cluster.node(1), next(_names)
+    for v, site in itertools.product([1, 2], ["north", "south"]):
+        assert status(node, site, *(f"{table},site={site},turbine={n} v={v} 60" for n in range(50))) == 204
+    lines = [f"{table},site={site},turbine=0 v=3 60" for site in ("north", "south")]
+    code, error = send(node, *lines, path=BUCKET + "north")
+    assert (code, [it["line"] for it in error["lines"]]) == (422, [2]) and "another bucket" in error["message"]
+    assert node.sql(f"SELECT site, v FROM {table} WHERE v <> 2") == [("north", 3)]
+
+
+def test_of_buckets_that_begin_at_once_only_one_has_a_point_confirmed(shared_cluster):
+    def collect(table, v):
+        def answer():
+            code = status(shared_cluster.node(v), f"b{v}", f"{table} v={v} 60")
+            return code < 500 and code
+
+        return wait_until(answer, "it need not send the point again")
+
+    with ThreadPoolExecutor(3) as pool:
+        for table in itertools.islice(_names, 10):
+            codes = pool.map(collect, [table] * 3, [1, 2, 3])
+            assert [(v,) for v, it in enumerate(codes, 1) if it == 204] == shared_cluster.sql(f"SELECT v FROM {table}")
+
+
+def test_a_table_knows_its_buckets_after_a_restart_and_from_a_backup(up, tmp_path):
+    node = (cluster := up(1)).node(1)
+    assert status(node, "north", "kept v=1 60") == 204
+    backup(cluster, tmp_path / "place")
+    restore(cluster, tmp_path / "place", "--table=kept", "--as=copied")
+    node.kill()
+    node.start()
+    for table in "kept", "copied":
+        wait_until(lambda table=table: node.sql(f"TABLE {table}"), "it serves the table")
+        points = enumerate(["south", "north", ""], 2)
+        assert [status(node, bucket, f"{table} v={v} 60") for v, bucket in points] == [400, 400, 204]
+        assert node.sql(f"SELECT v FROM {table}") == [(4,)]
