@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
@@ -33,6 +34,9 @@ const UNTIL_HEALED: u64 = 3_600_000;
 
 /// The room for replicas on each disk, while they are nearly full.
 static CAPACITIES: Mutex<BTreeMap<NodeId, u64>> = Mutex::new(BTreeMap::new());
+/// Until that is fixed, each disk may be nearly full whatever it holds.
+static ARE_FILLING: AtomicBool = AtomicBool::new(false);
+const NEARLY_FULL: u64 = 72;
 
 #[derive(Clone, Copy, Debug)]
 enum Outage {
@@ -65,6 +69,8 @@ pub(crate) fn pretend_sizes(mut disk: DiskReport) -> DiskReport {
         disk.replicas.values_mut().for_each(|bytes| *bytes = REPLICA_BYTES);
         disk.stored = disk.replicas.values().sum();
         let capacity = CAPACITIES.lock().get(&machine.id).copied();
+        let capacity = capacity
+            .or_else(|| ARE_FILLING.load(Relaxed).then_some(disk.stored * 100 / NEARLY_FULL));
         disk.free = capacity.unwrap_or(disk.size).saturating_sub(disk.stored);
     }
     disk
@@ -73,7 +79,7 @@ pub(crate) fn pretend_sizes(mut disk: DiskReport) -> DiskReport {
 /// Shrinks every disk until its replicas take 72% of it.
 fn nearly_fill_disks(catalog: &Catalog) {
     for &node in catalog.nodes.keys() {
-        resize_disk(node, held_by(node, catalog), 72);
+        resize_disk(node, held_by(node, catalog), NEARLY_FULL);
     }
 }
 
@@ -146,16 +152,18 @@ impl World {
             let catalog = || self.machines[0].node().expect("it runs").cluster.catalog();
             let is_still = async || (!catalog().partitions().any(is_moving)).then_some(());
             let holders = || Vec::from_iter(catalog().partitions().flat_map(|it| it.nodes()));
-            // Moves that were planned for the larger disks may yet begin, and leave one half empty.
+            // Moves that were planned for the larger disks may yet begin, and leave one half empty or overfull.
+            ARE_FILLING.store(true, Relaxed);
             let (mut filled_for, mut rounds) = (None, 0..5);
             while filled_for != Some(holders()) || is_still().await.is_none() {
                 rounds.next().expect("replicas stop moving");
                 self.until("the moves to end", is_still).await;
-                nearly_fill_disks(&catalog());
                 filled_for = Some(holders());
                 // The catalog's leader must have heard of it.
                 sleep(ms(5000)).await;
             }
+            nearly_fill_disks(&catalog());
+            ARE_FILLING.store(false, Relaxed);
             self.until("any zone to be dispensable", || self.can_lose_a_zone()).await;
         }
         let moving_zone = if come_during_moves() { self.begin_a_move(zone).await } else { None };
