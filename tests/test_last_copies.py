@@ -1,5 +1,6 @@
 """No recovery, drain or returning machine leaves a saved row with too few copies, or deletes the last."""
 
+import contextlib
 import errno
 import shutil
 import signal
@@ -11,9 +12,10 @@ import pytest
 from harness import eventually, listing, readings, trefoil, wait_until
 from harness.cluster import Node
 from harness.readings import grid
-from test_old_disks import back_up, write_in_turn
+from test_old_disks import back_up, wipe, write_in_turn
 from test_recovery import day, until_whole, write
 from test_recovery_losses import damage_manifest, problems, start_with_one_partition
+from test_set_aside import write_until_the_logs_have_dropped_it
 
 
 def recover(through, lost):
@@ -214,3 +216,58 @@ def test_a_damaged_replica_with_the_last_copy_of_lost_writes_keeps_its_files(up)
     wait_until(lambda: "has forked" in holder.log() or "copied partition" in holder.log(), "it has met its peers")
     holder.kill()
     assert largest in [it.read_bytes() for it in holder.data.glob("*/*/*.segment")]
+
+
+def test_a_disk_with_lost_writes_is_kept_although_its_group_has_forgotten_it(up):
+    cluster = up(buffer="16KiB", log_tail="1KiB")
+    holder = lose_writes_that_a_stopped_node_holds(lambda buffer: cluster, is_flushed=True)
+    real = holder.data.rename(holder.dir / "real")
+    holder.start()
+    # A group keeps hashes for the last four members that it has removed.
+    for node in [cluster.node(1), cluster.node(3)] * 2:
+        until_whole(cluster)
+        node.kill()
+        wipe(node)()
+        node.start()
+    until_whole(cluster)
+    while min(it.first_index for it in cluster.replicas()) < 64:
+        write_until_the_logs_have_dropped_it(cluster, 1000)
+    holder.kill()
+    wipe(holder)()
+    real.rename(holder.data)
+    damage_log(holder)
+    holder.start()
+    until_serving(holder)
+    wait_until(lambda: listing(holder.data, "former-*/kept") or not listing(holder.data, "former-*"), "it has decided")
+    assert listing(holder.data, "former-*/replicas/*/*.segment")
+
+
+def test_an_old_copy_of_a_disk_is_deleted_although_its_group_has_dropped_those_entries(up):
+    cluster = up(log_tail="1KiB")
+    late = cluster.node(3)
+    cluster.sql(readings.create(shards=1))
+    write_until_the_logs_have_dropped_it(cluster, 0)
+    until_catalog_is_saved(late, "a_sign")
+    restore = back_up(late)
+    copied = max(it.applied_index for it in cluster.replicas() if it.applied_index)
+    until_whole(cluster)
+    while min(it.first_index for it in cluster.replicas()) <= 2 * copied:
+        write_until_the_logs_have_dropped_it(cluster, 20)
+    late.kill()
+    restore()
+    late.start()
+    until_serving(late)
+    wait_until(lambda: not listing(late.data, "former-*"), "it has deleted the copy")
+    assert not listing(late.data, "set-aside/*")
+
+
+def test_the_rows_of_a_table_that_a_recovery_finds_uncommitted_can_be_read(cluster):
+    survivor, *lost = cluster.nodes
+    with contextlib.closing(psycopg.connect(lost[0].url)) as connection:
+        connection.execute("CREATE TABLE t AS SELECT 'only-copy' AS k")
+        until_catalog_is_saved(survivor, "a_sign")
+        wait_until(lambda: any(b"only-copy" in it.read_bytes() for it in listing(survivor.data, "log/*.raftlog")), "logged")
+        cluster.kill(lost)
+    wait_until(lambda: recover(survivor, lost).returncode == 0, "the recovery is made")
+    tails = listing(survivor.data, "former-*/set-aside/*.tail")
+    assert any("only-copy" in trefoil("inspect", tail, "--json").stdout for tail in tails)

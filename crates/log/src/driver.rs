@@ -47,7 +47,7 @@ pub(crate) enum Input {
     Hold(PartitionId, Option<String>),
     HeardFrom(MemberId, oneshot::Sender<Result<RunMark>>),
     Check(MemberId, RunMark, oneshot::Sender<Result<()>>),
-    Compare(PartitionId, Fingerprint, oneshot::Sender<Result<Verdict>>),
+    Compare(PartitionId, Fingerprint, Option<MemberId>, oneshot::Sender<Result<Verdict>>),
     ForceAlone(PartitionId, u64, oneshot::Sender<Result<()>>),
     Suspend(oneshot::Sender<Result<()>>),
     /// What to write and what to remove, of groups that have not been started.
@@ -271,9 +271,9 @@ impl Driver {
                 self.failure = self.failure.take().or(verdict.clone().err());
                 let _ = reply.send(verdict);
             }
-            Input::Compare(group, theirs, reply) => {
+            Input::Compare(group, theirs, of, reply) => {
                 let member = self.members.get(&group).ok_or_else(removed);
-                let _ = reply.send(member.map(|member| member.judge(&theirs)));
+                let _ = reply.send(member.map(|member| member.judge_former(&theirs, of)));
             }
             Input::ForceAlone(group, revision, reply) => match self.force_alone(group, revision) {
                 Ok(()) => self.awaiting_next.push(reply),

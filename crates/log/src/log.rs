@@ -150,9 +150,14 @@ impl Log {
         Ok(Some(Fingerprint { committed, last, hashes }))
     }
 
-    /// Holds a former member's log against that of this node's member.
-    pub async fn judge(&self, group: PartitionId, theirs: Fingerprint) -> Result<Verdict> {
-        self.ask(|reply| Input::Compare(group, theirs, reply)).await
+    /// Holds a former member's log against that of this node's member. It may say whom the log is `of`.
+    pub async fn judge(
+        &self,
+        group: PartitionId,
+        theirs: Fingerprint,
+        of: Option<MemberId>,
+    ) -> Result<Verdict> {
+        self.ask(|reply| Input::Compare(group, theirs, of, reply)).await
     }
 
     /// What its members are held back by. See [`Options::lapses`].

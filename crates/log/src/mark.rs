@@ -69,7 +69,9 @@ impl Mark {
     /// Whether a log that ends here is known to have forgotten nothing, given the mark that was
     /// `found` off its disk. Fails if it is known to have.
     pub fn is_current(self, found: Option<Self>, is_new_disk: bool) -> Result<bool> {
-        if is_new_disk && self.batch == 0 {
+        // A copy of a disk that was waiting to join seems new, and joins as the same member.
+        let has_run = found.is_some_and(|it| it.member == self.member && it.batch > 0);
+        if is_new_disk && self.batch == 0 && !has_run {
             return Ok(true);
         }
         let Some(found) = found.filter(|found| found.member.node == self.member.node) else {
@@ -122,6 +124,7 @@ mod tests {
             ("the disk of an earlier member", 7, Some(mark(2, 1)), false, stale),
             ("the mark of an earlier member", 7, Some(mark(0, 7)), false, Ok(false)),
             ("a new disk", 0, Some(mark(0, 8)), true, Ok(true)),
+            ("a copy from before it joined", 0, Some(mark(1, 8)), true, stale),
             ("a used disk that is called new", 7, None, true, Ok(false)),
         ];
         for (case, batch, found, is_new_disk, expected) in cases {

@@ -16,7 +16,7 @@ mod tests;
 use raft::INVALID_ID;
 use raft::eraftpb::{self, MessageType::MsgHeartbeat};
 use serde::{Deserialize, Serialize};
-use trefoil_model::{ErrorKind, LogIndex, LogPosition, NodeId, Result};
+use trefoil_model::{ErrorKind, LogIndex, LogPosition, MemberId, NodeId, Result};
 
 use super::{Context, Member};
 use crate::chain;
@@ -93,6 +93,17 @@ impl Member {
             Verdict::Has(index.max(LogIndex(shared)))
         } else {
             Verdict::Unknown
+        }
+    }
+
+    /// A group drops the hashes that a member has been seen to pass, so an old copy of its log needs none.
+    pub fn judge_former(&self, theirs: &Fingerprint, of: Option<MemberId>) -> Verdict {
+        let reached = of.and_then(|it| self.raft.store().history.reached().get(&raft_id(it)));
+        match self.judge(theirs) {
+            Verdict::Unknown if reached > Some(&theirs.last.index.0) => {
+                Verdict::Has(theirs.last.index)
+            }
+            verdict => verdict,
         }
     }
 

@@ -86,7 +86,14 @@ impl Origin {
 
 /// Moves replicas that a forced recovery has no use for to a folder of their own, with copies of all else
 /// that is needed to read them. Nothing may be running, and it can be repeated.
-pub(crate) fn set_aside(disk: &Disk, epoch: u64, replicas: &[PartitionId]) -> Result<()> {
+///
+/// No clone would show a table that was still being filled, so the entries of those that the catalog lacks are kept as tails too.
+pub(crate) fn set_aside(
+    (disk, log): (&Disk, &Log),
+    epoch: u64,
+    replicas: &[PartitionId],
+    is_unlisted: impl Fn(&PartitionId) -> bool,
+) -> Result<()> {
     if replicas.is_empty() {
         return Ok(());
     }
@@ -112,6 +119,9 @@ pub(crate) fn set_aside(disk: &Disk, epoch: u64, replicas: &[PartitionId]) -> Re
     fs::create_dir_all(dir.join("replicas"))?;
     if !dir.join("log").try_exists()? {
         copy_the_rest().map_err(|error| Error::from(error).context(dir.display()))?;
+    }
+    for id in replicas.iter().copied().filter(is_unlisted) {
+        log.keep_tail(id, LogIndex(0), &dir.join(SET_ASIDE))?;
     }
     for name in replicas.iter().map(PartitionId::to_string) {
         fs::rename(disk.replicas().join(&name), dir.join("replicas").join(&name))?;
@@ -220,6 +230,9 @@ async fn discard_what_is_replaced(
                 Ok(Left::LostWrites) => {
                     return Some("it has saved writes that a partition has lost");
                 }
+                Ok(Left::Unproven) => {
+                    return Some("a partition has no hashes left to compare it with");
+                }
                 Ok(Left::Needed) => {}
                 Err(error) => {
                     tracing::debug!("cannot delete what an earlier incarnation left yet: {error}");
@@ -237,9 +250,10 @@ enum Left {
     Nothing,
     Needed,
     LostWrites,
+    Unproven,
 }
 
-/// Deletes the replicas that have been replaced, unless one's successors lack its entries, and then the folder.
+/// Deletes the replicas that have been replaced, unless one's successors may lack its entries, and then the folder.
 async fn sweep(
     dir: &Path,
     origin: &Origin,
@@ -257,7 +271,8 @@ async fn sweep(
             unneeded.remove(&folder);
             left = left.and(Ok(Left::Needed));
         } else if unneeded.contains(&folder) {
-            match compare_with_successors(peers, partition, log.clone(), folder.clone()).await {
+            let own = (origin.identity.map(|it| it.member), log.clone());
+            match compare_with_successors(peers, partition, own, folder.clone()).await {
                 Ok((Verdict::Forked, _)) => {
                     // No clone could start from it, so its writes are put where they can be read.
                     if let Some(FormerLog::Damaged(remains)) = log.clone() {
@@ -269,12 +284,12 @@ async fn sweep(
                     return Ok(Left::LostWrites);
                 }
                 // It may not have heard that its last entries were committed.
-                Ok((Verdict::Has(proven), _)) if log.is_some() => {
+                Ok((Verdict::Has(proven), _)) => {
                     let (log, id, to) = (log.clone(), partition.id, dir.with_file_name(SET_ASIDE));
                     blocking(move || log.map_or(Ok(()), |log| log.keep_tail(id, proven, &to)))
                         .await?;
                 }
-                Ok(_) => {}
+                Ok((Verdict::Unknown | Verdict::Behind, _)) => return Ok(Left::Unproven),
                 Err(error) => {
                     unneeded.remove(&folder);
                     left = Err(error);

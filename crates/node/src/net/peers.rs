@@ -137,6 +137,11 @@ impl Peers {
         self.catalog.borrow().epoch.cluster_id(self.first_id)
     }
 
+    /// Whether every peer knows the calls of that format.
+    pub fn has_format_17(&self) -> bool {
+        self.catalog.borrow().has_format_17()
+    }
+
     /// Makes a call, once.
     pub async fn call<C: Call>(
         self: &Arc<Self>,

@@ -43,13 +43,18 @@ async fn adopt(
     let is_left_out = |id: &PartitionId| plan.left_out.contains(&(peers.me.node, *id));
     let (left_out, unused): (Vec<_>, Vec<_>) =
         stored.iter().copied().filter(|id| !kept.contains(id)).partition(is_left_out);
-    former::set_aside(disk, plan.catalog.epoch.id(), &left_out)?;
+    let is_unlisted = |id: &PartitionId| !plan.partitions.contains_key(id);
+    former::set_aside((disk, log), plan.catalog.epoch.id(), &left_out, is_unlisted)?;
     // The plan compares logs, so it has not seen a spare, which has none.
     for id in unused {
         if let Some(beginning) = plan.partitions.get(&id)
             && log.outline(id)?.is_none()
         {
             set_aside::keep_spare_unless_below(disk, (peers.cluster, id), beginning.first)?;
+        }
+        #[cfg(all(test, target_os = "linux"))]
+        if plan.partitions.contains_key(&id) {
+            crate::simulation::check_is_no_last_copy(id);
         }
     }
     log.refound(&groups, &Vec::from_iter(others)).await?;

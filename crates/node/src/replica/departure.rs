@@ -11,7 +11,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::Partition;
 use trefoil_log::{Fingerprint, Log, Remains, Verdict};
-use trefoil_model::{ErrorKind, LogIndex, LogPosition, PartitionId, Result, Severity};
+use trefoil_model::{ErrorKind, LogIndex, LogPosition, MemberId, PartitionId, Result, Severity};
 use trefoil_store::{Owner, Reach};
 
 use super::local::LocalReplicas;
@@ -32,9 +32,21 @@ impl Call for Conflicts {
     const NAME: &'static str = "conflicts";
 }
 
+/// The same, and says whose it is. Since format 17.
+#[derive(Serialize, Deserialize)]
+struct ConflictsOf(Conflicts, MemberId);
+
+impl Call for ConflictsOf {
+    type Reply = Result<Verdict>;
+    const NAME: &'static str = "conflicts-of";
+}
+
 pub(super) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
     handlers.serve(local, |local, Conflicts(id, theirs)| async move {
-        local.log.judge(id, theirs).await
+        local.log.judge(id, theirs, None).await
+    });
+    handlers.serve(local, |local, ConflictsOf(Conflicts(id, theirs), member)| async move {
+        local.log.judge(id, theirs, Some(member)).await
     });
 }
 
@@ -56,13 +68,13 @@ impl FormerLog {
 }
 
 /// What a partition's other replicas make of one that is to be deleted or replaced, and how far that one had got.
-/// Fails until half of them have said.
+/// Fails until half of them have said. Its files must be kept unless that is [`Verdict::Has`].
 ///
 /// Without a `log`, it goes by the last entry that was flushed to the `folder`.
 pub(crate) async fn compare_with_successors(
     peers: &Arc<Peers>,
     partition: &Partition,
-    log: Option<FormerLog>,
+    (member, log): (Option<MemberId>, Option<FormerLog>),
     folder: PathBuf,
 ) -> Result<(Verdict, LogPosition)> {
     let owner = Owner { cluster: peers.cluster.0, partition: partition.id };
@@ -84,8 +96,17 @@ pub(crate) async fn compare_with_successors(
     let former = blocking(read).await?;
     let committed = former.committed;
     let others = partition.replicas.iter().filter(|it| it.member != peers.me);
-    let call = Conflicts(partition.id, former);
-    let replies = join_all(others.map(|it| peers.call(it.member.node, &call))).await;
+    let member = member.filter(|_| peers.has_format_17());
+    let ask = |node| {
+        let call = Conflicts(partition.id, former.clone());
+        async move {
+            match member {
+                Some(member) => peers.call(node, &ConflictsOf(call, member)).await,
+                None => peers.call(node, &call).await,
+            }
+        }
+    };
+    let replies = join_all(others.map(|it| ask(it.member.node))).await;
     let asked = replies.len();
     let answers = replies.into_iter().flatten().flatten().filter(|it| *it != Verdict::Behind);
     let answers = Vec::from_iter(answers);
@@ -101,25 +122,22 @@ impl LocalReplicas {
     /// Whether a voter that no longer belongs here has committed entries that its partition lacks. Fails until
     /// its successors have said.
     ///
-    /// Otherwise, whatever they cannot show that they have is [set aside](set_aside). A replica without a vote
-    /// has been following a leader, and is set aside only if they differ from it.
+    /// Otherwise, whatever they cannot show that they have is [set aside](set_aside). No write has been
+    /// confirmed on the word of a replica without a vote, so its uncommitted entries are not.
     pub(super) async fn has_forked(&self, id: PartitionId) -> Result<bool> {
         let (peers, catalog) = (&self.context.peers, self.catalog.copy.get());
         let find = move || catalog.partitions().find(|it| it.id == id).cloned();
         let Some(partition) = blocking(find).await else { return Ok(false) };
         let (log, disk, me) = (self.log.clone(), self.context.disk.clone(), peers.me);
         let folder = disk.replicas().join(id.to_string());
-        let (verdict, committed) =
-            compare_with_successors(peers, &partition, Some(FormerLog::Whole(log.clone())), folder)
-                .await?;
+        let own = (Some(me), Some(FormerLog::Whole(log.clone())));
+        let (verdict, committed) = compare_with_successors(peers, &partition, own, folder).await?;
         blocking(move || {
             let proven = match (verdict, log.has_voter(id, me)?) {
                 (Verdict::Forked, true) => return Ok(true),
                 (Verdict::Has(index), true) => index,
-                (Verdict::Forked, false) | (_, true) => {
-                    set_aside::keep_folder(&disk, id, committed).map(|()| LogIndex(0))?
-                }
-                (_, false) => return Ok(false),
+                (Verdict::Has(_), false) => return Ok(false),
+                _ => set_aside::keep_folder(&disk, id, committed).map(|()| LogIndex(0))?,
             };
             log.keep_tail(id, proven, &disk.set_aside()).map(|()| false)
         })

@@ -260,16 +260,15 @@ impl<'a> Transfer<'a> {
         let differs = replica.is_quarantined() && {
             let (partition, folder) =
                 (replica.partition.lock().clone(), replica.store.dir().to_owned());
-            let compared = compare_with_successors(
-                &self.context.peers,
-                &partition,
-                Some(FormerLog::Whole(self.context.log.clone())),
-                folder,
-            );
-            compared.await?.0 == Verdict::Forked
+            let ReplicaContext { peers, log, .. } = self.context;
+            let own = (Some(peers.me), Some(FormerLog::Whole(log.clone())));
+            let compared = compare_with_successors(peers, &partition, own, folder);
+            !matches!(compared.await?.0, Verdict::Has(_))
         };
         let install = move || {
             super::set_aside::keep_unless_proven(&disk, &replica, differs)?;
+            #[cfg(all(test, target_os = "linux"))]
+            crate::simulation::check_is_no_last_copy(replica.id);
             replica.store.install(&staging)
         };
         self.context.installs.run(install).await

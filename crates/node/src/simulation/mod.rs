@@ -60,7 +60,7 @@ use tracing_subscriber::fmt::format::Writer;
 use self::checker::Tally;
 pub(crate) use self::machine::here;
 pub(crate) use self::poison::panic_if_poisoned;
-pub(crate) use self::recoveries::note_removal;
+pub(crate) use self::recoveries::{check_is_no_last_copy, note_removal};
 pub(crate) use self::zones::pretend_sizes;
 
 /// What the storms must have brought about, and how often in ten of them at the least.

@@ -87,6 +87,10 @@ pub fn note_removal(partition: PartitionId, catalog: &Catalog) {
     }
 }
 
+pub fn check_is_no_last_copy(partition: PartitionId) {
+    super::here().into_iter().for_each(|machine| machine.check_holds_no_last_copy(partition));
+}
+
 pub fn are_wanted() -> bool {
     env::var_os(WANTED).is_some()
 }
