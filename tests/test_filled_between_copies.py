@@ -1,4 +1,4 @@
-"""A restore from copies shows no part of what was filled between them as if it were the whole."""
+"""No recovery shows a part of what was filled between copies, or without the survivor, as if it were the whole."""
 
 import re
 import shutil
@@ -7,6 +7,7 @@ import psycopg
 import pytest
 
 from harness import eventually, releases, trefoil, wait_until
+from test_last_copies import recover
 from test_recovery import back_up, restore_all, until_whole
 
 CREATE = "CREATE TABLE next (k int PRIMARY KEY) WITH (shards = {})"
@@ -34,6 +35,35 @@ def restored(cluster, query):
     restore_all(cluster)
     until_whole(cluster)
     return eventually(lambda: cluster.value(query))
+
+
+def start_unfinished(up, nodes):
+    with releases.previous():
+        cluster = up(nodes=nodes)
+    for node in cluster.nodes:
+        releases.restart(node, releases.current)
+    return cluster
+
+
+def lose_the_holders_of_a_swapped_table(cluster, swap=SWAP, is_behind=True):
+    """Returns the survivor. It has heard of the swap, but has none of its rows if it is behind."""
+    cluster.sql(f"CREATE TABLE t (k int PRIMARY KEY); {CREATE.format(1)}")
+    cluster.sql("INSERT INTO next VALUES (0)")
+    wait_until(lambda: len(cluster.sql("SELECT 1 FROM system.nodes WHERE catalog_voter")) == 5, "all vote")
+    until_whole(cluster)
+    (survivor, *lost), (other, _) = holders_and_others(cluster, "next")
+    if is_behind:
+        survivor.kill()
+    eventually(lambda: other.sql(f"{FILL} ON CONFLICT DO NOTHING"))
+    other.sql(swap)
+    if not is_behind:
+        cluster.settle()
+    cluster.kill(lost)
+    if is_behind:
+        survivor.start()
+    eventually(lambda: survivor.value("SELECT trefoil_snapshot()"))
+    wait_until(lambda: recover(survivor, lost).returncode == 0, "the recovery is made")
+    return survivor
 
 
 def warnings(cluster):
@@ -87,11 +117,8 @@ def test_a_table_that_was_filled_before_the_copies_and_an_election_is_whole_alth
 
 
 def test_a_swapped_table_is_whole_although_only_its_last_copy_is_from_after_the_upgrade(up):
-    with releases.previous():
-        cluster = up()
+    cluster = start_unfinished(up, 3)
     cluster.sql("CREATE TABLE t AS SELECT 1 AS k")
-    for node in cluster.nodes:
-        releases.restart(node, releases.current)
     *early, late = cluster.nodes
     copy_disks(cluster, early)
     releases.finish_upgrade(cluster)
@@ -156,3 +183,52 @@ def test_a_bucket_that_became_final_between_the_copies_never_has_too_few_rows(up
     assert restored(cluster, "SELECT n FROM daily") == expected
     wait_until(lambda: cluster.value("SELECT count(*) FROM r") == 0, "the day has expired again")
     assert cluster.value("SELECT n FROM daily") == expected
+
+
+def test_copies_from_before_the_upgrade_wait_for_an_operator_if_they_may_lack_a_swapped_table(up):
+    cluster = start_unfinished(up, 4)
+    cluster.sql(f"CREATE TABLE t AS SELECT 1 AS k; {CREATE.format(1)}; INSERT INTO next VALUES (-1), (0)")
+    early, late = holders_and_others(cluster, "next")
+    copy_disks(cluster, early)
+    late[0].sql(FILL)
+    late[0].sql(SWAP)
+    late[0].sql("CREATE TABLE plain (k int PRIMARY KEY)")
+    late[0].sql("INSERT INTO plain VALUES (1)")
+    copy_disks(cluster, late)
+    restore_all(cluster)
+    advice = r"tables t were filled .* --lost-partitions ([\d,]+)"
+    partitions = wait_until(lambda: re.search(advice, late[0].log()), "it names the table")[1]
+    with pytest.raises(psycopg.errors.CannotConnectNow):
+        late[0].sql("TABLE t")
+    trefoil("recover", "--lost-partitions", partitions, "--url", late[0].url)
+    until_whole(cluster)
+    releases.restart(late[0], releases.previous)
+    assert eventually(lambda: late[0].value("SELECT count(*) FROM t")) == 2
+
+
+@pytest.mark.parametrize(
+    ("swap", "reload"),
+    [(SWAP, "TRUNCATE t"), ("ALTER TABLE t RENAME TO old; ALTER TABLE next RENAME TO t", "TRUNCATE t; INSERT INTO t VALUES (7)")],
+    ids=["dropped", "renamed"],
+)
+def test_a_swapped_table_that_the_survivor_lacks_is_refused_until_it_is_emptied(up, swap, reload):
+    survivor = lose_the_holders_of_a_swapped_table(up(nodes=5), swap)
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
+        eventually(lambda: survivor.sql("TABLE t"))
+    eventually(lambda: survivor.sql("DELETE FROM t WHERE k = 5"))
+    assert warnings(survivor)
+    pin = survivor.value("SELECT trefoil_snapshot()")
+    eventually(lambda: survivor.sql(reload))
+    assert survivor.value("SELECT count(*) FROM t") == reload.count("INSERT") and not warnings(survivor)
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
+        survivor.sql("TABLE t", snapshot=pin)
+
+
+def test_a_swapped_table_that_the_survivor_has_is_served(up):
+    survivor = lose_the_holders_of_a_swapped_table(up(nodes=5), is_behind=False)
+    assert eventually(lambda: survivor.value("SELECT count(*) FROM t")) == 1001
+
+
+def test_a_table_that_was_only_renamed_without_the_survivor_just_loses_its_last_writes(up):
+    survivor = lose_the_holders_of_a_swapped_table(up(nodes=5), "ALTER TABLE next RENAME TO other")
+    assert eventually(lambda: survivor.value("SELECT count(*) FROM other")) == 1

@@ -6,8 +6,8 @@ import shutil
 import psycopg
 import pytest
 
-from harness import eventually, readings, releases, trefoil, wait_until
-from test_filled_between_copies import CREATE, FILL, SWAP, copy_disks, holders_and_others, restored
+from harness import eventually, readings, trefoil, wait_until
+from test_filled_between_copies import lose_the_holders_of_a_swapped_table, start_unfinished
 from test_known_issues_disks import StillBroken, known_issue
 from test_old_disks import reboot, wipe
 from test_overdue import lose_the_third_node
@@ -71,17 +71,8 @@ def test_a_disk_that_is_emptied_after_a_demotion_needs_no_operator(up):
 
 
 @known_issue("format 15 has no note of the rows that a swap counts on")
-def test_a_table_that_was_swapped_between_copies_from_before_the_upgrade_is_whole_or_refused(up):
-    with releases.previous():
-        cluster = up(nodes=4)
-    for node in cluster.nodes:
-        releases.restart(node, releases.current)
-    cluster.sql(f"CREATE TABLE t AS SELECT 1 AS k; {CREATE.format(1)}; INSERT INTO next VALUES (-1), (0)")
-    early, late = holders_and_others(cluster, "next")
-    copy_disks(cluster, early)
-    late[0].sql(FILL)
-    late[0].sql(SWAP)
-    copy_disks(cluster, late)
+def test_a_swapped_table_is_whole_or_refused_after_a_loss_before_the_upgrade_is_finished(up):
+    survivor = lose_the_holders_of_a_swapped_table(start_unfinished(up, 5))
     with contextlib.suppress(psycopg.errors.ObjectNotInPrerequisiteState):
-        if (rows := restored(cluster, "SELECT count(*) FROM t")) not in (1, 1002):
+        if (rows := eventually(lambda: survivor.value("SELECT count(*) FROM t"))) != 1001:
             raise StillBroken(f"it has {rows} rows")

@@ -225,7 +225,7 @@ impl Catalog {
                 self.make(stamp, change)?;
                 self.note_fillings(stamp, writes);
             }
-            Change::GiveUpFillings(partitions) => self.give_up_fillings(partitions),
+            Change::GiveUpFillings(partitions) => self.give_up_fillings(stamp, partitions),
             Change::NoteMissed(table, missed, times) => self.note_missed(*table, *missed, times),
             Change::Recover => self.note_recovery(stamp),
             Change::Restore(request, step) => {

@@ -1,7 +1,7 @@
 //! The rows that the catalog counts on: those that a table has as it takes its name, and an aggregate's stored buckets.
 //!
-//! A restore from copies may have a later catalog than it has rows for. So the leader notes each partition's last
-//! write with such a change, and the restore compares. Buckets that it lacks are computed again from the trash. A
+//! A forced recovery may have a later catalog than it has rows for. So the leader notes each partition's last
+//! write with such a change, and the recovery compares. Buckets that it lacks are computed again from the trash. A
 //! table that it cannot make whole answers no query, until an operator gives up the rest.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,6 +21,8 @@ pub struct Filling {
     pub noted: Stamp,
     /// No write that came before that is stamped above this.
     pub last_write: Stamp,
+    /// Whether its table was seen before, and has taken no other's place. It may then lose writes like any table.
+    pub is_only_renamed: bool,
 }
 
 /// What it counts on in one table. Since format 17.
@@ -29,6 +31,8 @@ pub(crate) struct Fillings {
     partitions: Arc<BTreeMap<PartitionId, Filling>>,
     /// The partitions that a restore has brought back without some of that.
     short: BTreeSet<PartitionId>,
+    /// Snapshots below this would see what a short partition had.
+    short_until: Stamp,
 }
 
 /// The last write of some partitions of each table.
@@ -87,12 +91,36 @@ impl Catalog {
 
     pub(crate) fn note_fillings(&mut self, noted: Stamp, writes: &LastWrites) {
         for (id, writes) in writes {
-            let Some(entry) = self.tables.get_mut(id).map(Arc::make_mut) else { continue };
+            let Some(entry) = self.tables.get(id) else { continue };
+            let is_rename = entry.created < noted
+                && entry.table.continuous().is_none()
+                && self.has_replaced_none(entry, self);
+            let entry = Arc::make_mut(self.tables.get_mut(id).expect("it has just been found"));
             let left = BTreeSet::from_iter(entry.all_partitions().map(|it| it.id));
             let all = Arc::make_mut(&mut entry.lineage.fillings.partitions);
             all.retain(|id, _| left.contains(id));
-            all.extend(writes.iter().map(|&(id, last_write)| (id, Filling { noted, last_write })));
+            for &(id, last_write) in writes {
+                let is_only_renamed = is_rename && all.get(&id).is_none_or(|it| it.is_only_renamed);
+                all.insert(id, Filling { noted, last_write, is_only_renamed });
+            }
         }
+    }
+
+    /// Whether a change of format 15, which notes no filling, may have begun to count on a partition since `then`.
+    pub fn may_lack_note_since(&self, partition: &Partition, then: &Self) -> bool {
+        let entry = &self.tables[&partition.table];
+        if then.has_format_17() || self.has_format_17() && entry.lineage.upgraded.is_none() {
+            return false;
+        }
+        let old = then.tables.get(&entry.id).filter(|it| it.restoring.is_none());
+        if let Some(aggregate) = entry.table.continuous() {
+            let earlier = old.and_then(|it| Some(it.table.continuous()?.holdings.finals()));
+            let new = aggregate.holdings.finals().without(&earlier.unwrap_or_default());
+            return overlaps(&new, partition);
+        }
+        old.is_none_or(|it| it.table.name != entry.table.name)
+            && (old.is_none() && !is_unwritten(partition, entry.created)
+                || !self.has_replaced_none(entry, then))
     }
 
     /// Deals with the partitions that a restore has found `short` of their fillings, given the catalog of its
@@ -120,13 +148,14 @@ impl Catalog {
                 let mut after = holdings.clone();
                 let raw = aggregate.source.filter(|_| aggregate.is_following);
                 if let Some(raw) = raw.and_then(|id| self.tables.get_mut(&id)).map(Arc::make_mut) {
-                    let back = raw.take_back_windows(oldest.changed, |window| {
+                    raw.take_back_windows(oldest.changed, |window| {
                         window
                             .partitions
                             .iter()
                             .all(|it| overlaps(&finals, it) && !lost.contains(&it.id))
                     });
-                    after.thaw(self.changed, &holdings.returned(raw.id, &back));
+                    let live = raw.windows.values().map(|it| it.time).collect();
+                    after.thaw(self.changed, &holdings.returned(raw.id, &live));
                 }
                 let wrong = after.finals().without(&earlier.unwrap_or_default());
                 own.retain(|it| !finals_in(it.time.into()).intersect(&wrong).is_empty());
@@ -144,18 +173,34 @@ impl Catalog {
 
     fn has_replaced_none(&self, entry: &TableEntry, earlier: &Self) -> bool {
         let mut all = self.tables.values().chain(earlier.tables.values());
-        all.all(|it| it.id == entry.id || it.table.name != entry.table.name)
+        let had_name = |it: &TableEntry| {
+            let lately = [self.changed, it.created.max(self.changed.horizon())];
+            it.table.name == entry.table.name
+                || lately.iter().any(|&stamp| it.name_at(stamp) == Some(&entry.table.name))
+        };
+        all.all(|it| it.id == entry.id || !had_name(it))
     }
 
     /// Lets their tables answer with what these partitions have.
-    pub fn give_up_fillings(&mut self, partitions: &[PartitionId]) {
+    pub fn give_up_fillings(&mut self, stamp: Stamp, partitions: &[PartitionId]) {
         for entry in self.tables.values_mut() {
-            if partitions.iter().any(|&id| entry.filling(id).is_some()) {
+            let Fillings { partitions: noted, short, .. } = &entry.lineage.fillings;
+            if partitions.iter().any(|id| noted.contains_key(id) || short.contains(id)) {
                 let fillings = &mut Arc::make_mut(entry).lineage.fillings;
+                if partitions.iter().any(|id| fillings.short.contains(id)) {
+                    fillings.short_until = stamp;
+                }
                 fillings.short.retain(|id| !partitions.contains(id));
                 Arc::make_mut(&mut fillings.partitions).retain(|id, _| !partitions.contains(id));
             }
         }
+    }
+
+    /// Leaves nothing of this that format 15 could not store.
+    pub fn forget_fillings(&mut self) {
+        let noted =
+            self.tables.values_mut().filter(|it| it.lineage.fillings != Fillings::default());
+        noted.for_each(|it| Arc::make_mut(it).lineage.fillings = Fillings::default());
     }
 
     /// A warning for each table that [is not whole](TableEntry::check_whole).
@@ -193,6 +238,17 @@ impl TableEntry {
         live.map(|it| it.id).filter(|id| short.contains(id)).collect()
     }
 
+    /// Fails if it has any, or had at `stamp`.
+    pub fn check_whole_at(&self, stamp: Stamp) -> Result<()> {
+        self.check_whole()?;
+        if stamp < self.lineage.fillings.short_until {
+            let (noun, name) = (self.table.noun(), &self.table.name);
+            let message = format!("{noun} \"{name}\" lacked some of its rows at the snapshot");
+            return Err(ErrorKind::NotPopulated.error(message));
+        }
+        Ok(())
+    }
+
     /// Fails if it has any.
     pub fn check_whole(&self) -> Result<()> {
         let ids = Vec::from_iter(self.short_partitions().iter().map(ToString::to_string)).join(",");
@@ -202,10 +258,10 @@ impl TableEntry {
         let (noun, name) = (self.table.noun(), &self.table.name);
         Err(ErrorKind::NotPopulated
             .error(format!(
-                "{noun} \"{name}\" was filled while the disks were being copied, and the copies lack some of that"
+                "{noun} \"{name}\" has come through a forced recovery without some of the rows that it was filled with"
             ))
             .with_hint(format!(
-                "Make it anew, or drop it and restore an earlier one from the trash. To read what is left, \
+                "Empty it or make it anew, or drop it and restore an earlier one from the trash. To read what is left, \
                  give up the rest with `trefoil recover --lost-partitions {ids}`."
             )))
     }
@@ -220,14 +276,11 @@ impl TableEntry {
     }
 
     /// Undoes the expiry of some windows that came after a stamp, for a recovery, which no snapshot outlives.
-    fn take_back_windows(&mut self, after: Stamp, is_wanted: impl Fn(&Window) -> bool) -> TimeSet {
+    fn take_back_windows(&mut self, after: Stamp, is_wanted: impl Fn(&Window) -> bool) {
         let recent = self.trash.expiries().filter(|it| it.1 > after).map(|it| it.0.first);
         let recent = BTreeSet::from_iter(recent);
         let back = (self.trash.windows)
             .extract_if(.., |first, it| recent.contains(first) && is_wanted(&it.window));
-        let back = Vec::from_iter(back.map(|(first, it)| (first, it.window)));
-        let times = back.iter().map(|it| it.1.time).collect();
-        self.windows.extend(back);
-        times
+        self.windows.extend(back.map(|(first, it)| (first, it.window)));
     }
 }

@@ -269,7 +269,7 @@ impl Cluster for ClusterHandle {
     }
 
     fn delete(&self, counted: trefoil_cluster::Counted) -> BoxFuture<'_, Result<()>> {
-        Box::pin(crate::coordinator::delete::delete_rows(self.writer.clone(), counted))
+        Box::pin(self.delete_counted(counted))
     }
 
     fn checkpoint(&self) -> BoxFuture<'_, Result<()>> {

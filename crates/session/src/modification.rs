@@ -230,7 +230,7 @@ impl Session {
                 let (total, now) = (counted.total(), self.progress.lock().effects.now);
                 self.deferred.delete((table, now), counted).await.map(|()| Some(total))
             }
-            Ok(((_, counted), true)) if counted.total() == 0 => Ok(Some(0)),
+            Ok(((_, counted), true)) if counted.partitions.is_empty() => Ok(Some(0)),
             Ok(((table, counted), true))
                 if self.deferred.has(table) || self.can_list(table, &counted) =>
             {
@@ -310,7 +310,11 @@ impl Session {
                 trefoil_cluster::require_on(&catalog, &self.client, &it.table, privilege).is_ok()
             })
         };
-        counted.total() <= MAX_LISTED_ROWS && may(Privilege::Select) && may(Privilege::Delete)
+        let is_readable = catalog.tables.get(&table).is_some_and(|it| it.check_whole().is_ok());
+        is_readable
+            && counted.total() <= MAX_LISTED_ROWS
+            && may(Privilege::Select)
+            && may(Privilege::Delete)
     }
 
     /// Finds the rows, and changes nothing. It may narrow their `time` even if they are no whole series.

@@ -12,7 +12,7 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
-use trefoil_catalog::{Partition, table_was_dropped};
+use trefoil_catalog::{Change, Partition, table_was_dropped};
 use trefoil_cluster::{Cluster, Counted, Snapshot};
 use trefoil_model::{Content, Deletion, Error, ErrorKind, Result, Stamp, TableId, Threshold};
 
@@ -44,8 +44,30 @@ impl ClusterHandle {
         let counts = Vec::from_iter(partitions.into_iter().zip(thresholds).map(count));
         let counts = stream::iter(counts).buffer_unordered(COUNTS_PER_NODE * catalog.nodes.len());
         let mut partitions: Vec<_> = counts.try_collect().await?;
-        partitions.retain(|(_, content)| content.rows > 0);
+        let short = entry.short_partitions();
+        partitions.retain(|(it, content)| content.rows > 0 || short.contains(&it.id));
         Ok(Counted { rows, stamp: *stamp, partitions, sender: None })
+    }
+
+    /// A partition that a recovery has left short of rows lacks none once it has been emptied.
+    pub(crate) async fn delete_counted(&self, counted: Counted) -> Result<()> {
+        let (catalog, Deletion { time, tags, listed, .. }) = (self.catalog(), &*counted.rows);
+        let table = counted.partitions.first().and_then(|it| catalog.tables.get(&it.0.table));
+        let mut mended = table.map(|it| it.short_partitions()).unwrap_or_default();
+        let is_emptied = |it: &Partition| {
+            tags.is_empty()
+                && listed.is_empty()
+                && time.contains(it.time.first)
+                && time.contains(it.time.last)
+        };
+        mended.retain(|&id| counted.partitions.iter().any(|(it, _)| it.id == id && is_emptied(it)));
+        delete_rows(self.writer.clone(), counted).await?;
+        if !mended.is_empty()
+            && let Err(error) = self.catalog.change(Change::GiveUpFillings(mended)).await
+        {
+            tracing::warn!("a table that was emptied still counts as incomplete: {error}");
+        }
+        Ok(())
     }
 
     /// Asks all the replicas, since that of the best layout may be twenty times as quick as another.

@@ -1,31 +1,86 @@
-//! Whether restored copies have the rows that the latest catalog [counts on](Filling).
+//! Whether the disks that are left have the rows that the latest catalog [counts on](Filling).
 
 use std::collections::BTreeSet;
 
 use trefoil_catalog::{Basis, Catalog, Filling, Partition};
-use trefoil_model::Stamp;
+use trefoil_model::{ErrorKind, Result, Stamp};
 
+use super::party::{Losses, list};
 use super::plan::{Holder, Holders};
 use super::survey::Holdings;
 
-/// Has the `catalog` do without those that came after the oldest copy, and that the `holders` may lack.
-pub(super) fn check(catalog: &mut Catalog, all: &[Holdings], holders: &Holders) {
+/// Has the `catalog` do without those that the `holders` may lack, unless they are among the `losses`. That can be
+/// since most of a partition's disks are gone, or since the rows came after the oldest copy.
+pub(super) fn check(
+    catalog: &mut Catalog,
+    (all, holders): (&[Holdings], &Holders),
+    losses: &Losses,
+) -> Result<()> {
+    catalog.give_up_fillings(catalog.changed, &losses.partitions);
     let copies = all.iter().filter(|it| it.basis != Basis::Originals);
-    let Some(oldest) = copies.map(|it| &it.catalog).min_by_key(|it| it.changed) else { return };
-    let (mut short, mut lost) = (BTreeSet::new(), BTreeSet::new());
+    let oldest = copies.map(|it| &*it.catalog).min_by_key(|it| it.changed);
+    let is_clone = all.iter().any(|it| it.basis == Basis::Clone);
+    let [mut behind, mut late, mut empty] = [(); 3].map(|()| BTreeSet::new());
     for partition in catalog.partitions() {
         let holders = holders.get(&partition.id).map_or(&[][..], Vec::as_slice);
-        if holders.is_empty() && oldest.partition(partition.key()).is_some() {
-            lost.insert(partition.id);
-        }
-        if let Some(filling) = catalog.tables[&partition.table].filling(partition.id)
-            && filling.noted > oldest.changed
-            && !is_held(filling, partition, holders, all)
+        empty.extend(holders.is_empty().then_some(partition.id));
+        let noted = catalog.tables[&partition.table].filling(partition.id);
+        let is_short = |filling| {
+            !losses.partitions.contains(&partition.id) && !is_held(filling, partition, holders, all)
+        };
+        let present =
+            partition.replicas.iter().filter(|it| all.iter().any(|one| one.member == it.member));
+        // A kept disk is run as a clone just to read the partitions that it has.
+        if noted.is_some_and(|it| !it.is_only_renamed && is_short(it))
+            && present.count() * 2 <= partition.replicas.len()
+            && !(is_clone && holders.is_empty())
         {
-            short.insert(partition.id);
+            behind.insert(partition.id);
+        } else if let Some(oldest) = oldest
+            && let Some(filling) = noted.or_else(|| presume(partition, (catalog, oldest), all))
+            && filling.noted > oldest.changed
+            && is_short(filling)
+        {
+            late.insert(partition.id);
         }
     }
-    catalog.do_without_fillings(&short, oldest, &lost);
+    catalog.do_without_fillings(&behind, &Catalog::default(), &empty);
+    if let Some(oldest) = oldest {
+        let lost = oldest.partitions().map(|it| it.id).filter(|id| empty.contains(id));
+        catalog.do_without_fillings(&late, oldest, &lost.collect());
+    }
+    check_can_be_stored(catalog, losses)
+}
+
+/// Stands in for a note that format 15 has not made. The first copy that has the change says how late that can be.
+fn presume(
+    partition: &Partition,
+    (latest, oldest): (&Catalog, &Catalog),
+    all: &[Holdings],
+) -> Option<Filling> {
+    latest.may_lack_note_since(partition, oldest).then_some(())?;
+    let later = all.iter().filter(|it| !latest.may_lack_note_since(partition, &it.catalog));
+    let noted = later.map(|it| it.catalog.changed).fold(latest.changed, Stamp::min);
+    Some(Filling { noted, last_write: noted, is_only_renamed: false })
+}
+
+/// A catalog of format 15 cannot say that a table is short, so an operator must decide before it starts.
+fn check_can_be_stored(catalog: &mut Catalog, losses: &Losses) -> Result<()> {
+    if catalog.has_format_17() {
+        return Ok(());
+    }
+    let tables = || catalog.tables_at(catalog.changed).filter(|it| it.check_whole().is_err());
+    if tables().next().is_none() {
+        catalog.forget_fillings();
+        return Ok(());
+    }
+    let names = list(tables().map(|it| &it.table.name));
+    let command = losses.command_with(tables().flat_map(|it| it.short_partitions()));
+    Err(ErrorKind::Unavailable
+        .error(format!(
+            "tables {names} were filled while the disks were being copied, and the copies may lack some of that"
+        ))
+        .with_hint(format!("Use later copies, or take those tables as they are with `{command}`.")))
 }
 
 /// A filling's last stamp may be that of no write that was logged, so there are two more ways to show it.

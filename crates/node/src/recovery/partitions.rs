@@ -14,7 +14,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::{Action, Catalog, Change, Partition, Step};
 use trefoil_log::{Group, Outline, Status};
-use trefoil_model::{ErrorKind, LogPosition, MemberId, NodeId, PartitionId, Result};
+use trefoil_model::{ErrorKind, LogPosition, MemberId, NodeId, PartitionId, Result, Stamp};
 
 use super::party::{Losses, Party};
 use super::sides;
@@ -57,6 +57,16 @@ impl Call for Survey {
     const TIMEOUT: Duration = Duration::from_secs(40);
 }
 
+/// Asks whether a replica has a write with this stamp or a later one, if only in its log. Since format 17.
+#[derive(Serialize, Deserialize)]
+struct Reaches(PartitionId, Stamp);
+
+impl Call for Reaches {
+    type Reply = bool;
+    const NAME: &'static str = "reaches-write";
+    const TIMEOUT: Duration = Survey::TIMEOUT;
+}
+
 /// Makes a node's member the only voter of its group.
 #[derive(Serialize, Deserialize)]
 struct Force {
@@ -88,6 +98,7 @@ pub(super) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
         };
         blocking(move || all.into_iter().map(judge).collect()).await
     });
+    handlers.serve(local, |local, Reaches(id, stamp)| blocking(move || local.reaches(id, stamp)));
     handlers.serve(local, |local, Force { group, revision }| async move {
         let stopped = || ErrorKind::Unavailable.error(format!("group {group} is not running"));
         let found = local.groups().into_iter().find(|&(id, _)| id == group);
@@ -123,6 +134,9 @@ pub(super) async fn recover(
         match survivors.verdict(partition)? {
             Verdict::Unharmed => {}
             Verdict::Force(..) if has_moved(partition) => survivors.stuck.push(partition.id),
+            Verdict::Force(node, _) if survivors.is_short(partition, node, peers).await? => {
+                survivors.stuck.push(partition.id);
+            }
             Verdict::Force(node, last) => forced.push((partition, node, last)),
             Verdict::NeedsEpoch => survivors.stuck.push(partition.id),
         }
@@ -210,6 +224,21 @@ impl Survivors<'_> {
         self.lost.contains(&member.node) || !self.catalog.is_current(member)
     }
 
+    /// Whether a survivor may lack rows that the catalog counts on. Only a plan can [do without](super::fillings) those.
+    async fn is_short(
+        &self,
+        partition: &Partition,
+        node: NodeId,
+        peers: &Arc<Peers>,
+    ) -> Result<bool> {
+        match self.catalog.tables[&partition.table].filling(partition.id) {
+            Some(it) if !it.is_only_renamed && !self.losses.partitions.contains(&partition.id) => {
+                Ok(!peers.call(node, &Reaches(partition.id, it.last_write)).await?)
+            }
+            _ => Ok(false),
+        }
+    }
+
     /// A step for each partition of `catalog` that lists both a lost replica and a surviving one.
     fn write_offs(&self, catalog: &Catalog) -> Vec<Step> {
         // A disk that has taken a lost node's place since the survey is not itself lost.
@@ -291,7 +320,7 @@ impl Survivors<'_> {
 #[cfg(test)]
 mod tests {
     use trefoil_catalog::{Phase, Placement};
-    use trefoil_model::{Stamp, TableId, TimeRange};
+    use trefoil_model::{TableId, TimeRange};
 
     use super::*;
 

@@ -45,18 +45,25 @@ impl Losses {
         let tables =
             BTreeSet::from_iter(partitions.iter().map(|it| &catalog.tables[&it.table].table.name));
         let (ids, tables) = (list(partitions.iter().map(|it| it.id)), list(tables.into_iter()));
-        let lost = match self.nodes.is_empty() {
-            true => String::new(),
-            false => format!(" --lost {}", list(self.nodes.iter())),
-        };
+        let command = self.command_with(partitions.iter().map(|it| it.id));
         Err(ErrorKind::Unavailable
             .error(format!(
                 "no disk has a whole replica of partitions {ids}, of tables {tables}{details}"
             ))
             .with_hint(format!(
                 "Start a node on a disk or a copy that has them, or else give up the rows that no \
-                 sound replica has with `trefoil recover{lost} --lost-partitions {ids}`."
+                 sound replica has with `{command}`."
             )))
+    }
+
+    /// The command that gives up these partitions too.
+    pub fn command_with(&self, more: impl Iterator<Item = PartitionId>) -> String {
+        let lost = match self.nodes.is_empty() {
+            true => String::new(),
+            false => format!(" --lost {}", list(self.nodes.iter())),
+        };
+        let ids = BTreeSet::from_iter(self.partitions.iter().copied().chain(more));
+        format!("trefoil recover{lost} --lost-partitions {}", list(ids.into_iter()))
     }
 
     /// What to tell an operator who has to start these nodes, or name them too.
@@ -81,7 +88,7 @@ fn holders(catalog: &Catalog) -> BTreeSet<NodeId> {
     current.filter(|node| catalog.nodes[node].disk != 0).collect()
 }
 
-fn list(items: impl Iterator<Item = impl ToString>) -> String {
+pub(super) fn list(items: impl Iterator<Item = impl ToString>) -> String {
     items.map(|item| item.to_string()).collect::<Vec<_>>().join(",")
 }
 

@@ -117,8 +117,7 @@ impl Plan {
         }));
         losses.check_has(&catalog, lacking, &details)?;
         let left_out = &left_out((&catalog, &known), all, &holders) | &estranged;
-        catalog.give_up_fillings(&losses.partitions);
-        fillings::check(&mut catalog, all, &holders);
+        fillings::check(&mut catalog, (all, &holders), losses)?;
         let basis = all.iter().map(|it| it.basis).max().unwrap_or_default();
         leave_addresses(&mut catalog, basis);
         let written_off = seat(&mut catalog, all, ceiling);

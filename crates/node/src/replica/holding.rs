@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trefoil_log::Entry;
-use trefoil_model::{Column, LogIndex, PartitionId, Result};
+use trefoil_model::{Column, LogIndex, PartitionId, Result, Stamp};
 use trefoil_store::{Owner, Reach};
 
 use super::backup::STAGED;
@@ -109,17 +109,27 @@ impl LocalReplicas {
 
     /// The fitness of a replica whose log is not suspended. Blocks.
     pub fn fitness(&self, partition: PartitionId) -> Fitness {
-        let Ok(replica) = self.member_of(partition) else { return Fitness::Hollow };
+        self.stored_up_to(partition, Stamp::default()).map_or(Fitness::Hollow, |it| it.fitness)
+    }
+
+    /// Whether such a replica has every write up to a stamp, in its store or its log. Blocks.
+    pub fn reaches(&self, partition: PartitionId, write: Stamp) -> bool {
+        let stored = self.stored_up_to(partition, write);
+        stored.is_some_and(|it| it.reach.last_write.unwrap_or_default() >= write)
+    }
+
+    fn stored_up_to(&self, partition: PartitionId, write: Stamp) -> Option<Stored> {
+        let replica = self.member_of(partition).ok()?;
         let status = replica.group.status().borrow().clone();
         let mut stored = replica.stored();
         let next = stored.meet_log(LogIndex(status.first_index.0.saturating_sub(1)));
         for index in (next.0..=status.last.index.0).map(LogIndex) {
-            if stored.reach.last_write.is_some() {
+            if stored.reach.last_write >= Some(write) {
                 break;
             }
             self.log.saved_entry(partition, index).iter().for_each(|entry| stored.foresee(entry));
         }
-        stored.fitness
+        Some(stored)
     }
 
     /// What a replica has applied, whether or not it may answer queries.
@@ -148,7 +158,7 @@ pub(crate) fn needs_files(entry: &Entry) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use trefoil_model::{Content, Deletion, Stamp, WriteId};
+    use trefoil_model::{Content, Deletion, WriteId};
 
     use super::*;
 

@@ -117,7 +117,7 @@ impl Dispatcher {
         is_explained: bool,
     ) -> Result<Arc<Route>> {
         entry.check_readable(stamp)?;
-        entry.check_whole()?;
+        entry.check_whole_at(stamp)?;
         let table = &entry.table;
         let forced =
             settings.layout.as_deref().map(|name| layout_named(table, name)).transpose()?;
