@@ -16,6 +16,14 @@ Three other ways were dropped by argument:
 - To have the whole cluster wait for an operator would stop most restores of a cluster that refreshes a view every minute.
 - To undo the swap would have to undo its whole transaction and all later ones, and the old rows may have been purged.
 
-The note costs some 20 bytes of the catalog for each such partition. Copies of format 15 have none.
+The note costs some 20 bytes of the catalog for each such partition.
+
+**Three gaps** were closed later.
+
+- `recover --lost` compared nothing, so a survivor that had missed the filling served 1 row of 1,001. A partition that has lost its majority is now compared too, unless its table was only renamed. A short one takes a new epoch, since only a plan can take windows back.
+- Copies of format 15 have no note, and their catalog cannot mark a table. The first copy that has the swap stands in for the note, and the restore waits for an operator unless the rows are shown to be there. That wait is often needless on three nodes. To finish the upgrade in the restore would have taken away the way back to 0.2.0.
+- A short table stayed refused after `TRUNCATE`, as an independent test showed. A deletion that empties a short partition now ends that, for later snapshots.
+
+**Still open** is `recover --lost` before `FINISH UPGRADE`. The survivor's catalog may be current while its replica is not, and format 15 keeps no lasting trace of a swap. So it holds the same as for any table that has lost its last writes.
 
 **Test.** `tests/test_filled_between_copies.py`.

@@ -14,7 +14,9 @@ None lost a write or gave a wrong answer. Six runs failed:
 | zones | 2701218 | `replicas stop moving` |
 | zones, during moves | 2701292, 2701358, 2701382, 2701492 | the same |
 
-**`replicas stop moving`** is the set-up's own failure, before a zone is lost. It shrinks each disk until it is 72% full, waits 5 s, and starts over if a replica has moved, five times at most. Each round gives the disks new sizes, and so a new reason to move.
+**`replicas stop moving`** was the set-up's own failure, before a zone is lost. It shrank each disk until it was 72% full, waited 5 s, and started over if a replica had moved, five times at most.
 
-To tell that from replicas that move for ever, three of the five seeds were run on for 150 s with the sizes left alone. They made one, two and three more moves, and then none. In 2701218, one of those took a disk to 96% for under 20 s. It was probably planned for that disk's earlier size, but that was not traced.
-The set-up is unchanged.
+A trace of the planner's reasons showed one cycle in all five seeds. A disk that had held four replicas, and now held three, was shrunk to room for 4.17. The leader still went by its earlier size, and moved a fourth there. At 96% the disk gave one away, just as the set-up made it larger again.
+With the sizes left alone, three of the seeds made one, two and three more moves in 150 s, and then none.
+
+Each disk now claims to be 72% full whatever it holds, and its size is fixed once nothing has moved for 5 s. The storm begins from the same state as before, within the same five rounds.
