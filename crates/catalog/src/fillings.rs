@@ -23,6 +23,8 @@ pub struct Filling {
     pub last_write: Stamp,
     /// Whether its table was seen before, and has taken no other's place. It may then lose writes like any table.
     pub is_only_renamed: bool,
+    /// Whether its table is a view, or has been swapped in. Any other goes on without a partition that no disk has.
+    pub stands_in: bool,
 }
 
 /// What it counts on in one table. Since format 17.
@@ -92,16 +94,19 @@ impl Catalog {
     pub(crate) fn note_fillings(&mut self, noted: Stamp, writes: &LastWrites) {
         for (id, writes) in writes {
             let Some(entry) = self.tables.get(id) else { continue };
-            let is_rename = entry.created < noted
-                && entry.table.continuous().is_none()
-                && self.has_replaced_none(entry, self);
+            let is_old = entry.created < noted;
+            let is_swap = (is_old || entry.lineage.restored.is_none())
+                && !self.has_replaced_none(entry, self);
+            let stands_in = is_swap || entry.table.query().is_some();
             let entry = Arc::make_mut(self.tables.get_mut(id).expect("it has just been found"));
             let left = BTreeSet::from_iter(entry.all_partitions().map(|it| it.id));
             let all = Arc::make_mut(&mut entry.lineage.fillings.partitions);
             all.retain(|id, _| left.contains(id));
             for &(id, last_write) in writes {
-                let is_only_renamed = is_rename && all.get(&id).is_none_or(|it| it.is_only_renamed);
-                all.insert(id, Filling { noted, last_write, is_only_renamed });
+                let stands_in = stands_in || all.get(&id).is_some_and(|it| it.stands_in);
+                let is_only_renamed =
+                    is_old && !stands_in && all.get(&id).is_none_or(|it| it.is_only_renamed);
+                all.insert(id, Filling { noted, last_write, is_only_renamed, stands_in });
             }
         }
     }

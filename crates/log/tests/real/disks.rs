@@ -277,8 +277,8 @@ async fn a_fork_is_noticed_by_a_member_that_came_by_checkpoint_and_has_restarted
     cluster.stop(4);
     cluster.start_at(4, checkpoint).await;
     let shared = Verdict::Has(common.last.index);
-    assert_eq!(cluster.logs[&4].judge(GROUP, common).await, Ok(shared));
-    assert_eq!(cluster.logs[&4].judge(GROUP, lost).await, Ok(Verdict::Forked));
+    assert_eq!(cluster.logs[&4].judge(GROUP, common, None).await, Ok(shared));
+    assert_eq!(cluster.logs[&4].judge(GROUP, lost, None).await, Ok(Verdict::Forked));
 }
 
 #[tokio::test]

@@ -31,9 +31,11 @@ pub(super) fn check(
         let present =
             partition.replicas.iter().filter(|it| all.iter().any(|one| one.member == it.member));
         // A kept disk is run as a clone just to read the partitions that it has.
-        if noted.is_some_and(|it| !it.is_only_renamed && is_short(it))
+        let counts = |it: Filling| {
+            if holders.is_empty() { it.stands_in && !is_clone } else { !it.is_only_renamed }
+        };
+        if noted.is_some_and(|it| counts(it) && is_short(it))
             && present.count() * 2 <= partition.replicas.len()
-            && !(is_clone && holders.is_empty())
         {
             behind.insert(partition.id);
         } else if let Some(oldest) = oldest
@@ -61,7 +63,7 @@ fn presume(
     latest.may_lack_note_since(partition, oldest).then_some(())?;
     let later = all.iter().filter(|it| !latest.may_lack_note_since(partition, &it.catalog));
     let noted = later.map(|it| it.catalog.changed).fold(latest.changed, Stamp::min);
-    Some(Filling { noted, last_write: noted, is_only_renamed: false })
+    Some(Filling { noted, last_write: noted, is_only_renamed: false, stands_in: true })
 }
 
 /// A catalog of format 15 cannot say that a table is short, so an operator must decide before it starts.
