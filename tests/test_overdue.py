@@ -11,6 +11,7 @@ import pytest
 from harness import eventually, readings, trefoil, wait_until
 from harness.command import BINARY, environment
 from harness.readings import grid
+from harness.relays import Relays
 from test_old_disks import assert_all_there, assert_refuses, back_up, problems, reboot
 from test_recovery import day, write
 
@@ -141,3 +142,19 @@ def test_a_sleeping_replica_notices_that_its_disk_has_room_again(up):
     wait_until(is_full, "it has no room")
     filler.unlink()
     wait_until(lambda: not is_full(), "it has room again")
+
+
+def test_a_node_that_only_its_leader_cannot_reach_keeps_its_votes(unstarted):
+    cluster, grace = unstarted(), 8
+    with Relays(cluster, "--grace", f"{grace}s") as relays:
+        cluster.sql(readings.create(shards=SHARDS))
+        readings.copy(cluster, grid(5))
+        trefoil("status", "--wait", "--url", cluster.url)
+        leader = cluster.catalog_leader()
+        far, near = (node for node in cluster.nodes if node is not leader)
+        relays.severed |= {(leader.number, far.number), (far.number, leader.number)}
+        wait_until(lambda: any("cannot reach node" in it.message for it in problems(near)), "the link is cut")
+        time.sleep(grace + 1)
+        leader.kill()
+        eventually(lambda: readings.copy(near, grid(range(5, 10))))
+        assert eventually(lambda: readings.read(far)) == sorted(grid(10))

@@ -1,6 +1,7 @@
 //! Reporting the peers that this node cannot reach, although others can.
 //!
 //! Two followers that cannot reach each other both look sound, and make no majority once their leader is lost.
+//! Such a peer is not [overdue](crate::replica::overdue), since the others need its vote if this node is lost.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -56,7 +57,9 @@ async fn find(peers: &Arc<Peers>, catalog: &Catalog) -> Option<NodeId> {
     let (&via, _) = others.choose(&mut rand::rng())?;
     let answers = async |node| {
         let relayed = tokio::time::timeout(Ping::TIMEOUT, peers.call_via(via, node, &Ping));
-        relayed.await.ok()?.ok().map(|_| node)
+        relayed.await.ok()?.ok()?;
+        peers.note_relayed_answer(node);
+        Some(node)
     };
     let answering = join_all(silent.into_iter().take(MOST_TRIED).map(answers)).await;
     answering.into_iter().flatten().find(|&node| peers.is_suspect(node))

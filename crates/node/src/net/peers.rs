@@ -342,6 +342,13 @@ impl Peers {
         self.silences().into_iter().filter(|&(_, it)| it >= time).map(|(node, _)| node).collect()
     }
 
+    /// Begins a suspect's silence anew, since it has answered through another node.
+    pub(super) fn note_relayed_answer(&self, node: NodeId) {
+        if let Some(peer) = self.in_use.lock().get(&node) {
+            peer.excuse_silence(peer.silence().unwrap_or_default());
+        }
+    }
+
     /// Each suspect, and for how long it has been one.
     pub fn silences(&self) -> Vec<(NodeId, Duration)> {
         self.in_use.lock().iter().filter_map(|(&node, it)| Some((node, it.silence()?))).collect()
