@@ -137,6 +137,11 @@ impl Peers {
         self.catalog.borrow().epoch.cluster_id(self.first_id)
     }
 
+    /// Whether every peer knows the calls of that format.
+    pub fn has_format_17(&self) -> bool {
+        self.catalog.borrow().has_format_17()
+    }
+
     /// Makes a call, once.
     pub async fn call<C: Call>(
         self: &Arc<Self>,
@@ -335,6 +340,13 @@ impl Peers {
     /// The suspects that have been so for at least this long.
     pub fn silent_for(&self, time: Duration) -> Vec<NodeId> {
         self.silences().into_iter().filter(|&(_, it)| it >= time).map(|(node, _)| node).collect()
+    }
+
+    /// Begins a suspect's silence anew, since it has answered through another node.
+    pub(super) fn note_relayed_answer(&self, node: NodeId) {
+        if let Some(peer) = self.in_use.lock().get(&node) {
+            peer.excuse_silence(peer.silence().unwrap_or_default());
+        }
     }
 
     /// Each suspect, and for how long it has been one.
