@@ -6,6 +6,6 @@ Found by an independent test of the clients. Both names had the same first 63 by
 
 **Fix.** A line with a cut name may change no stored value, and one request may use only one name for a table or a column. Refusing all such lines would have stopped those who declared the long name in SQL.
 
-**Left open.** Such fields still share a column, and the name of just 63 bytes still replaces a value. Telling them apart takes the whole name in the catalog.
+That left such fields in one column, where the name of just 63 bytes still replaced a value. So the catalog now notes a hash of the first whole name, and the others are refused.
 
-**Test.** `test_a_line_with_a_name_that_is_cut_changes_no_other_lines_value`, and the expected failure `test_a_field_of_63_bytes_replaces_no_value_of_a_longer_one`.
+**Tests.** `test_a_line_with_a_name_that_is_cut_changes_no_other_lines_value`, and the one after it.
