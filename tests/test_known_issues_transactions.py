@@ -18,29 +18,11 @@ def one(shared_cluster):
         yield connection
 
 
-@known("a refresh saves the deletion that waits")
-def test_a_deletion_that_a_refresh_has_read_is_undone_by_a_hang_up(one, shared_cluster):
-    one.execute("CREATE MATERIALIZED VIEW m AS TABLE t")
-    one.execute("BEGIN; DELETE FROM t; REFRESH MATERIALIZED VIEW m")
-    one.close()
-    assert shared_cluster.value("SELECT count(*) FROM t") == 1
-
-
 @known("the snapshot is taken after the transaction's first writes")
 def test_repeatable_read_reads_its_own_update_and_not_a_later_one(one, shared_cluster):
     one.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; UPDATE t SET v = v + 1")
     shared_cluster.sql("UPDATE t SET v = v + 1")
     assert one.execute("SELECT v FROM t").fetchall() == [(1,)]
-
-
-@known("a deletion of over 100,000 rows is saved before the rows that replace them")
-def test_a_large_reload_whose_new_rows_are_refused_at_the_commit_keeps_the_old(one):
-    one.execute("DROP TABLE t; CREATE TABLE t (time timestamptz, k int, v int, PRIMARY KEY (time, k))")
-    one.execute("INSERT INTO t SELECT '2026-03-01Z', g, 0 FROM generate_series(0, 110000) g")
-    one.execute("BEGIN; DELETE FROM t WHERE k > 0; INSERT INTO t VALUES ('2026-03-01 00:00:00.0000001Z', 0, 1)")
-    with pytest.raises((errors.StatementCompletionUnknown, errors.DataException)):
-        one.execute("COMMIT")
-    assert one.execute("SELECT count(*) FROM t").fetchone() == (110_001,)
 
 
 @known("only so many keys of a long answer are remembered")

@@ -2,6 +2,8 @@
 //!
 //! Outside `BEGIN`, the statements of one message, or of a driver's pipeline, are a transaction too.
 
+mod commit;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -9,10 +11,10 @@ use trefoil_catalog::{Redefinition, TableEntry};
 use trefoil_cluster::Snapshot;
 use trefoil_model::{ColumnEdit, Edit, Privilege, Result, TEMPORARY, TableId, cut_name};
 use trefoil_sql::lexer::{Lexer, Token};
-use trefoil_sql::statement::{Command, Definition, Statement};
+use trefoil_sql::statement::{Command, Definition, Materialization, Statement};
 
-use super::definitions::{Uncommitted, find};
-use super::{Replacements, Session};
+use super::Session;
+use super::definitions::find;
 
 impl Session {
     /// Says that more statements may follow before [`Self::end_message`]. A failure gives up what waits for that.
@@ -43,63 +45,6 @@ impl Session {
         let changes = std::mem::take(&mut self.current().definitions);
         let replacements = std::mem::take(&mut self.current().replacements);
         Box::pin(self.commit_waiting(changes, replacements)).await
-    }
-
-    /// Commits definitions, and then rows: a deletion must not outlive the failure of the table that its rows were copied to.
-    /// Nor may a drop or a retention outlive the failure of rows that were copied from what it removes, so those then come first.
-    /// All rows come before a change of rights, which must not show anybody what was deleted. The first rule outranks the others.
-    pub(super) async fn commit_waiting(
-        &mut self,
-        definitions: Uncommitted,
-        mut replacements: Replacements,
-    ) -> Result<()> {
-        let (changes, deferred) = (definitions.list(), self.deferred.clone());
-        let is_redefined = |table| changes.iter().any(|it| it.table() == Some(table));
-        if !deferred.is_empty() {
-            replacements.take_turns_again(self.engine.cluster(), self.sender.author).await;
-            deferred.verify().await?;
-        }
-        self.progress.lock().effects.forget(|table| definitions.creates(table));
-        let drops = |change: &Redefinition| match change {
-            Redefinition::Drop(table)
-            | Redefinition::Edit(table, Edit::Column(_, ColumnEdit::Drop)) => {
-                !definitions.creates(*table)
-            }
-            Redefinition::Edit(_, Edit::Options(options)) => options.retention.is_some(),
-            _ => false,
-        };
-        let catalog = self.engine.cluster().catalog();
-        let is_view =
-            |id: &TableId| catalog.tables.get(id).is_some_and(|it| it.table.query().is_some());
-        let shows_rows = changes.iter().any(|it| {
-            matches!(it, Redefinition::Edit(id, Edit::Rights(_)) if !definitions.creates(*id) || is_view(id))
-        });
-        let mut copies = if shows_rows { deferred.tables() } else { deferred.tables_with_copies() };
-        let may_archive = |change: &Redefinition| matches!(change, Redefinition::Show { table, schema, .. } if schema != TEMPORARY && !is_view(table));
-        if changes.iter().any(may_archive) {
-            let loses_values =
-                |table| changes.iter().any(|it| it.table() == Some(table) && drops(it));
-            copies.retain(|&it| !deferred.deletes_from(it) || loses_values(it));
-        }
-        if !copies.is_empty() && (shows_rows || changes.iter().any(drops)) {
-            // What would fail the definitions is found while nothing is saved.
-            let cluster = self.engine.cluster();
-            let Snapshot { stamp, catalog } = cluster.snapshot(None).await?;
-            catalog.with_uncommitted(&self.temporary.list(), stamp).redefine(stamp, &changes)?;
-            cluster
-                .check_unwritten(self.sender.author, &replacements.of(&changes, &catalog))
-                .await?;
-            deferred.save(copies, |_| false).await?;
-        }
-        for table in
-            deferred.tables().into_iter().filter(|&it| changes.contains(&Redefinition::Drop(it)))
-        {
-            deferred.forget(table);
-        }
-        if !definitions.is_empty() {
-            self.commit_definitions(definitions, Some(&replacements)).await?;
-        }
-        deferred.save(deferred.tables(), is_redefined).await
     }
 
     /// Whether a deletion from this table should wait. Before format 17, nothing could hold the table or check the commit.
@@ -163,18 +108,14 @@ impl Session {
             self.require_on(&entry.table, Privilege::Insert)?;
             self.take_turn(entry.id).await;
         }
-        // These do not read through the connection's settings, or cannot wait themselves.
-        let needs_all = target.as_ref().is_some_and(|it| it.table.continuous().is_some())
-            || match &*statement.0 {
-                Command::Define(it) => matches!(**it, Definition::Materialize { .. }),
-                other => matches!(other, Command::Backup(_) | Command::Trash(_)),
-            };
+        // A deletion of buckets cannot wait.
+        let needs_all = target.as_ref().is_some_and(|it| it.table.continuous().is_some());
         for (table, name) in self.deferred_names() {
             let (is_target, is_named) = match &*statement.0 {
                 Command::Modify(it) if cut_name(&it.table) == name => (true, it.names_again(&name)),
                 _ => (
                     false,
-                    statement.has_name(|it| it == name)
+                    self.reads_name(statement, |it| it == name)
                         && !self.names_only_others(statement, table),
                 ),
             };
@@ -198,6 +139,25 @@ impl Session {
             }
         }
         Ok(())
+    }
+
+    /// Whether a name passes a test, in the query that a statement runs. A continuous aggregate stores only what is
+    /// saved, and hears of the rest at the commit.
+    fn reads_name(&self, statement: &Statement, test: impl Fn(&str) -> bool) -> bool {
+        let Command::Define(definition) = &*statement.0 else { return statement.has_name(test) };
+        match &**definition {
+            Definition::Materialize { action: Materialization::Create(view), .. } => {
+                let mut names = Lexer::new(&view.query.text).names();
+                view.with_data && !view.is_continuous && names.any(|it| test(cut_name(&it)))
+            }
+            Definition::Materialize { name, action: Materialization::Refresh(with_data) } => {
+                let view = self.find_as(&self.latest_known(), name, None);
+                *with_data
+                    && view.is_ok_and(|it| it.table.continuous().is_none())
+                    && test(cut_name(name))
+            }
+            _ => statement.has_name(test),
+        }
     }
 
     /// The table whose rows a command changes.
@@ -252,7 +212,8 @@ impl Session {
             }
         }
         let has = |is_stored| {
-            !names.is_empty() && statement.has_name(|name| names.contains(&(name, is_stored)))
+            !names.is_empty()
+                && self.reads_name(statement, |name| names.contains(&(name, is_stored)))
         };
         let has_aggregate = has(true);
         (has_aggregate || has(false), has_aggregate)

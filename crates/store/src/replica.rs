@@ -389,6 +389,10 @@ impl Replica {
     /// a crash. The stamps are consecutive, so no snapshot lies between them, and a reader of a later one waits
     /// for the last.
     pub fn apply_part(&self, position: LogPosition, part: &Write, last: Stamp) -> Result<()> {
+        if let OnConflict::Clear(rows, counted, content) = &part.rows.on_conflict {
+            let (id, rows, counted) = (part.id, (**rows).clone(), (*counted, **content));
+            return self.delete(position, part.stamp, &Delete { id, rows, counted }, Some(last));
+        }
         self.apply_rows(position, Some(part), Some(last))
     }
 
@@ -520,6 +524,16 @@ impl Replica {
 
     /// Applies an entry that deletes rows, at `stamp`.
     pub fn apply_delete(&self, position: LogPosition, stamp: Stamp, delete: &Delete) -> Result<()> {
+        self.delete(position, stamp, delete, None)
+    }
+
+    fn delete(
+        &self,
+        position: LogPosition,
+        stamp: Stamp,
+        delete: &Delete,
+        ends_at: Option<Stamp>,
+    ) -> Result<()> {
         self.directory.check_healthy()?;
         let (_applying, mut applier) = (self.applying.lock(), self.applier.lock());
         let mut version = self.version();
@@ -535,9 +549,9 @@ impl Replica {
 
         let mut current = self.current.write();
         let version = Arc::make_mut(&mut current);
-        version.applied.position = position;
         removal.commit(version, stamp);
-        applier.writers.record(delete.id);
+        advance(version, position, ends_at);
+        applier.writers.note_part(delete.id, None, ends_at.is_none());
         Ok(())
     }
 

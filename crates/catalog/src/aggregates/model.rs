@@ -141,8 +141,11 @@ impl World {
                 Some(Pending::Store { bucket, read, stamp: Some(self.stamp()), then })
             }
             Pending::Store { bucket, read, stamp: Some(stamp), then } => {
-                let write =
-                    Footprint { times: time_of(bucket).into(), read: Some(read), deletes: false };
+                let write = Footprint {
+                    times: time_of(bucket).into(),
+                    read: Some(read),
+                    ..Footprint::default()
+                };
                 let is_taken = self.catalog.check_footprint(VIEW, &write, stamp).is_ok();
                 (is_taken || flaw == Flaw::JobsAreNotFenced).then_some(())?;
                 // A job that gives up may have got only as far as to delete.

@@ -30,6 +30,9 @@ pub enum OnConflict {
     UpdateAsRead(Stamp, Arc<[Assignment]>),
     /// It is deleted, and no row is added. The partition refuses the write likewise.
     DeleteAsRead(Stamp),
+    /// All the partition's rows that a deletion covers are deleted. They had this content at this stamp. It is the first
+    /// of several parts, and its one row only takes it to that partition. Since format 17.
+    Clear(Arc<crate::Deletion>, Stamp, Box<crate::Content>),
 }
 
 /// What a write needs of the rows that have its keys.
@@ -95,7 +98,7 @@ impl OnConflict {
             Self::UpdateAsRead(stamp, _) | Self::DeleteAsRead(stamp) => {
                 Some(Expectation::AsRead(stamp))
             }
-            Self::Replace | Self::Update(_) | Self::Nothing => None,
+            Self::Replace | Self::Update(_) | Self::Nothing | Self::Clear(..) => None,
         }
     }
 
@@ -103,7 +106,7 @@ impl OnConflict {
     #[inline]
     pub fn of(&self, value: usize) -> Assignment {
         match self {
-            Self::Replace | Self::Fail | Self::DeleteAsRead(_) => Assignment::New,
+            Self::Replace | Self::Fail | Self::DeleteAsRead(_) | Self::Clear(..) => Assignment::New,
             Self::Update(rules) | Self::UpdateAsRead(_, rules) => {
                 rules.get(value).copied().unwrap_or(Assignment::Old)
             }

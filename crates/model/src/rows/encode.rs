@@ -137,6 +137,14 @@ impl EncodedRows {
         matches!(rounded, Some((false, _))) || rule.expectation().is_some()
     }
 
+    /// If they [stand for a deletion](OnConflict::Clear), the stamp at which its rows were counted. It decodes no row.
+    pub fn counted_at(&self) -> Option<crate::Stamp> {
+        let OnConflict::Clear(_, counted, _) = take_sections(&self.bytes)?.3?.0 else {
+            return None;
+        };
+        Some(counted)
+    }
+
     /// The distinct values of each tag, of rows that are not of format 12. It decodes no row.
     pub fn dictionaries(&self) -> Option<Vec<Vec<Tag>>> {
         self.check().ok()?;

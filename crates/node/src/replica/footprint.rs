@@ -21,12 +21,13 @@ impl Payload {
                 times: delete.rows.time.intersect(partition.time).into(),
                 read: Some(delete.counted.0),
                 deletes: true,
+                cleared: None,
             }),
             Self::Rows(..) if !catalog.watches_writes(partition.table) => None,
-            Self::Rows(_, parts) if parts.size() < LARGE_WRITE => of_rows(parts),
+            Self::Rows(_, parts) if parts.size() < LARGE_WRITE => of_rows(parts, partition.time),
             Self::Rows(_, parts) => {
-                let parts = parts.clone();
-                blocking(move || of_rows(&parts)).await
+                let (parts, window) = (parts.clone(), partition.time);
+                blocking(move || of_rows(&parts, window)).await
             }
         };
         found.unwrap_or_else(|| Footprint { times: partition.time.into(), ..Footprint::default() })
@@ -41,7 +42,7 @@ impl CatalogClient {
     }
 }
 
-fn of_rows(parts: &Parts) -> Option<Footprint> {
+fn of_rows(parts: &Parts, window: TimeRange) -> Option<Footprint> {
     let mut all = Footprint { deletes: true, ..Footprint::default() };
     for part in parts.iter() {
         let (mut times, rule) = part.times_and_rule()?;
@@ -49,6 +50,9 @@ fn of_rows(parts: &Parts) -> Option<Footprint> {
         let times = times.into_iter().map(|time| TimeRange { first: time, last: time });
         all.times =
             TimeSet::from_iter(all.times.iter().chain(times)).coarsened(MAX_RANGES, |_| true);
+        if let OnConflict::Clear(rows, ..) = &rule {
+            all.cleared = Some(rows.time.intersect(window));
+        }
         all.deletes &= matches!(rule, OnConflict::DeleteAsRead(_));
         if let Some(Expectation::AsRead(stamp)) = rule.expectation() {
             all.read = Some(stamp);

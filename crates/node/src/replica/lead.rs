@@ -259,6 +259,9 @@ impl Payload {
     fn check(&self, catalog: &CatalogClient) -> Result<(), LeaderError> {
         let counted = match self {
             Self::Delete(delete) => delete.counted.0,
+            Self::Rows(_, parts) if let Some(at) = parts.first().and_then(|it| it.counted_at()) => {
+                at
+            }
             // A recovery drops the tables of a restore that is under way.
             Self::Rows(..) | Self::Install(_) => return Ok(()),
         };
@@ -507,7 +510,8 @@ impl Replica {
             for write in &writes {
                 footprints.push(write.payload.footprint(&partition, &known).await);
             }
-            let times = footprints.iter().flat_map(|it| it.times.iter()).collect();
+            let times =
+                footprints.iter().flat_map(|it| it.times.iter().chain(it.cleared)).collect();
             let stamped =
                 async { self.stamp_while_open(term?, wanted, &times, catalog, peers).await }.await;
             let mut taken = 0;

@@ -137,6 +137,17 @@ impl Uncommitted {
         (Self(lasting), Self(temporary))
     }
 
+    /// The same in two steps, which show each of their tables once.
+    pub fn in_steps(mut self, steps: [Vec<Redefinition>; 2]) -> [Self; 2] {
+        let mut with_table = |change: Redefinition| {
+            let shows = matches!(change, Redefinition::Show { .. });
+            let mut same = self.0.iter_mut().filter(|it| shows && it.0.table() == change.table());
+            let unseen = same.find_map(|it| it.1.take());
+            (change, unseen)
+        };
+        steps.map(|step| Self(step.into_iter().map(&mut with_table).collect()))
+    }
+
     /// Adds changes to temporary tables. One that is dropped goes without a trace.
     pub fn add_temporary(&mut self, later: Self) {
         for change in later.0 {

@@ -2,9 +2,11 @@
 //!
 //! Most writes are saved at once. A deletion waits, so that a transaction which fails before it has put other rows in
 //! their place loses none. So do rows for columns that a rollback would change, and whatever follows either,
-//! in any table. They are then saved table by table.
+//! in any table. They are then [saved](saving) together.
 //!
 //! The transaction's own queries are [shown](Unsaved) them. All are saved early if they are too many for that, or for their memory.
+
+mod saving;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,15 +15,15 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use trefoil_catalog::{Catalog, table_was_dropped};
-use trefoil_cluster::{Cluster, Counted, Recency, Snapshot, Unsaved, recency};
+use trefoil_cluster::{Cluster, Counted, Recency, Snapshot, Unsaved};
 use trefoil_model::{
-    Assignment, Deletion, EncodedRows, Error, ErrorKind, Expectation, Gathered, OnConflict, Result,
-    Rows, Sender, Stamp, TableId,
+    Assignment, Deletion, EncodedRows, ErrorKind, Expectation, Gathered, OnConflict, Result, Rows,
+    Sender, Stamp, TableId,
 };
 use trefoil_sql::off_the_reactor;
 
 use super::waiting::{Waiting, only};
-use super::{Budget, Progress, collisions};
+use super::{Budget, Progress};
 use crate::effects::{Effect, Moment};
 use crate::modification::expired;
 
@@ -61,7 +63,11 @@ impl Deferred {
         let (mut next, mut order, mut seen) =
             (Vec::from_iter(tables.keys().copied()), Vec::new(), BTreeSet::new());
         next.sort_by_cached_key(|id| {
-            Reverse((tables[id].only_deletes(), tables[id].first_change()))
+            Reverse((
+                tables[id].only_deletes(),
+                tables[id].loses_values(),
+                tables[id].first_change(),
+            ))
         });
         while let Some(id) = next.pop() {
             if seen.insert(id) {
@@ -99,14 +105,9 @@ impl Deferred {
         changed.filter(|it| are_several && it.1.adds_keys()).map(|it| *it.0).collect()
     }
 
-    /// Those of them that do not only lose rows.
-    pub fn tables_with_copies(&self) -> Vec<TableId> {
-        self.tables().into_iter().filter(|id| !self.tables.lock()[id].only_deletes()).collect()
-    }
-
-    /// Whether a deletion waits for a table.
-    pub fn deletes_from(&self, table: TableId) -> bool {
-        self.tables.lock().get(&table).is_some_and(|it| it.deletes())
+    /// Whether a deletion or an update is among them.
+    pub fn loses_values(&self) -> bool {
+        self.tables.lock().values().any(Waiting::loses_values)
     }
 
     /// Whether any that a query would see wait for a table.
@@ -119,8 +120,9 @@ impl Deferred {
         self.tables.lock().get(&table).is_none_or(|it| it.series.is_none() && it.only_deletes())
     }
 
-    pub fn forget(&self, table: TableId) {
-        self.tables.lock().remove(&table);
+    /// Gives up those for a table that is being dropped, unless they would add to what the trash gets.
+    pub fn forget_dropped(&self, table: TableId) {
+        self.tables.lock().retain(|id, it| *id != table || !it.only_deletes());
     }
 
     /// Gives up all from this moment on.
@@ -279,25 +281,12 @@ impl Deferred {
     }
 
     /// Fails if others have changed what the statements meant that wait for one table, or for any.
-    pub fn check_at(
-        &self,
-        Snapshot { stamp, catalog }: &Snapshot,
-        only: Option<TableId>,
-    ) -> Result<()> {
+    pub fn check_at(&self, snapshot: &Snapshot, only: Option<TableId>) -> Result<()> {
         let tables = self.tables.lock();
-        for (table, waiting) in tables.iter().filter(|it| only.is_none_or(|only| only == *it.0)) {
-            let Waiting { seen: (seen, before), columns, .. } = waiting;
-            catalog.check_barrier(*seen).map_err(recency::for_unpinned)?;
-            let entry = catalog.tables.get(table).filter(|it| it.dropped.is_none());
-            let now = entry.ok_or_else(table_was_dropped)?.table_as_of(*stamp);
-            if now.name != before.name {
-                let message = format!("table \"{}\" was renamed meanwhile", before.name);
-                return Err(ErrorKind::Conflict.error(message));
-            }
-            waiting.trash.iter().try_for_each(|it| it.1.check_still_expired(catalog, *table))?;
-            now.check_takes_rows_of(before, &Vec::from_iter(columns.iter().copied()))?;
-        }
-        Ok(())
+        let mut meant = tables.iter().filter(|it| only.is_none_or(|only| only == *it.0));
+        meant.try_for_each(|(table, waiting)| waiting.meaning().check(*table, snapshot))?;
+        drop(tables);
+        self.check_still_expired(&snapshot.catalog)
     }
 
     /// Fails if a catalog has windows back that were in the trash when a deletion that waits was run.
@@ -310,84 +299,7 @@ impl Deferred {
     /// Saves all before the commit. What stays after a failure must be the first statements, and no others.
     pub async fn save_early(&self) -> Result<()> {
         Box::pin(self.verify()).await?;
-        Box::pin(self.save(self.tables(), |_| false)).await
-    }
-
-    /// Saves the changes to some tables in turn. Those that the transaction has just redefined are not checked again.
-    pub async fn save(
-        &self,
-        tables: Vec<TableId>,
-        is_redefined: impl Fn(TableId) -> bool,
-    ) -> Result<()> {
-        let mut saved = Vec::new();
-        for table in tables {
-            let snapshot = match is_redefined(table) {
-                true => self.cluster.snapshot(None).await?,
-                false => self.check(table).await?,
-            };
-            let last = self.tables.lock()[&table].effects(table).pop();
-            let outcome = self.save_at(table, snapshot).await;
-            saved.extend(last.filter(|_| outcome.is_ok()));
-            // Once a table has its share, no failure is a refusal.
-            self.progress.lock().in_doubt.clone_from(&saved);
-            outcome?;
-        }
-        self.progress.lock().in_doubt.clear();
-        Ok(())
-    }
-
-    /// After a failure they still wait, so that no commit can pass over them.
-    async fn save_at(&self, table: TableId, snapshot: Snapshot) -> Result<()> {
-        let pass = self.cluster.turnstile().enter(table);
-        let (series, effects, rows) = {
-            let waiting = &self.tables.lock()[&table];
-            let rows = off_the_reactor(waiting.bytes, || waiting.gather())?;
-            (waiting.series.clone(), waiting.effects(table), rows)
-        };
-        let of = |it: &Waiting| (it.verified, it.adds_keys());
-        let (verified, adds_keys) = of(&self.tables.lock()[&table]);
-        // Before format 17, no key has been looked up.
-        let blames_keys =
-            !snapshot.catalog.has_format_17() && !self.is_written_since(table, verified, &snapshot);
-        let (cluster, sender) = (self.cluster.clone(), self.sender.clone());
-        let outcome = match series {
-            None => {
-                self.accounting_for(effects, write(&*cluster, &snapshot, (table, rows), sender))
-                    .await
-            }
-            Some((_, counted)) => {
-                let counted = self.count_again(table, counted, &snapshot).await?;
-                // Neither a cancel nor a hang-up may come between the two.
-                let replacing = tokio::spawn(async move {
-                    let (_pass, unhurried) = (pass, Sender::new(sender.author));
-                    cluster.delete(Counted { sender: Some(unhurried.clone()), ..counted }).await?;
-                    let refill = async {
-                        let snapshot = cluster.snapshot_to_write().await?;
-                        write(&*cluster, &snapshot, (table, rows), unhurried).await
-                    };
-                    refill.await.map_err(|error| {
-                        ErrorKind::OutcomeUnknown
-                            .error(format!("{error}; the old rows are deleted"))
-                    })
-                });
-                let ended = |_| Err(ErrorKind::OutcomeUnknown.error("the commit was broken off"));
-                self.accounting_for(effects, async { replacing.await.unwrap_or_else(ended) }).await
-            }
-        };
-        // A partition does not say which of a write's expectations was not met.
-        outcome.map_err(|error| match error.kind {
-            ErrorKind::Conflict if adds_keys && blames_keys => Expectation::Absent.error(),
-            ErrorKind::Conflict if adds_keys => {
-                Error { message: format!("{error}, or a new row's key is taken"), ..error }
-            }
-            _ => error,
-        })?;
-        let saved = self.tables.lock().remove(&table);
-        for (at, rows) in saved.map(|it| it.trash).unwrap_or_default() {
-            let deleted = expired::delete(&*self.cluster, table, &rows);
-            self.in_doubt_during(table, Some(at), deleted).await?;
-        }
-        Ok(())
+        Box::pin(self.save(|_| false)).await
     }
 
     /// Deletes whole series at once, for the statement of this moment.
@@ -438,22 +350,5 @@ impl Deferred {
                 .error("others have written meanwhile among the rows that are being deleted")
                 .with_hint("Run the transaction again, or delete them outside a transaction.")),
         }
-    }
-}
-
-async fn write(
-    cluster: &dyn Cluster,
-    snapshot: &Snapshot,
-    (table, mut rows): (TableId, Gathered),
-    sender: Sender,
-) -> Result<()> {
-    if rows.rows() == 0 {
-        return Ok(());
-    }
-    rows.sender = Some(sender);
-    match cluster.write(snapshot, table, rows).await? {
-        saved if saved.collisions.count == 0 => Ok(()),
-        saved if saved.rows == 0 => Err(collisions::collision_with_stored()),
-        _ => Err(ErrorKind::OutcomeUnknown.error(collisions::collision_with_stored().message)),
     }
 }

@@ -1,4 +1,4 @@
-//! The changes that [wait](super::Deferred) for one table, and the one write that they come to.
+//! The changes that [wait](super::Deferred) for one table, and the writes that they come to.
 //!
 //! A partition applies the parts of a write in turn, but holds the expectations of each against what it had before them all.
 
@@ -8,10 +8,11 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use tokio::sync::OwnedSemaphorePermit;
-use trefoil_cluster::{Counted, Unsaved};
+use trefoil_catalog::table_was_dropped;
+use trefoil_cluster::{Counted, Snapshot, Unsaved, recency};
 use trefoil_model::{
-    Assignment, Deletion, EncodedRows, Expectation, Gathered, OnConflict, PART_BYTES, Result, Rows,
-    Stamp, Table, TableId, TableKind,
+    Assignment, Deletion, EncodedRows, ErrorKind, Expectation, Gathered, OnConflict, PART_BYTES,
+    Result, Rows, Stamp, Table, TableId, TableKind,
 };
 
 use super::{Budget, collisions};
@@ -50,7 +51,7 @@ pub(super) struct Waiting {
     /// The stored rows that it changes were as it had read them until this stamp at least.
     pub verified: Stamp,
     pub columns: BTreeSet<usize>,
-    /// A deletion of too many rows to list their keys. It comes before the steps, and is a write of its own.
+    /// A deletion of too many rows to list their keys. It comes before the steps.
     pub series: Option<(Moment, Counted)>,
     steps: Vec<Step>,
     /// The deletions that have yet to reach its expired windows.
@@ -63,6 +64,27 @@ pub(super) struct Waiting {
     lists_all_keys: bool,
     /// How many of them the steps have room for.
     paid_keys: usize,
+}
+
+/// What the statements that wait took their table and its columns to be.
+pub(super) struct Meaning {
+    seen: (Stamp, Arc<Table>),
+    columns: Vec<usize>,
+}
+
+impl Meaning {
+    /// Fails if others have changed that.
+    pub fn check(&self, table: TableId, Snapshot { stamp, catalog }: &Snapshot) -> Result<()> {
+        let (seen, before) = &self.seen;
+        catalog.check_barrier(*seen).map_err(recency::for_unpinned)?;
+        let entry = catalog.tables.get(&table).filter(|it| it.dropped.is_none());
+        let now = entry.ok_or_else(table_was_dropped)?.table_as_of(*stamp);
+        if now.name != before.name {
+            let message = format!("table \"{}\" was renamed meanwhile", before.name);
+            return Err(ErrorKind::Conflict.error(message));
+        }
+        now.check_takes_rows_of(before, &self.columns)
+    }
 }
 
 struct Step {
@@ -107,8 +129,13 @@ impl Waiting {
         self.steps.iter().rev().all(|it| matches!(it.effect, Effect::Deleted(_)))
     }
 
-    pub fn deletes(&self) -> bool {
-        self.series.is_some() || self.steps.iter().any(|it| matches!(it.effect, Effect::Deleted(_)))
+    pub fn loses_values(&self) -> bool {
+        let loses = |it: &Step| matches!(it.effect, Effect::Deleted(_) | Effect::Updated(_));
+        self.series.is_some() || self.steps.iter().any(loses)
+    }
+
+    pub fn meaning(&self) -> Meaning {
+        Meaning { seen: self.seen.clone(), columns: self.columns.iter().copied().collect() }
     }
 
     pub fn first_change(&self) -> Option<Moment> {
@@ -289,25 +316,40 @@ impl Waiting {
         }))
     }
 
-    /// The rows that the deletion of whole series leaves alone, and those that it covers. Those expect nothing that was read.
+    /// The rows that the deletion of whole series leaves alone, and those that it covers. Those expect nothing.
     fn after_series(&self, rows: &Rows) -> [Rows; 2] {
-        use OnConflict::{DeleteAsRead, UpdateAsRead};
+        use OnConflict::{DeleteAsRead, Fail, Replace, UpdateAsRead};
         let is_in_series = self.is_in_series(rows);
-        let mut covered = only(rows, &is_in_series);
-        if let DeleteAsRead(read) | UpdateAsRead(read, _) = &mut covered.on_conflict {
-            *read = Stamp(i64::MAX);
+        let mut covered = Rows { rounded: Default::default(), ..only(rows, &is_in_series) };
+        match &mut covered.on_conflict {
+            DeleteAsRead(read) | UpdateAsRead(read, _) => *read = Stamp(i64::MAX),
+            rule @ Fail => *rule = Replace,
+            _ => {}
         }
         [only(rows, |place| !is_in_series(place)), covered]
     }
 
-    /// The steps as one write. Its last parts delete the rows that nothing replaces, and can be saved after the others.
-    pub fn gather(&self) -> Result<Gathered> {
-        let is_gone = |rows: &Rows, place| self.fate(rows, place) == Some(Fate::Deleted);
-        let kept = self.parts().map(|it| it.map(|rows| only(&rows, |at| !is_gone(&rows, at))));
-        let deletions = self.parts().filter(|it| it.as_ref().map_or(true, is_deletion));
-        let removals = deletions.map(|it| it.map(|rows| only(&rows, |at| is_gone(&rows, at))));
-        let mut all = joined(kept.chain(removals).flat_map(|rows| match rows {
-            Ok(rows) => self.after_series(&rows).map(Ok).to_vec(),
+    /// The steps for the keys that have a row in the end.
+    pub fn kept(&self) -> Result<Gathered> {
+        self.gather(|rows| self.after_series(&self.not_deleted(rows)).into())
+    }
+
+    /// Those of them that the deletion of whole series covers.
+    pub fn refill(&self) -> Result<Gathered> {
+        self.gather(|rows| self.after_series(&self.not_deleted(rows))[1..].into())
+    }
+
+    /// The deletions of the rows that nothing replaces, but for those of whole series.
+    pub fn removed(&self) -> Result<Gathered> {
+        self.gather(|rows| {
+            let is_gone = |at| is_deletion(rows) && self.fate(rows, at) == Some(Fate::Deleted);
+            self.after_series(&only(rows, is_gone))[..1].into()
+        })
+    }
+
+    fn gather(&self, pick: impl Fn(&Rows) -> Vec<Rows>) -> Result<Gathered> {
+        let mut all = joined(self.parts().flat_map(|rows| match rows {
+            Ok(rows) => pick(&rows).into_iter().map(Ok).collect(),
             error => vec![error],
         }))?;
         all.columns = self.columns.iter().copied().collect();
