@@ -9,13 +9,13 @@ from psycopg import errors
 from harness import eventually
 from test_rollbacks import FILL, KINDS, ROWS, rows
 
-#: Only its partition finds that it would change a stored reading.
+#: Its partition refuses it at the commit, if another has saved a reading with that key by then.
 REFUSED_LATE = "INSERT INTO {} VALUES (0, 1, '2026-03-01 00:00:00.0000001Z')".format
 
 
 @pytest.fixture
 def one(shared_cluster):
-    shared_cluster.sql("DROP TABLE IF EXISTS t, u, bulk, spare CASCADE")
+    shared_cluster.sql("DROP TABLE IF EXISTS t, u, spare CASCADE")
     with contextlib.closing(shared_cluster.node(1).connect()) as connection:
         yield connection
 
@@ -43,17 +43,19 @@ def count(reader, rows):
     return 0
 
 
-def test_a_large_reload_whose_new_rows_are_refused_at_the_commit_keeps_the_old(one):
-    one.execute(f"CREATE TABLE t {KINDS['series']}; INSERT INTO t SELECT g, 0 FROM generate_series(0, 110000) g")
+def test_a_large_reload_whose_new_rows_are_refused_at_the_commit_keeps_the_old(one, other):
+    one.execute(f"CREATE TABLE t {KINDS['series']}; INSERT INTO t SELECT g, 0 FROM generate_series(1, 110000) g")
     one.execute(f"BEGIN; DELETE FROM t WHERE k > 0; {REFUSED_LATE('t')}")
+    other.sql("INSERT INTO t VALUES (0, 0)")
     with pytest.raises((errors.StatementCompletionUnknown, errors.DataException)):
         one.execute("COMMIT")
     assert count(one, "t") == 110_001
 
 
 def test_rows_that_the_client_has_carried_to_a_table_that_refuses_them_stay(one, other):
-    one.execute(f"CREATE TABLE t {KINDS['keyed']}; {FILL}; CREATE TABLE u {KINDS['series']}; INSERT INTO u VALUES (0, 0), (5, 0)")
+    one.execute(f"CREATE TABLE t {KINDS['keyed']}; {FILL}; CREATE TABLE u {KINDS['series']}; INSERT INTO u VALUES (5, 0)")
     one.execute(f"BEGIN; DELETE FROM t; INSERT INTO t VALUES (4, 40); DELETE FROM u WHERE k = 5; {REFUSED_LATE('u')}")
+    other.sql("INSERT INTO u VALUES (0, 0)")
     with pytest.raises(errors.StatementCompletionUnknown):
         one.execute("COMMIT")
     assert rows(other) == [*ROWS, (4, 40)]
@@ -80,8 +82,10 @@ def test_a_large_reload_with_some_of_the_same_rows_is_applied_alike_after_a_cras
     sums = "SELECT sum(v) FROM t UNION ALL SELECT sum(v) FROM hours"
     assert cluster.sql(sums) == [(40_000,)] * 2
     cluster.kill(cluster.nodes)
-    cluster.start()
+    for node in cluster.nodes:
+        node.start()
     assert eventually(lambda: cluster.sql(sums)) == [(40_000,)] * 2
+    cluster.settle()
     cluster.verify()
 
 
@@ -127,7 +131,22 @@ def test_a_deletion_is_undone_after_a_refresh_or_a_purge(one, other, step):
     one.execute(f"CREATE TABLE t {KINDS['series']}; {FILL}; CREATE MATERIALIZED VIEW m AS TABLE t")
     days = "SELECT time_bucket('1 day', time), sum(v) AS v FROM t GROUP BY 1"
     one.execute(f"CREATE MATERIALIZED VIEW days WITH (timescaledb.continuous) AS {days}")
-    one.execute(f"BEGIN; DELETE FROM t WHERE k > 1; {step}; ROLLBACK")
+    with contextlib.closing(other.connect()) as hanging_up:
+        hanging_up.execute(f"BEGIN; DELETE FROM t WHERE k > 1; {step}")
     assert rows(other) == ROWS
     one.execute(f"BEGIN; DELETE FROM t WHERE k > 1; {step}; COMMIT")
     assert other.value(f"SELECT sum(v) FROM {(step.split() + ['t'] * 2)[3]}") == 10
+
+
+def test_a_transactions_refresh_commits_although_another_has_ended_first(one, other):
+    one.execute(f"CREATE TABLE t {KINDS['keyed']}; {FILL}; CREATE TABLE u (v int)")
+    one.execute("CREATE MATERIALIZED VIEW m AS SELECT v FROM t UNION ALL TABLE u")
+    one.execute("BEGIN; DELETE FROM t WHERE k > 1; REFRESH MATERIALIZED VIEW m")
+    other.sql("INSERT INTO u VALUES (1); REFRESH MATERIALIZED VIEW m")
+    one.execute("COMMIT")
+    assert other.value("SELECT sum(v) FROM m") == 11
+    one.execute("BEGIN; REFRESH MATERIALIZED VIEW m; DELETE FROM t")
+    other.sql("REFRESH MATERIALIZED VIEW m")
+    with pytest.raises(errors.SerializationFailure):
+        one.execute("COMMIT")
+    assert rows(other) == ROWS[:1]

@@ -231,8 +231,7 @@ def test_a_bound_portal_keeps_its_snapshot_and_its_meaning_in_another_zone(one, 
         wire.tags()
         wire.send(message(b"E", b"c\0" + struct.pack("!I", 0)), message(b"S"))
         tag, body = wire.until(b"Z")[0]
-        is_refused = "'" in time and b"0A000" in body
-        assert is_refused or (tag, body[6:]) == (b"D", b"10 at 2026-03-01 09:00:00+09")
+        assert (tag, body[6:]) == (b"D", b"10 at 2026-03-01 09:00:00+09")
 
 
 @pytest.mark.parametrize("change", ["UPDATE u SET v = 2", "DELETE FROM u WHERE v = 1"])

@@ -33,15 +33,3 @@ def test_an_insert_with_a_key_twice_after_four_million_rows_saves_nothing(up):
     with pytest.raises((errors.UniqueViolation, errors.StatementCompletionUnknown)):
         one.execute(f"INSERT INTO t {rows}")
     assert one.execute("SELECT count(*) FROM t").fetchone() == (0,)
-
-
-@known("what an UPDATE reads of its own table is not checked at the commit")
-def test_two_serializable_updates_do_not_both_miss_the_others_row(one, shared_cluster):
-    one.execute("DROP TABLE IF EXISTS skewed")
-    one.execute("CREATE TABLE skewed (k int PRIMARY KEY, v int)")
-    with contextlib.closing(shared_cluster.connect()) as two, contextlib.suppress(errors.SerializationFailure):
-        for connection, own, others in (one, "t", "skewed"), (two, "skewed", "t"):
-            connection.execute(f"BEGIN ISOLATION LEVEL SERIALIZABLE; INSERT INTO {own} VALUES (7, 7); UPDATE {others} SET v = 0")
-        one.execute("COMMIT")
-        two.execute("COMMIT")
-    assert shared_cluster.value("SELECT count(*) FROM (TABLE t UNION ALL TABLE skewed) rows WHERE v = 7") < 2

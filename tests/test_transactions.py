@@ -266,8 +266,9 @@ def test_a_pipeline_that_succeeds_truncates_and_drops(node, other, table):
 
 def test_a_pipeline_that_fails_owns_up_to_a_deletion_that_was_saved_early(node, table):
     with node.connect() as connection:
-        connection.execute(f"CREATE MATERIALIZED VIEW {table}_copy AS TABLE {table}")
+        days = f"SELECT time_bucket('1 day', time), count(*) FROM {table} GROUP BY 1"
+        connection.execute(f"CREATE MATERIALIZED VIEW {table}_days WITH (timescaledb.continuous) AS {days}")
         with pytest.raises(errors.DivisionByZero, match="stay deleted"), connection.pipeline():
             connection.execute(f"TRUNCATE {table}")
-            connection.execute(f"REFRESH MATERIALIZED VIEW {table}_copy")
+            connection.execute(f"TABLE {table}_days")
             connection.execute(f"SELECT 1 / count(*) FROM {table}")

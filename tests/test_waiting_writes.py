@@ -164,12 +164,21 @@ def test_a_conflict_in_the_last_table_leaves_the_first_as_it_was(one, other):
 
 def test_days_that_exchange_rows_lose_none_if_one_refuses_its_share(one, other):
     one.execute(f"CREATE TABLE u {KINDS['series']} WITH (time_window = '1 day', shards = 1)")
-    one.execute("INSERT INTO u VALUES (1, 10, '2020-03-01Z'), (2, 20, '2026-03-01Z'), (3, 30, '2026-03-01Z')")
+    one.execute("INSERT INTO u VALUES (1, 10, '2020-03-01Z'), (2, 20, '2026-03-01Z')")
     one.execute("BEGIN; DELETE FROM u WHERE k < 3; INSERT INTO u VALUES (1, 10, '2026-03-01Z'), (2, 20, '2020-03-01Z')")
     one.execute("INSERT INTO u VALUES (3, 31, '2026-03-01 00:00:00.0000001Z')")
+    other.sql("INSERT INTO u VALUES (3, 30)")
     with pytest.raises(errors.StatementCompletionUnknown):
         one.execute("COMMIT")
     assert other.sql("SELECT DISTINCT k, v FROM u ORDER BY k") == ROWS
+
+
+def test_a_row_that_waits_is_refused_at_once_if_it_would_change_a_stored_reading(one):
+    one.execute(f"CREATE TABLE u {KINDS['series']}; INSERT INTO u VALUES (1, 0), (2, 0), (3, 0), (4, NULL)")
+    reading = "INSERT INTO u VALUES ({}, {}, '2026-03-01 00:00:00.0000001Z')".format
+    one.execute(f"BEGIN; DELETE FROM u WHERE k = 1; {reading(1, 5)}; {reading(2, 0)}; {reading(4, 5)}; {reading(5, 5)}")
+    with pytest.raises(errors.DataException, match="rounds"):
+        one.execute(reading(3, 5))
 
 
 @pytest.mark.parametrize("deleted", [1, 2])

@@ -184,6 +184,7 @@ pub trait Cluster: Send + Sync + 'static {
     }
 
     /// For each row, whether the table has its key. No key may come twice.
+    /// If they are [rounded](trefoil_model::Rounded), it must also change one of that row's values.
     fn find_stored<'a>(
         &'a self,
         _: Stamp,

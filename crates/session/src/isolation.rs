@@ -4,13 +4,12 @@
 //! Whatever would have to is refused. Writes that come before any table has been read are no trouble,
 //! since the snapshot is taken after them, or they [wait](super::message) and queries see them on top of it.
 
+mod serial;
+
 use std::borrow::Cow;
-use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tokio::time::Instant;
-use trefoil_cluster::turnstile::SERIAL_ORDER;
 use trefoil_cluster::{Settings, Snapshot, recency};
 use trefoil_model::{ErrorKind, Result, SnapshotId, TableId, cut_name};
 use trefoil_sql::modes::Isolation;
@@ -30,9 +29,7 @@ pub(super) struct HeldSnapshot {
     /// Whether a table has been read at it, so that no later one can take its place.
     has_read: bool,
     written: BTreeSet<String>,
-    /// In `SERIALIZABLE`, a moment before it was taken, and the tables that may have been read at it.
-    asked: Option<Instant>,
-    read: BTreeSet<TableId>,
+    reads: serial::Reads,
     /// The tables for which changes waited when it was taken.
     unsaved: Vec<(TableId, String)>,
     /// Whether a query of any table may lack something, as one of the catalog lacks a new table.
@@ -125,53 +122,24 @@ impl Session {
         let is_query = copies || statement.is_query() && statement.query().is_some();
         if transaction.held.id.is_none() && is_query {
             self.current().held.unsaved = self.deferred_names();
-            self.current().held.asked = Some(Instant::now());
+            self.current().held.reads.begin();
             let snapshot = recency::snapshot(&**self.engine.cluster(), &self.variables.settings);
             let snapshot = snapshot.await?;
             let held = &mut self.current().held;
             (held.id, held.guard) = (Some(snapshot.id()), Some(Guard::new(snapshot.stamp).into()));
         }
-        if self.is_serializable() && (copies || may_read(statement)) {
-            let (catalog, has_view) =
-                (self.engine.cluster().catalog(), self.names_a_view(statement));
-            let named = RefCell::new(BTreeSet::new());
-            statement.has_name(|name| {
-                named.borrow_mut().insert(name.to_owned());
-                false
-            });
-            let read = catalog
-                .tables
-                .values()
-                .filter(|it| has_view || named.borrow().contains(cut_name(it.table.own_name())));
-            self.current().held.read.extend(read.map(|it| it.id));
+        // Once it has read, it can write no more.
+        let writes = copies || !self.deferred.is_empty();
+        if let Some(guard) = self.guard().filter(|_| writes && self.is_serializable()) {
+            for (table, _) in self.sources_of(statement, &self.fresh_snapshot().await?).await {
+                self.current().held.reads.note_table(table, guard.read_at);
+            }
         }
         Ok(())
     }
 
     pub(super) fn is_serializable(&self) -> bool {
         self.open().is_some_and(|it| it.modes.isolation == Isolation::Serializable)
-    }
-
-    /// Has `SERIALIZABLE` transactions save what has waited one at a time. Fails if two may each have missed the other's writes.
-    pub(super) async fn serialize(&mut self) -> Result<()> {
-        let (cluster, author) = (self.engine.cluster().clone(), self.sender.author);
-        if !self.is_serializable() || self.deferred.is_empty() || !cluster.catalog().has_format_17()
-        {
-            return Ok(());
-        }
-        self.take_turn(SERIAL_ORDER).await;
-        let (guard, held) = (self.guard(), &self.current().held);
-        let Some((guard, asked)) = guard.zip(held.asked) else { return Ok(()) };
-        if !cluster.turnstile().has_serialized_another(author, asked) {
-            return Ok(());
-        }
-        let read = Vec::from_iter(held.read.iter().map(|&table| (table, guard.read_at)));
-        cluster.check_unwritten(author, &read).await.map_err(|error| match error.kind {
-            ErrorKind::Conflict => ErrorKind::Conflict
-                .error("others have written meanwhile to a table that the transaction has read")
-                .with_hint("Run the transaction again."),
-            _ => error,
-        })
     }
 
     /// What protects others' rows from the transaction's writes, once it has read a table.

@@ -439,6 +439,7 @@ impl Session {
         if modification::expired::stores_its_query(statement) {
             Box::pin(self.spare_expired_sources(statement)).await?;
         }
+        self.note_refresh(statement);
         if self.note_copy(statement) {
             Box::pin(self.note_sources(statement)).await?;
         }
@@ -687,6 +688,7 @@ impl Session {
             }
             Command::Modify(delete) => {
                 let parameters = coerce(parameters, types, &self.variables.settings)?;
+                Box::pin(self.note_condition(delete, &parameters)).await?;
                 self.modify(delete, parameters).await?
             }
             Command::Backup(request) => Outcome::Rows(self.run_backup(request).await?),

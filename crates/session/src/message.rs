@@ -3,6 +3,7 @@
 //! Outside `BEGIN`, the statements of one message, or of a driver's pipeline, are a transaction too.
 
 mod commit;
+mod refreshes;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use trefoil_model::{ColumnEdit, Edit, Privilege, Result, TEMPORARY, TableId, cut
 use trefoil_sql::lexer::{Lexer, Token};
 use trefoil_sql::statement::{Command, Definition, Materialization, Statement};
 
+pub(super) use self::refreshes::Refreshes;
 use super::Session;
 use super::definitions::find;
 
@@ -44,7 +46,7 @@ impl Session {
         Box::pin(self.serialize()).await?;
         let changes = std::mem::take(&mut self.current().definitions);
         let replacements = std::mem::take(&mut self.current().replacements);
-        Box::pin(self.commit_waiting(changes, replacements)).await
+        Box::pin(self.commit_or_refresh(changes, replacements)).await
     }
 
     /// Whether a deletion from this table should wait. Before format 17, nothing could hold the table or check the commit.

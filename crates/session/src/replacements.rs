@@ -8,9 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use trefoil_catalog::{Catalog, Redefinition};
+use trefoil_catalog::{Catalog, Redefinition, TableEntry};
 use trefoil_cluster::turnstile::HOLD_LASTS;
-use trefoil_cluster::{Cluster, Snapshot};
+use trefoil_cluster::{Cluster, Settings, Snapshot};
 use trefoil_model::{Author, ColumnEdit, Edit, Result, Stamp, TableId, cut_name};
 use trefoil_sql::lexer::{Lexer, Token};
 use trefoil_sql::statement::{Command, Definition, Statement};
@@ -91,14 +91,14 @@ fn may_replace(change: &Redefinition) -> bool {
     }
 }
 
-/// The tables that a query may read, also through views of any kind, and the columns.
-pub(super) fn named_in(
-    query: &str,
-    Snapshot { stamp, catalog }: &Snapshot,
-) -> BTreeSet<(TableId, Option<usize>)> {
+/// Tables that are read, also through views of any kind, and their columns.
+type Sources = BTreeSet<(TableId, Option<usize>)>;
+
+/// All that a query may read, to go by its words.
+pub(super) fn named_in(query: &str, Snapshot { stamp, catalog }: &Snapshot) -> Sources {
     let names = BTreeSet::from_iter(Lexer::new(query).names().map(|it| cut_name(&it).to_owned()));
     let has_all = names.contains("table") || has_star(query);
-    let mut next = Vec::from_iter(
+    let next = Vec::from_iter(
         catalog.tables_at(*stamp).filter(|it| names.contains(cut_name(it.table.own_name()))),
     );
     let mut found = BTreeSet::new();
@@ -110,11 +110,20 @@ pub(super) fn named_in(
             .filter(|it| has_all || names.contains(cut_name(&it.1.name)));
         found.extend(named.map(|it| (entry.id, Some(it.0))));
     }
+    with_their_sources(next, found, catalog, *stamp)
+}
+
+fn with_their_sources<'a>(
+    mut next: Vec<&'a Arc<TableEntry>>,
+    mut found: Sources,
+    catalog: &'a Catalog,
+    stamp: Stamp,
+) -> Sources {
     while let Some(entry) = next.pop() {
         let is_new = found.insert((entry.id, None));
         for source in entry.table.query().filter(|_| is_new).into_iter().flat_map(|it| &it.sources)
         {
-            if let Some(read) = catalog.table_at(&source.table, *stamp) {
+            if let Some(read) = catalog.table_at(&source.table, stamp) {
                 found.extend(source.used.iter().map(|&at| (read.id, Some(at))));
                 next.push(read);
             }
@@ -171,22 +180,49 @@ impl Session {
     pub(super) async fn note_sources(&mut self, statement: &Statement) -> Result<()> {
         let only_updates = matches!(&*statement.0, Command::Modify(it) if !it.reads_more());
         let Some(query) = statement.source() else { return Ok(()) };
-        let sources = |snapshot: &Snapshot| {
-            let mut sources = named_in(query, snapshot);
-            sources.retain(|it| it.1.is_some() || !only_updates);
-            sources
-        };
-        let known = sources(&self.latest_known());
+        let is_copied = |it: &(_, Option<usize>)| it.1.is_some() || !only_updates;
+        let mut known = named_in(query, &self.latest_known());
+        known.retain(is_copied);
         // This node may not have heard of a new table.
         if known.is_empty()
             || known.iter().any(|it| !self.current().replacements.copied.contains_key(it))
         {
             let snapshot = self.fresh_snapshot().await?;
             let stamp = self.guard().map_or(snapshot.stamp, |it| it.read_at);
+            let sources = match &*statement.0 {
+                Command::Modify(update) if only_updates => {
+                    let own = self.find_as(&snapshot, &update.table, None)?.id;
+                    named_in(query, &snapshot).into_iter().filter(|it| it.0 == own).collect()
+                }
+                _ => self.sources_of(statement, &snapshot).await,
+            };
             let copied = &mut self.current().replacements.copied;
-            sources(&snapshot).into_iter().for_each(|it| _ = copied.entry(it).or_insert(stamp));
+            sources
+                .into_iter()
+                .filter(is_copied)
+                .for_each(|it| _ = copied.entry(it).or_insert(stamp));
         }
         Ok(())
+    }
+
+    /// What a statement reads, as the binder tells. If that cannot bind it alone, all that it names.
+    pub(super) async fn sources_of(&self, statement: &Statement, snapshot: &Snapshot) -> Sources {
+        let named = statement.source().map(|it| named_in(it, snapshot)).unwrap_or_default();
+        let Some(query) = statement.query().filter(|_| !named.is_empty()) else { return named };
+        let settings = Settings {
+            snapshot: Some(snapshot.id()),
+            plan_cache: false,
+            unsaved: Vec::new(),
+            ..self.variables.settings.clone()
+        };
+        let Ok(bound) = self.engine.prepare(query, &[], &settings).await else { return named };
+        let (Snapshot { stamp, catalog }, mut found) = (snapshot, Sources::new());
+        let tables = Vec::from_iter(bound.sources.iter().filter_map(|source| {
+            let entry = catalog.table_at(&source.table, *stamp)?;
+            found.extend(source.used.iter().map(|&at| (entry.id, Some(at))));
+            Some(entry)
+        }));
+        with_their_sources(tables, found, catalog, *stamp)
     }
 
     /// Holds back others' writes to the tables of changes that will wait for their commit.

@@ -7,7 +7,6 @@ use datafusion::common::ScalarValue;
 use trefoil_cluster::{Answer, Settings};
 use trefoil_model::Result;
 use trefoil_sql::Query;
-use trefoil_sql::lexer::{Lexer, Token};
 
 use super::parameters::coerce;
 use super::{Session, setting_functions};
@@ -28,26 +27,18 @@ impl Session {
         Ok(Rerun { parameters: coerce(parameters, types, &settings)?, settings })
     }
 
-    /// That query's answer in the connection's zone, if that has changed, and the query still means the same.
+    /// That query's answer in the connection's zone, if that has changed. Its literal times keep their meaning.
     pub async fn rerun(&self, query: &Query, first: Rerun) -> Result<Option<Answer>> {
         let (Rerun { mut settings, parameters }, now) = (first, &self.variables.settings);
-        if settings.time_zone == now.time_zone || may_have_a_literal_time(query) {
+        if settings.time_zone == now.time_zone {
             return Ok(None);
         }
         self.check_fetch().await?;
-        (settings.time_zone, settings.variables) = (now.time_zone.clone(), now.variables.clone());
         settings.clear_by(&self.engine.cluster().catalog());
         let answered = setting_functions::answer(query, &self.variables, Some(&parameters))?;
-        self.engine.run_coded(&answered.query, parameters, &settings).await.map(Some)
+        let text = &answered.query.text;
+        let text = self.with_times_fixed(text, &settings, str::to_owned, |_, _| true).await?;
+        (settings.time_zone, settings.variables) = (now.time_zone.clone(), now.variables.clone());
+        self.engine.run_coded(&Query::new(&text), parameters, &settings).await.map(Some)
     }
-}
-
-fn may_have_a_literal_time(query: &Query) -> bool {
-    let may_be_one = |text: &str| {
-        text.bytes().filter(u8::is_ascii_digit).count() > 2
-            || ["today", "tomorrow", "yesterday"].iter().any(|it| text.to_lowercase().contains(it))
-    };
-    let mut lexer = Lexer::new(&query.text);
-    let mut tokens = std::iter::from_fn(|| lexer.next().ok().filter(|it| *it != Token::End));
-    tokens.any(|it| matches!(it, Token::Text(text) if may_be_one(&text)))
 }

@@ -37,6 +37,7 @@ pub(super) struct Transaction {
     pub dated: Arc<Mutex<Dated>>,
     pub definitions: Uncommitted,
     pub replacements: Replacements,
+    pub refreshes: super::message::Refreshes,
     /// How many cursors the connection had declared before it.
     cursors: u64,
     pub failed: bool,
@@ -77,6 +78,7 @@ impl Transaction {
             dated: Arc::default(),
             definitions: Uncommitted::default(),
             replacements: Replacements::default(),
+            refreshes: Default::default(),
             cursors: *cursors,
             failed: false,
             savepoints: Vec::new(),

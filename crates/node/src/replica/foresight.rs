@@ -26,7 +26,8 @@ impl Call for FindUnmet {
     const TIMEOUT: Duration = Save::TIMEOUT;
 }
 
-/// Asks for the [numbers](trefoil_model::Rounded::numbers) of the rows whose keys the partition has.
+/// Asks for the [numbers](trefoil_model::Rounded::numbers) of the rows whose keys the partition has. If they come with
+/// values, only of those that would change a stored one.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct FindStored(pub PartitionId, pub Parts);
 
@@ -69,7 +70,11 @@ pub(super) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
             let mut numbers = Vec::new();
             for part in parts {
                 let rows = part.decode()?;
-                numbers.extend(view.stored_among(&rows)?.map(|row| rows.rounded.numbers[row]));
+                let number = |row: usize| rows.rounded.numbers[row];
+                match rows.values.is_empty() {
+                    true => numbers.extend(view.stored_among(&rows)?.map(number)),
+                    false => numbers.extend(view.overwriting_among(&rows)?.map(number)),
+                }
             }
             Ok(numbers)
         })

@@ -102,13 +102,14 @@ impl Session {
             false => format!("SELECT ({text})"),
         };
         let may_be_time = |place: &Range<usize>, _: &str| is_time || place.len() < text.len();
-        self.with_times_fixed(text, query, may_be_time).await.map(Some)
+        self.with_times_fixed(text, &self.variables.settings, query, may_be_time).await.map(Some)
     }
 
-    /// SQL in which those `chosen` literals that its `query` reads as times are spelt so that everyone reads them as this connection does now.
-    async fn with_times_fixed(
+    /// SQL in which those `chosen` literals that its `query` reads as times are spelt so that everyone reads them as these settings do.
+    pub(crate) async fn with_times_fixed(
         &self,
         sql: &str,
+        settings: &Settings,
         query: impl Fn(&str) -> String,
         chosen: impl Fn(&Range<usize>, &str) -> bool,
     ) -> Result<String> {
@@ -117,7 +118,7 @@ impl Session {
         if strings.is_empty() {
             return Ok(sql.into());
         }
-        let settings = &Settings { plan_cache: false, ..self.variables.settings.clone() };
+        let settings = &Settings { plan_cache: false, ..settings.clone() };
         let times = self.engine.prepare(&Query::new(&query(sql)), &[], settings).await?.loose.times;
         strings.retain(|(_, text)| times.iter().any(|it| it.0 == *text));
         // The planner knows a literal only by its text. Spaces tell equal ones apart, and change no time.
@@ -233,7 +234,9 @@ impl Session {
         // A view keeps the zone and the order in which its other literals are read.
         let reads_clock =
             |_: &Range<usize>, text: &str| CLOCK_WORDS.iter().any(|it| mentions(text, it));
-        let text = self.with_times_fixed(&query.text, str::to_owned, reads_clock).await?;
+        let text = self
+            .with_times_fixed(&query.text, &self.variables.settings, str::to_owned, reads_clock)
+            .await?;
         let Settings { time_zone: zone, conventions, .. } = settings;
         let date_order = conventions.date_order;
         let ids = Vec::from_iter(prepared.sources.iter().filter_map(|it| {

@@ -32,8 +32,11 @@ impl Session {
             }
         }
         let catalog = cluster.catalog();
-        if deferred.is_empty() || !changes.iter().any(|it| follows_rows(it, &definitions, &catalog))
-        {
+        let follows_rows = |it| {
+            shows_rows(it, &definitions, &catalog)
+                || drops(it, &definitions) && deferred.adds_values()
+        };
+        if deferred.is_empty() || !changes.iter().any(follows_rows) {
             if !definitions.is_empty() {
                 self.commit_definitions(definitions, Some(&replacements)).await?;
             }
@@ -63,17 +66,19 @@ impl Session {
     }
 }
 
-fn follows_rows(change: &Redefinition, all: &Uncommitted, catalog: &Catalog) -> bool {
+fn drops(change: &Redefinition, all: &Uncommitted) -> bool {
     match change {
         Redefinition::Drop(id) | Redefinition::Edit(id, Edit::Column(_, ColumnEdit::Drop)) => {
             !all.creates(*id)
         }
         Redefinition::Edit(_, Edit::Options(options)) => options.retention.is_some(),
-        Redefinition::Edit(id, Edit::Rights(_)) => {
-            !all.creates(*id) || catalog.tables.get(id).is_some_and(|it| it.table.query().is_some())
-        }
         _ => false,
     }
+}
+
+fn shows_rows(change: &Redefinition, all: &Uncommitted, catalog: &Catalog) -> bool {
+    let is_view = |id| catalog.tables.get(id).is_some_and(|it| it.table.query().is_some());
+    matches!(change, Redefinition::Edit(id, Edit::Rights(_)) if !all.creates(*id) || is_view(id))
 }
 
 /// The new tables that have been written to, and are to last.

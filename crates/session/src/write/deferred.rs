@@ -23,7 +23,7 @@ use trefoil_model::{
 use trefoil_sql::off_the_reactor;
 
 use super::waiting::{Waiting, only};
-use super::{Budget, Progress};
+use super::{Budget, Progress, collisions};
 use crate::effects::{Effect, Moment};
 use crate::modification::expired;
 
@@ -103,6 +103,11 @@ impl Deferred {
         let changed = tables.iter().filter(|it| it.1.first_change().is_some());
         let are_several = changed.clone().count() > 1;
         changed.filter(|it| are_several && it.1.adds_keys()).map(|it| *it.0).collect()
+    }
+
+    /// Whether they do more than delete.
+    pub fn adds_values(&self) -> bool {
+        !self.tables.lock().values().all(Waiting::only_deletes)
     }
 
     /// Whether a deletion or an update is among them.
@@ -203,6 +208,7 @@ impl Deferred {
         let decode = |part: EncodedRows| off_the_reactor(part.size(), || part.decode());
         for part in rows.earlier.into_iter().map(decode).chain(rows.last.map(Ok)) {
             let part = self.sift(table, effect, part?).await?;
+            self.check_stored_values(table, &part).await?;
             added.gone -= part.len();
             added.has_room &= self.change(table, |waiting, at| {
                 waiting.columns.extend(&rows.columns);
@@ -212,6 +218,22 @@ impl Deferred {
             })?;
         }
         Ok(added)
+    }
+
+    /// Fails if a [rounded](trefoil_model::Rounded) row would change a stored value that the transaction has left alone.
+    async fn check_stored_values(&self, table: (TableId, Stamp), rows: &Rows) -> Result<()> {
+        if rows.rounded.is_empty() || rows.values.is_empty() {
+            return Ok(());
+        }
+        let suspects = self.change(table, |it, _| {
+            Ok(off_the_reactor(rows.len() + it.bytes, || it.rounded_and_untouched(rows)))
+        })?;
+        if !suspects.is_empty()
+            && self.cluster.find_stored(table.1, table.0, &suspects).await?.contains(&true)
+        {
+            return Err(collisions::collision_with_stored());
+        }
+        Ok(())
     }
 
     /// The rows that their statement does not pass over. Fails if one must be new, and is not.

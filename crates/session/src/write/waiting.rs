@@ -218,6 +218,17 @@ impl Waiting {
         only(rows, |place| self.fate(rows, place) != Some(Fate::Deleted))
     }
 
+    /// The rounded rows whose keys no change so far has touched.
+    pub fn rounded_and_untouched(&mut self, rows: &Rows) -> Rows {
+        self.list_all_keys();
+        let is_in_series = self.is_in_series(rows);
+        only(rows, |place| {
+            rows.rounded.numbers[place.1] != 0
+                && self.fate(rows, place).is_none()
+                && !is_in_series(place)
+        })
+    }
+
     /// For each row, whether its key is taken, unless that depends on the stored rows.
     pub fn are_taken(&mut self, rows: &Rows) -> Vec<Option<bool>> {
         self.list_all_keys();

@@ -356,6 +356,18 @@ impl View {
         Ok(picked.into_iter().zip(dropped).filter(|it| it.1).map(|it| it.0 as usize))
     }
 
+    /// The positions of the rows that would change a stored value.
+    pub fn overwriting_among(&self, rows: &Rows) -> Result<impl Iterator<Item = usize> + use<>> {
+        let version = &self.0.awake()?;
+        let (picked, series) = of_known_series(version, rows);
+        let mut known = rows.select(picked.clone());
+        // A column that the replica has yet to hear of has no values.
+        known.values.truncate(version.table.values.len());
+        let found = look_up_all(version, &known, series, usize::MAX);
+        let overwriting = found.inspect_err(|error| version.alarm.note(error))?.overwriting;
+        Ok(overwriting.into_iter().map(move |at| picked[at as usize] as usize))
+    }
+
     /// Whether writing `rows` now would change nothing. It takes as long as applying them would if
     /// so, and next to no time if their last is new.
     pub fn holds(&self, rows: &Rows) -> Result<bool> {

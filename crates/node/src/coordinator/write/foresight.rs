@@ -31,7 +31,10 @@ impl Writer {
         table: TableId,
         rows: &Rows,
     ) -> Result<Vec<bool>> {
-        let mut keys = Rows::new(rows.keys.clone(), Vec::new());
+        let mut keys = match rows.rounded.is_empty() {
+            true => Rows::new(rows.keys.clone(), Vec::new()),
+            false => rows.clone(),
+        };
         keys.rounded.numbers = (1..=rows.len() as u32).collect();
         let writes = self.split(stamp, table, keys.into()).await?;
         let calls =
