@@ -15,7 +15,7 @@ REFUSED_LATE = "INSERT INTO {} VALUES (0, 1, '2026-03-01 00:00:00.0000001Z')".fo
 
 @pytest.fixture
 def one(shared_cluster):
-    shared_cluster.sql("DROP TABLE IF EXISTS t, u, spare CASCADE")
+    shared_cluster.sql("DROP TABLE IF EXISTS s, t, u, spare CASCADE")
     with contextlib.closing(shared_cluster.node(1).connect()) as connection:
         yield connection
 
@@ -94,6 +94,12 @@ def test_a_large_reload_with_some_of_the_same_rows_is_applied_alike_after_a_cras
     [
         "CREATE TABLE u AS TABLE t; DELETE FROM t; INSERT INTO t SELECT k, 0 FROM u; ALTER TABLE t DROP w",
         "CREATE TABLE u AS TABLE t; DELETE FROM t; INSERT INTO t SELECT k, 0 FROM u; DROP TABLE spare",
+        "DELETE FROM s; INSERT INTO s SELECT k, 0 FROM t; DELETE FROM spare; INSERT INTO spare SELECT k, v FROM t; "
+        "DELETE FROM t; INSERT INTO t SELECT k, 0 FROM generate_series(1, 30000) k",
+        "DELETE FROM s WHERE k = 0; UPDATE s SET v = 0; DELETE FROM spare; INSERT INTO spare SELECT k, v FROM t; "
+        "DELETE FROM t; INSERT INTO t TABLE s",
+        "CREATE TEMP TABLE m AS SELECT k, v FROM t; DELETE FROM t; INSERT INTO t TABLE s; DELETE FROM spare; INSERT INTO spare TABLE m",
+        "DELETE FROM s WHERE k = 1; DROP TABLE spare; CREATE TABLE spare AS TABLE t; UPDATE t SET v = 0; UPDATE s SET v = 2",
         "DROP TABLE spare; CREATE TABLE spare AS TABLE t; DELETE FROM t; ALTER TABLE t DROP w",
         "DELETE FROM spare; INSERT INTO spare SELECT k, v FROM t; DROP TABLE t; CREATE TABLE t (k int, v int)",
         "DELETE FROM spare; INSERT INTO spare SELECT k, v FROM t; DROP TABLE t; CREATE TABLE t AS SELECT 0 AS v",
@@ -104,9 +110,11 @@ def test_a_large_reload_with_some_of_the_same_rows_is_applied_alike_after_a_cras
 def test_values_that_a_commit_moves_are_always_in_some_table(one, other, steps):
     one.execute("CREATE TABLE t (k int PRIMARY KEY, v int, w int); INSERT INTO t SELECT generate_series(1, 30000), 1")
     one.execute("CREATE TABLE spare (k int PRIMARY KEY, v int); INSERT INTO spare VALUES (1, 0)")
+    one.execute("CREATE TABLE s (k int PRIMARY KEY, v int); INSERT INTO s SELECT k, 3 FROM t")
     one.execute(f"BEGIN; {steps}")
     for reader in snapshots_during_commit(one, other):
-        assert sum(count(reader, f"{table} WHERE v = 1") for table in ["t", "u", "spare"]) >= 30_000
+        tables = reader.execute("SELECT tablename FROM pg_tables WHERE schemaname = 'public'").fetchall()
+        assert sum(count(reader, f"{table} WHERE v = 1") for (table,) in tables) >= 30_000
     assert sum(count(one, f"{table} WHERE v = 1") for table in ["t", "u", "spare"]) == 30_000
     assert not other.sql("SELECT 1 FROM pg_tables WHERE tablename LIKE 'unfinished%'")
 
@@ -150,3 +158,11 @@ def test_a_transactions_refresh_commits_although_another_has_ended_first(one, ot
     with pytest.raises(errors.SerializationFailure):
         one.execute("COMMIT")
     assert rows(other) == ROWS[:1]
+
+
+@pytest.mark.parametrize("last", ["", "GRANT SELECT ON t TO PUBLIC"])
+def test_rows_that_wait_are_saved_after_a_longer_retention(one, other, last):
+    one.execute(f"CREATE TABLE t {KINDS['series']} WITH (retention = '5 days'); INSERT INTO t VALUES (0, 0, now())")
+    one.execute("BEGIN; ALTER TABLE t SET (retention = '50 days'); TRUNCATE t")
+    one.execute(f"INSERT INTO t VALUES (1, 1, now() - interval '30 days'); {last}; COMMIT")
+    assert rows(other) == [(1, 1)]

@@ -129,7 +129,7 @@ impl Session {
                 && !has_aggregate
                 && (self.variables.settings.clearance.scope(table).is_none()
                     || self.deferred.only_deletes_keys(table));
-            match self.deferred.show(table, target.as_ref().map(|it| it.id)).filter(|_| can_show) {
+            match self.deferred.show(table).filter(|_| can_show) {
                 Some(_) if self.variables.settings.snapshot.is_some() => {}
                 Some(unsaved) => self.variables.settings.unsaved.push(unsaved),
                 // It passes over the rows that are deleted already.
@@ -163,7 +163,7 @@ impl Session {
     }
 
     /// The table whose rows a command changes.
-    fn written_by(&self, command: &Command) -> Option<Arc<TableEntry>> {
+    pub(super) fn written_by(&self, command: &Command) -> Option<Arc<TableEntry>> {
         use Command::{CopyIn, InsertQuery, InsertValues, Modify};
         matches!(command, InsertValues(..) | InsertQuery(..) | CopyIn(..) | Modify(_))
             .then_some(())?;

@@ -196,11 +196,15 @@ impl Session {
                 }
                 _ => self.sources_of(statement, &snapshot).await,
             };
+            known.clone_from(&sources);
             let copied = &mut self.current().replacements.copied;
             sources
                 .into_iter()
                 .filter(is_copied)
                 .for_each(|it| _ = copied.entry(it).or_insert(stamp));
+        }
+        if let Some(target) = self.written_by(&statement.0) {
+            self.deferred.note_copy(known.iter().map(|it| it.0), target.id);
         }
         Ok(())
     }

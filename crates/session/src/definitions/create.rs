@@ -187,6 +187,8 @@ impl Session {
         if !with_data {
             return self.redefine(created).await.map(|()| done);
         }
+        let sources = crate::replacements::named_in(&query.text, snapshot);
+        self.deferred.note_copy(sources.iter().map(|it| it.0), created.new_table());
         let rows = self.fill_unseen(name, &created, (query, parameters, &settings)).await?;
         self.redefine(created).await.map(|()| Outcome::Counted("SELECT", rows))
     }

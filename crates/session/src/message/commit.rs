@@ -1,10 +1,13 @@
 //! The order of a commit's definitions and rows: whatever it adds comes before whatever it takes away.
 //!
-//! New tables come before the rows, which may have been moved to them. Drops and retentions come after the rows, which may
-//! have been copied from what those remove. So do rights, which must not show anybody what was deleted.
+//! New tables and longer retentions come before the rows, which may have been moved to them or need them. Drops and
+//! shorter retentions come after the rows, which may have been copied from what those remove. So do rights, which must
+//! not show anybody what was deleted.
 //! The definitions are made at one stamp, unless some must come before and others after.
 
+use std::cmp::Ordering;
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use trefoil_catalog::{Catalog, Expected, Redefinition};
 use trefoil_cluster::Snapshot;
@@ -34,7 +37,7 @@ impl Session {
         let catalog = cluster.catalog();
         let follows_rows = |it| {
             shows_rows(it, &definitions, &catalog)
-                || drops(it, &definitions) && deferred.adds_values()
+                || drops(it, &definitions, &catalog) && deferred.adds_values()
         };
         if deferred.is_empty() || !changes.iter().any(follows_rows) {
             if !definitions.is_empty() {
@@ -50,11 +53,16 @@ impl Session {
             |changes: &[_]| catalog.with_uncommitted(&temporary, stamp).redefine(stamp, changes);
         rehearse(&changes)?;
         cluster.check_unwritten(author, &replacements.of(&changes, &catalog)).await?;
-        let filled = filled_tables(&changes, &catalog);
-        if deferred.loses_values() && !filled.is_empty() {
-            let mut steps = in_two_steps(&changes, &filled, true);
+        let mut filled = filled_tables(&changes, &catalog);
+        filled.retain(|_| deferred.loses_values());
+        let longer = changes.iter().filter(|it| new_retention(it, &catalog).is_gt());
+        let longer = Vec::from_iter(
+            longer.filter(|it| it.table().is_some_and(|id| deferred.has(id))).cloned(),
+        );
+        if !filled.is_empty() || !longer.is_empty() {
+            let mut steps = in_two_steps(&changes, (&longer, &filled), true);
             if rehearse(&steps.concat()).is_err() {
-                steps = in_two_steps(&changes, &filled, false);
+                steps = in_two_steps(&changes, (&longer, &filled), false);
                 rehearse(&steps.concat())?;
             }
             let first;
@@ -66,14 +74,21 @@ impl Session {
     }
 }
 
-fn drops(change: &Redefinition, all: &Uncommitted) -> bool {
+fn drops(change: &Redefinition, all: &Uncommitted, catalog: &Catalog) -> bool {
     match change {
         Redefinition::Drop(id) | Redefinition::Edit(id, Edit::Column(_, ColumnEdit::Drop)) => {
             !all.creates(*id)
         }
-        Redefinition::Edit(_, Edit::Options(options)) => options.retention.is_some(),
-        _ => false,
+        _ => new_retention(change, catalog).is_lt(),
     }
+}
+
+/// How the retention that a change sets compares with its table's.
+fn new_retention(change: &Redefinition, catalog: &Catalog) -> Ordering {
+    let Redefinition::Edit(id, Edit::Options(options)) = change else { return Ordering::Equal };
+    let old = catalog.tables.get(id).and_then(|it| it.table.retention);
+    let [new, old] = [options.retention.unwrap_or(old), old].map(|it| it.unwrap_or(Duration::MAX));
+    new.cmp(&old)
 }
 
 fn shows_rows(change: &Redefinition, all: &Uncommitted, catalog: &Catalog) -> bool {
@@ -94,15 +109,15 @@ fn filled_tables(changes: &[Redefinition], catalog: &Catalog) -> BTreeSet<TableI
     filled.map(|it| it.id).filter(|&id| !changes.contains(&Redefinition::Drop(id))).collect()
 }
 
-/// The changes that show the `first` tables, and all others. Unless they can have their `own_names` at once, they have
-/// stand-ins until the second step.
+/// The changes that set `longer` retentions or show the `first` tables, and all others. Unless those can have their
+/// `own_names` at once, they have stand-ins until the second step.
 fn in_two_steps(
     changes: &[Redefinition],
-    first: &BTreeSet<TableId>,
+    (longer, first): (&[Redefinition], &BTreeSet<TableId>),
     own_names: bool,
 ) -> [Vec<Redefinition>; 2] {
     use Redefinition::{CreateSchema, DropSchema, Expect, Show};
-    let (mut early, mut late) = (Vec::new(), Vec::new());
+    let (mut early, mut late) = (longer.to_vec(), Vec::new());
     for change in changes.iter().cloned() {
         match change {
             CreateSchema(_) => {

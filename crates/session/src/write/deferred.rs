@@ -45,6 +45,8 @@ pub(crate) struct Deferred {
     recency: Recency,
     memory: Budget,
     tables: Mutex<BTreeMap<TableId, Waiting>>,
+    /// For each table, those that the transaction has written from it.
+    copies: Mutex<BTreeMap<TableId, BTreeSet<TableId>>>,
 }
 
 impl Deferred {
@@ -54,7 +56,15 @@ impl Deferred {
         recency: Recency,
         memory: Budget,
     ) -> Self {
-        Self { cluster, sender, progress, recency, memory, tables: Mutex::default() }
+        Self {
+            cluster,
+            sender,
+            progress,
+            recency,
+            memory,
+            tables: Mutex::default(),
+            copies: Mutex::default(),
+        }
     }
 
     /// The tables that have any, in the order of their saving. That has a copy saved before its source loses anything.
@@ -72,25 +82,26 @@ impl Deferred {
         while let Some(id) = next.pop() {
             if seen.insert(id) {
                 next.push(id);
-                next.extend(
-                    tables[&id]
-                        .copies
-                        .iter()
-                        .filter(|it| tables.contains_key(it) && !seen.contains(it)),
-                );
-            } else if !order.contains(&id) {
+                let copies = self.copies.lock();
+                next.extend(copies.get(&id).into_iter().flatten().filter(|it| !seen.contains(it)));
+            } else if tables.contains_key(&id) && !order.contains(&id) {
                 order.push(id);
             }
         }
         order
     }
 
-    /// A table's changes for a statement to read, unless they are too many. That may copy rows to a `target`.
-    pub fn show(&self, table: TableId, target: Option<TableId>) -> Option<Unsaved> {
-        let mut tables = self.tables.lock();
-        let waiting = tables.get_mut(&table)?;
-        waiting.copies.extend(target);
-        waiting.shown(table)
+    /// Takes note of a statement that writes to one table what it reads of others.
+    pub fn note_copy(&self, sources: impl Iterator<Item = TableId>, target: TableId) {
+        let mut copies = self.copies.lock();
+        sources
+            .filter(|it| *it != target)
+            .for_each(|it| _ = copies.entry(it).or_default().insert(target));
+    }
+
+    /// A table's changes for a statement to read, unless they are too many.
+    pub fn show(&self, table: TableId) -> Option<Unsaved> {
+        self.tables.lock().get(&table)?.shown(table)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -132,6 +143,9 @@ impl Deferred {
 
     /// Gives up all from this moment on.
     pub fn roll_back(&self, to: Moment) {
+        if to == Moment::default() {
+            self.copies.lock().clear();
+        }
         self.tables.lock().retain(|_, it| {
             if it.began < to {
                 off_the_reactor(it.bytes, || it.roll_back(to));
@@ -236,16 +250,14 @@ impl Deferred {
         Ok(())
     }
 
-    /// The rows that their statement does not pass over. Fails if one must be new, and is not.
-    async fn sift(&self, table: (TableId, Stamp), effect: Effect, rows: Rows) -> Result<Rows> {
-        if matches!(effect, Effect::Deleted(_) | Effect::Updated(_)) {
-            return self
-                .change(table, |it, _| Ok(off_the_reactor(rows.len(), || it.not_deleted(&rows))));
-        } else if !matches!(rows.on_conflict, OnConflict::Fail | OnConflict::Nothing) {
-            return Ok(rows);
-        }
+    /// For each of these rows, whether the transaction sees one with its key.
+    pub(super) async fn are_taken(
+        &self,
+        table: (TableId, Stamp),
+        rows: &Rows,
+    ) -> Result<Vec<bool>> {
         let known = self.change(table, |it, _| {
-            Ok(off_the_reactor(rows.len() + it.bytes, || it.are_taken(&rows)))
+            Ok(off_the_reactor(rows.len() + it.bytes, || it.are_taken(rows)))
         })?;
         let unknown =
             only(&Rows::new(rows.keys.clone(), Vec::new()), |(_, row)| known[row].is_none());
@@ -254,7 +266,19 @@ impl Deferred {
             false => self.cluster.find_stored(table.1, table.0, &unknown).await?,
         };
         let mut stored = stored.into_iter();
-        let new = only(&rows, |(_, row)| known[row].or_else(|| stored.next()) != Some(true));
+        Ok(known.into_iter().map(|it| it.or_else(|| stored.next()) == Some(true)).collect())
+    }
+
+    /// The rows that their statement does not pass over. Fails if one must be new, and is not.
+    async fn sift(&self, table: (TableId, Stamp), effect: Effect, rows: Rows) -> Result<Rows> {
+        if matches!(effect, Effect::Deleted(_) | Effect::Updated(_)) {
+            return self
+                .change(table, |it, _| Ok(off_the_reactor(rows.len(), || it.not_deleted(&rows))));
+        } else if !matches!(rows.on_conflict, OnConflict::Fail | OnConflict::Nothing) {
+            return Ok(rows);
+        }
+        let are_taken = self.are_taken(table, &rows).await?;
+        let new = only(&rows, |(_, row)| !are_taken[row]);
         match rows.on_conflict {
             OnConflict::Fail if new.len() < rows.len() => Err(Expectation::Absent.error()),
             // They are counted as new, so the commit must not pass over them.

@@ -57,8 +57,6 @@ pub(super) struct Waiting {
     /// The deletions that have yet to reach its expired windows.
     pub trash: Vec<(Moment, crate::modification::expired::Reach)>,
     pub bytes: usize,
-    /// The tables that were written from it since its first change.
-    pub copies: BTreeSet<TableId>,
     /// Those that the steps have deleted. The others are listed only once a statement has needed them.
     keys: HashMap<KeyHash, Fate>,
     lists_all_keys: bool,
@@ -113,7 +111,6 @@ impl Waiting {
             began,
             seen,
             verified,
-            copies: BTreeSet::new(),
             columns,
             series,
             steps,
