@@ -16,7 +16,10 @@ const MINUS_INFINITY: u16 = 0xf000;
 pub fn write_numeric(text: &str, out: &mut BytesMut) {
     let specials = [("NaN", NAN), ("Infinity", INFINITY), ("-Infinity", MINUS_INFINITY)];
     if let Some((_, sign)) = specials.into_iter().find(|special| special.0 == text) {
-        return [0, 0, sign, 0].into_iter().for_each(|word| out.put_u16(word));
+        // PostgreSQL sends an infinity with this scale.
+        return [0, 0, sign, if sign == NAN { 0 } else { 32 }]
+            .into_iter()
+            .for_each(|word| out.put_u16(word));
     }
     let (sign, text) = text.strip_prefix('-').map_or((POSITIVE, text), |rest| (NEGATIVE, rest));
     let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));

@@ -165,6 +165,8 @@ impl Copier {
         }
         // PostgreSQL then fails, where a policy would hide rows. Trefoil has no such setting, and lists no such table.
         let _ = source.run("SET row_security = off").await;
+        // Only PostgreSQL has types that come as texts.
+        let _ = source.run(super::postgres::PLAIN_STYLES).await;
         let cluster = target.client.show("trefoil.cluster").await?;
         Ok(Self { source, target, cluster, overwrite })
     }

@@ -26,8 +26,8 @@ const RELATIONS: &str = "SELECT c.oid, relkind, relrowsecurity, relacl,
     FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE NOT relispartition
         AND nspname !~ '^(pg_|_timescaledb_|timescaledb_(information|experimental)$|information_schema$)'";
 
-/// A default is read as a text, in the connection's styles.
-const PLAIN_STYLES: &str = "SET DateStyle = ISO; SET IntervalStyle = postgres;
+/// A default, and a value of a type that Trefoil lacks, is read as a text, in the connection's styles.
+pub(super) const PLAIN_STYLES: &str = "SET DateStyle = ISO; SET IntervalStyle = postgres;
     SET extra_float_digits = 3; SET standard_conforming_strings = on";
 
 const INHERITS: &str = "oid IN (SELECT inhrelid FROM pg_inherits)";
@@ -167,7 +167,13 @@ impl Table {
                 left_behind
                     .push(format!("the type {full_type} of {own} in {name}, which is {new} here"));
             }
-            selected.push(format!("{}::{new}", quoted_name(own)));
+            let own = quoted_name(own);
+            // A cast would add `/32` to a host's address.
+            selected.push(match &*column.short_type {
+                "inet" => format!("abbrev({own})::{new}"),
+                "_inet" => format!("{own}::text::{new}"),
+                _ => format!("{own}::{new}"),
+            });
         }
         // Without an index, each slice would read the whole table. Outside the key, a row could move to another slice.
         let mut fixed = columns.iter().filter(|it| !made.has_key() || made.is_key(&it.name));
