@@ -6,6 +6,6 @@
 
 **Cause.** Rows are saved before the definitions if those change rights or drop something. That put the deletion before the new table too.
 
-**Fix.** If the transaction has made a table, the tables that it deletes from come after the definitions. The price is that a grantee can then see the deleted rows during the commit. A table that itself loses a column still goes first, since that cannot be undone either. Ending both needs the definitions to be made in two steps.
+**Fix.** The first one held back each table with a deletion until after the definitions. Another test found that this dropped a staging table before its rows were saved elsewhere, and it showed deleted rows to a grantee. No single order serves all, so the definitions are now made in two steps if they must be: filled tables, then rows, then the rest. A table whose name is still taken has a stand-in meanwhile, so that a swap stays at one stamp.
 
-**Test.** `test_archived_rows_go_only_once_their_archive_exists`.
+**Test.** `test_archived_rows_go_only_once_their_archive_exists`, `test_values_that_a_commit_moves_are_always_in_some_table` and `test_a_grant_shows_no_row_that_its_transaction_has_archived`.

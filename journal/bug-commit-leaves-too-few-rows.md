@@ -2,10 +2,12 @@
 
 Found by independent tests of transactions and of the clients.
 
-**Cause.** Each partition got its deletions with its new rows, so a row that moved was lost if its new partition failed. A deletion of over 100,000 rows went before the new keys were checked, and a hang-up after it gave up the new rows. A new retention went before the rows, and refused them.
+**Cause.** Each partition, and later each table, got its deletions with its new rows, so a row that moved was lost if its new place failed. A deletion of over 100,000 rows is a tombstone over all that came before it, so it went before the new rows. The order of tables knew only of copies from a table whose changes already waited. A longer retention was taken for a drop, and came after the rows that needed it.
 
-**Fix.** The commit first asks all partitions whether they would take their share. Rows that nothing replaces go last. A large deletion and its new rows run in a task that outlives the client. Rows go before a retention.
+**Fix.** The commit first asks all partitions whether they would take their share. It then saves the new rows of all tables, copies before their sources, and only then any deletion. A tombstone goes last too, in one log entry with the new rows that it covers, which are so sent twice. To list its keys instead would take time for each old row. A tombstone that spares later rows would need each row's stamp in every shortcut.
 
-**Still open.** A large deletion is a tombstone over all that came before it, so it must precede the new rows, and a node that dies in between leaves neither. To list its keys would take as much memory as the table.
+**Cost.** A large reload writes its rows twice. A query during a commit can find both the old rows and the new.
 
-**Test.** `test_days_that_exchange_rows_lose_none_if_one_refuses_its_share`, `test_a_duplicate_key_is_found_before_a_large_deletion_is_saved`, `test_a_large_reload_is_completed_although_its_client_hangs_up_once_the_old_rows_are_gone` and `test_rows_that_wait_are_saved_before_a_retention_that_follows_them`.
+**Still open.** A value that is overwritten goes with the new rows. If two tables exchange values, either order loses some in between. That needs a commit across partitions.
+
+**Test.** `tests/test_commit_order.py`, and `test_days_that_exchange_rows_lose_none_if_one_refuses_its_share`.

@@ -4,6 +4,8 @@ Found by an independent check of clients' requests. Of eight at once, four or fi
 
 **Cause.** Each had three tries, and each round has one winner.
 
-**Fix.** A refresh that has lost twice is done: the second winner read its rows after the first had ended, and so after this statement began. In a transaction there is one try, and its `COMMIT` can still get `40001`.
+**Fix.** A refresh that has lost twice is done: the second winner read its rows after the first had ended, and so after this statement began. A transaction that has lost runs its refreshes again at its commit.
 
-**Test.** `test_refreshes_at_once_all_succeed_and_have_their_clients_rows`.
+**Still open.** One that has written since still gets `40001`. To run its refresh again would show those writes, and to keep its copy could take away rows that the other refresh has confirmed.
+
+**Test.** `test_refreshes_at_once_all_succeed_and_have_their_clients_rows` and `test_a_transactions_refresh_commits_although_another_has_ended_first`.

@@ -1,4 +1,4 @@
-# Two serializable updates can each miss the other's new row
+# Two serializable updates could each miss the other's new row
 
 **Found by** an independent test of the fixes of transactions.
 
@@ -6,6 +6,10 @@
 
 **Cause.** The commit checks only the tables that a query has read. A plain `UPDATE` or `DELETE` takes no snapshot for its transaction.
 
-**Open.** No fix was built. Counting them as reads of their whole table would fail most concurrent updates of different rows, so the check needs their conditions.
+**Fix.** Counting them as reads of their whole table would fail most concurrent updates of different rows. The rows that they found are checked already, so the commit only counts the rows that meet each condition, then and now. It does that only if another such transaction has committed, and the table was written.
 
-**Test.** `test_two_serializable_updates_do_not_both_miss_the_others_row` is expected to fail.
+The tables that a query reads now come from the binder. Its words had also matched an alias, or a table of another schema, which gave a needless `40001` here and to a transaction that replaces a table.
+
+**Cost.** A statement that copies rows in a transaction is planned once more.
+
+**Test.** `tests/test_serializable.py` and `test_an_alias_is_no_copy_of_the_table_of_that_name`.

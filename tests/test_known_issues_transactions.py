@@ -18,6 +18,38 @@ def one(shared_cluster):
         yield connection
 
 
+@known("a query of a continuous aggregate saves the deletion that waits")
+def test_a_deletion_that_an_aggregate_was_read_after_is_undone_by_a_hang_up(one, shared_cluster):
+    one.execute("DROP TABLE t; CREATE TABLE t (time timestamptz PRIMARY KEY); INSERT INTO t VALUES ('2026-03-01Z')")
+    days = "SELECT time_bucket('1 day', time), count(*) FROM t GROUP BY 1"
+    one.execute(f"CREATE MATERIALIZED VIEW days WITH (timescaledb.continuous) AS {days}")
+    one.execute("BEGIN; DELETE FROM t; TABLE days")
+    one.close()
+    assert shared_cluster.value("SELECT count(*) FROM t") == 1
+
+
+@known("tables are saved one after another")
+def test_tables_that_exchange_values_lose_none_if_the_second_refuses_its_share(one, shared_cluster):
+    one.execute("CREATE TABLE u (k int, v int, time timestamptz DEFAULT '2026-03-01Z', PRIMARY KEY (time, k))")
+    one.execute("INSERT INTO u VALUES (1, 5)")
+    one.execute("BEGIN; DELETE FROM t; INSERT INTO t VALUES (1, 5); UPDATE u SET v = 0")
+    one.execute("INSERT INTO u VALUES (2, 1, '2026-03-01 00:00:00.0000001Z')")
+    shared_cluster.sql("INSERT INTO u VALUES (2, 2)")
+    with pytest.raises(errors.StatementCompletionUnknown):
+        one.execute("COMMIT")
+    assert (0,) in shared_cluster.sql("SELECT v FROM t UNION SELECT v FROM u")
+
+
+@known("to run the refresh again would show it the later write")
+def test_a_transaction_that_writes_after_its_refresh_commits_beside_another_refresh(one, shared_cluster):
+    one.execute("CREATE MATERIALIZED VIEW m AS TABLE t")
+    one.execute("BEGIN; REFRESH MATERIALIZED VIEW m; DELETE FROM t")
+    shared_cluster.sql("REFRESH MATERIALIZED VIEW m")
+    with contextlib.suppress(errors.SerializationFailure):
+        one.execute("COMMIT")
+    assert shared_cluster.value("SELECT count(*) FROM t") == 0
+
+
 @known("the snapshot is taken after the transaction's first writes")
 def test_repeatable_read_reads_its_own_update_and_not_a_later_one(one, shared_cluster):
     one.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; UPDATE t SET v = v + 1")
