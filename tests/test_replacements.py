@@ -190,3 +190,12 @@ def test_machines_of_the_previous_release_give_way_to_a_replacement_that_has_fin
         for node in lost:
             cluster.processes.append(spawn("node", "--config", node.dir / "config.toml", output=node.dir / "log"))
     wait_until(lambda: all((node.data / "retired").exists() for node in lost), "they give way", 30)
+
+
+def test_an_alias_is_no_copy_of_the_table_of_that_name(shared_cluster):
+    shared_cluster.sql("CREATE TABLE aliased (k int)")
+    with shared_cluster.connect() as connection:
+        connection.execute("BEGIN; CREATE TABLE heir AS SELECT 2 AS aliased")
+        shared_cluster.sql("INSERT INTO aliased VALUES (1)")
+        connection.execute("DROP TABLE aliased; ALTER TABLE heir RENAME TO aliased; COMMIT")
+    assert shared_cluster.sql("TABLE aliased") == [(2,)]
