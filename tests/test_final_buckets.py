@@ -276,3 +276,25 @@ def test_such_an_aggregate_takes_no_window_with_a_stray_row_for_the_one_that_it_
         run(db, "DROP MATERIALIZED VIEW daily", "PURGE TRASH", "ALTER TABLE r RESET (retention)", LATE)
         trefoil("restore", tmp_path / "backups", "--url", old.url, "--table", "daily")
         assert refreshed(db) == before
+
+
+@pytest.mark.parametrize("table", ["r", "other"])
+@pytest.mark.parametrize("is_same_cluster", [True, False])
+def test_an_aggregate_follows_only_its_own_table_from_such_a_backup(old, up, tmp_path, table, is_same_cluster):
+    with old.connect() as db:
+        before = create(db)
+        db.execute(READINGS.replace("TABLE r", "TABLE other"))
+        db.execute("INSERT INTO other SELECT * FROM r WHERE turbine = 'T1'")
+    with releases.previous():
+        trefoil("backup", tmp_path / "backups", "--url", old.url)
+    upgrade(old)
+    cluster = old if is_same_cluster else up(1, keep_free="0")
+    if not is_same_cluster:
+        trefoil("restore", tmp_path / "backups", "--url", cluster.url)
+    with cluster.connect() as db:
+        db.execute("UPDATE r SET kw = 0")
+        spoiled = refreshed(db)
+        db.execute("DROP TABLE r CASCADE")
+        trefoil("restore", tmp_path / "backups", "--url", cluster.url, "--table", table, "--as", "r")
+        db.execute("RESTORE TABLE daily")
+        assert refreshed(db) == (before if table == "r" else spoiled)

@@ -25,6 +25,16 @@ pub struct Original {
     last_id: u64,
 }
 
+impl Original {
+    /// That of a table in a backup of 0.2.0 of which only the name is known. It is none of this cluster's own tables.
+    pub fn by_name(table: &Table) -> Self {
+        let raw = table.continuous().and(table.query()).and_then(|it| it.sources.first());
+        let name = raw.map_or(&table.name, |it| &it.table);
+        let table = (xxhash_rust::xxh3::xxh3_64(name.as_bytes()), TableId(0));
+        Self { table, first: table, parted: None, last_id: 0 }
+    }
+}
+
 /// What a table knows of the backup that it was restored from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Restored {
@@ -72,10 +82,16 @@ impl Catalog {
         Some(Original { table: raw.identity(), first, parted, last_id: self.last_id })
     }
 
-    /// The same for an aggregate in a backup that 0.2.0 took of this cluster, as far as that can still be told.
-    pub fn original_then(&self, aggregate: &Table, backup: SnapshotId) -> Option<Original> {
+    /// The same for a table in a backup that 0.2.0 took of this cluster, as far as that can still be told.
+    pub fn original_then(&self, table: &Table, backup: SnapshotId) -> Option<Original> {
         let is_earlier = |stamp| self.snapshot_id(stamp).0 <= backup.0;
-        let raw = self.tables.get(&aggregate.continuous()?.source?);
+        let had_name = |it: &&Arc<TableEntry>| {
+            it.table.name == table.name && is_earlier(it.created) && !it.dropped.is_some_and(is_earlier)
+        };
+        let raw = match table.continuous() {
+            Some(aggregate) => self.tables.get(&aggregate.source?),
+            None => self.tables.values().find(had_name),
+        };
         let raw = raw.filter(|it| is_earlier(it.created))?;
         // Only if a window has expired since can another have taken its place.
         let last_id = match raw.trash.changed == Stamp::default() || is_earlier(raw.trash.changed) {

@@ -78,16 +78,17 @@ impl Job<'_> {
             let hint = "Run FINISH UPGRADE first, after which there is no way back. Or restore an earlier backup.";
             return Err(ErrorKind::UnknownFormat.error(message).with_hint(hint));
         }
+        let (known, own) = (self.cluster.catalog(), self.owner().took(&name).then_some(backup.snapshot));
+        let is_renamed = only.as_ref().is_some_and(|it| it.0 != it.1);
+        for it in backup.tables.iter_mut().filter(|it| it.original.is_none()) {
+            let found = own.and_then(|backup| known.original_then(&it.table, backup));
+            it.original = found.or((own.is_none() || is_renamed).then(|| Original::by_name(&it.table)));
+        }
         if let Some((table, new_name)) = only {
             let Snapshot { stamp, catalog } = self.cluster.snapshot(None).await?;
             narrow(&mut backup, &table, new_name, &Vec::from_iter(catalog.schemas_at(stamp)))?;
         }
         self.check_present(&backup.tables).await?;
-        if self.owner().took(&name) {
-            for it in backup.tables.iter_mut().filter(|it| it.original.is_none()) {
-                it.original = self.cluster.catalog().original_then(&it.table, backup.snapshot);
-            }
-        }
         let mut report = report(name, backup.snapshot.0, &backup.tables);
         report.notes.extend(note);
         self.note(0, report.bytes);

@@ -15,6 +15,10 @@ const MAX_RANGES: usize = 64;
 impl Payload {
     /// It looks at the rows only if the table has a use for that. All of the window is right as well.
     pub(super) async fn footprint(&self, partition: &Partition, catalog: &Catalog) -> Footprint {
+        let finals = || {
+            let all = catalog.final_buckets(partition.table);
+            TimeSet::from_iter(all.flat_map(|it| Vec::from_iter(it.1.iter())))
+        };
         let found = match self {
             Self::Install(_) => Some(Footprint::default()),
             Self::Delete(delete) => Some(Footprint {
@@ -24,10 +28,10 @@ impl Payload {
                 cleared: None,
             }),
             Self::Rows(..) if !catalog.watches_writes(partition.table) => None,
-            Self::Rows(_, parts) if parts.size() < LARGE_WRITE => of_rows(parts, partition.time),
+            Self::Rows(_, parts) if parts.size() < LARGE_WRITE => of_rows(parts, partition.time, &finals()),
             Self::Rows(_, parts) => {
-                let (parts, window) = (parts.clone(), partition.time);
-                blocking(move || of_rows(&parts, window)).await
+                let (parts, window, finals) = (parts.clone(), partition.time, finals());
+                blocking(move || of_rows(&parts, window, &finals)).await
             }
         };
         found.unwrap_or_else(|| Footprint { times: partition.time.into(), ..Footprint::default() })
@@ -42,14 +46,16 @@ impl CatalogClient {
     }
 }
 
-fn of_rows(parts: &Parts, window: TimeRange) -> Option<Footprint> {
+/// It must not seem to touch the `finals` that lie between its rows.
+fn of_rows(parts: &Parts, window: TimeRange, finals: &TimeSet) -> Option<Footprint> {
+    let may_fill = |gap| finals.is_empty() || TimeSet::from(gap).intersect(finals).is_empty();
     let mut all = Footprint { deletes: true, ..Footprint::default() };
     for part in parts.iter() {
         let (mut times, rule) = part.times_and_rule()?;
         times.dedup();
         let times = times.into_iter().map(|time| TimeRange { first: time, last: time });
         all.times =
-            TimeSet::from_iter(all.times.iter().chain(times)).coarsened(MAX_RANGES, |_| true);
+            TimeSet::from_iter(all.times.iter().chain(times)).coarsened(MAX_RANGES, may_fill);
         if let OnConflict::Clear(rows, ..) = &rule {
             all.cleared = Some(rows.time.intersect(window));
         }
