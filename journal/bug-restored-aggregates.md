@@ -10,7 +10,8 @@
 | A table that was made anew with shorter windows was never followed, and deleted buckets were not computed again. | It needed a window at every time of the old ones. | Only expired windows must be replaced whole. For another table's, the rows decide. |
 
 Trusting every table from a backup was weighed. Another cluster's table with one row would then wipe out a window's buckets.
-A backup of 0.2.0 names no original, and a purged table is forgotten. In those two cases a restored table is trusted, as 0.2.0 did.
+A purged table is forgotten, and a restored table is then trusted, as 0.2.0 did. So at first was any table from a backup of 0.2.0, which names no original.
+An independent test restored another table under the raw table's name, and lost buckets. Such a table is now known by the name that it has in the backup.
 
 The upgrade cannot tell a window that expired over half an hour ago from an empty one that a refused row opened. So it compares them when they come back.
 

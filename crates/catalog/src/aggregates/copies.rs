@@ -27,10 +27,10 @@ pub struct Original {
 
 impl Original {
     /// That of a table in a backup of 0.2.0 of which only the name is known. It is none of this cluster's own tables.
-    pub fn by_name(table: &Table) -> Self {
+    pub fn by_name(table: &Table, hash: fn(&[u8]) -> u64) -> Self {
         let raw = table.continuous().and(table.query()).and_then(|it| it.sources.first());
         let name = raw.map_or(&table.name, |it| &it.table);
-        let table = (xxhash_rust::xxh3::xxh3_64(name.as_bytes()), TableId(0));
+        let table = (hash(name.as_bytes()), TableId(0));
         Self { table, first: table, parted: None, last_id: 0 }
     }
 }
@@ -86,7 +86,9 @@ impl Catalog {
     pub fn original_then(&self, table: &Table, backup: SnapshotId) -> Option<Original> {
         let is_earlier = |stamp| self.snapshot_id(stamp).0 <= backup.0;
         let had_name = |it: &&Arc<TableEntry>| {
-            it.table.name == table.name && is_earlier(it.created) && !it.dropped.is_some_and(is_earlier)
+            it.table.name == table.name
+                && is_earlier(it.created)
+                && !it.dropped.is_some_and(is_earlier)
         };
         let raw = match table.continuous() {
             Some(aggregate) => self.tables.get(&aggregate.source?),

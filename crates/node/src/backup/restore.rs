@@ -13,12 +13,14 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::Instant;
 use trefoil_backup::{Backup, Part, Report, TableBackup, WindowBackup};
 use trefoil_catalog::{
-    Change, Partition, RESTORE_LEASE, Redefinition, RestoreStep, TableEntry, restore_was_dropped,
+    Change, Original, Partition, RESTORE_LEASE, Redefinition, RestoreStep, TableEntry,
+    restore_was_dropped,
 };
 use trefoil_cluster::{Cluster, Snapshot};
 use trefoil_model::{
     Client, Error, ErrorKind, FIRST_USER, LogIndex, NodeId, Result, Table, TableId, format,
 };
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::stalls::patience;
 use super::{Cleanup, Job, Retries, may_pass, report, while_renewing};
@@ -78,11 +80,13 @@ impl Job<'_> {
             let hint = "Run FINISH UPGRADE first, after which there is no way back. Or restore an earlier backup.";
             return Err(ErrorKind::UnknownFormat.error(message).with_hint(hint));
         }
-        let (known, own) = (self.cluster.catalog(), self.owner().took(&name).then_some(backup.snapshot));
+        let (known, own) =
+            (self.cluster.catalog(), self.owner().took(&name).then_some(backup.snapshot));
         let is_renamed = only.as_ref().is_some_and(|it| it.0 != it.1);
         for it in backup.tables.iter_mut().filter(|it| it.original.is_none()) {
             let found = own.and_then(|backup| known.original_then(&it.table, backup));
-            it.original = found.or((own.is_none() || is_renamed).then(|| Original::by_name(&it.table)));
+            it.original = found
+                .or((own.is_none() || is_renamed).then(|| Original::by_name(&it.table, xxh3_64)));
         }
         if let Some((table, new_name)) = only {
             let Snapshot { stamp, catalog } = self.cluster.snapshot(None).await?;

@@ -28,7 +28,9 @@ impl Payload {
                 cleared: None,
             }),
             Self::Rows(..) if !catalog.watches_writes(partition.table) => None,
-            Self::Rows(_, parts) if parts.size() < LARGE_WRITE => of_rows(parts, partition.time, &finals()),
+            Self::Rows(_, parts) if parts.size() < LARGE_WRITE => {
+                of_rows(parts, partition.time, &finals())
+            }
             Self::Rows(_, parts) => {
                 let (parts, window, finals) = (parts.clone(), partition.time, finals());
                 blocking(move || of_rows(&parts, window, &finals)).await
