@@ -27,10 +27,11 @@ pub struct Original {
 
 impl Original {
     /// That of a table in a backup of 0.2.0 of which only the name is known. It is none of this cluster's own tables.
-    pub fn by_name(table: &Table, hash: fn(&[u8]) -> u64) -> Self {
+    pub fn by_name(table: &Table) -> Self {
         let raw = table.continuous().and(table.query()).and_then(|it| it.sources.first());
         let name = raw.map_or(&table.name, |it| &it.table);
-        let table = (hash(name.as_bytes()), TableId(0));
+        let fnv = |hash: u64, byte| (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3);
+        let table = (name.bytes().fold(0, fnv), TableId(0));
         Self { table, first: table, parted: None, last_id: 0 }
     }
 }

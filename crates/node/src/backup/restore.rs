@@ -20,7 +20,6 @@ use trefoil_cluster::{Cluster, Snapshot};
 use trefoil_model::{
     Client, Error, ErrorKind, FIRST_USER, LogIndex, NodeId, Result, Table, TableId, format,
 };
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::stalls::patience;
 use super::{Cleanup, Job, Retries, may_pass, report, while_renewing};
@@ -85,8 +84,8 @@ impl Job<'_> {
         let is_renamed = only.as_ref().is_some_and(|it| it.0 != it.1);
         for it in backup.tables.iter_mut().filter(|it| it.original.is_none()) {
             let found = own.and_then(|backup| known.original_then(&it.table, backup));
-            it.original = found
-                .or((own.is_none() || is_renamed).then(|| Original::by_name(&it.table, xxh3_64)));
+            it.original =
+                found.or((own.is_none() || is_renamed).then(|| Original::by_name(&it.table)));
         }
         if let Some((table, new_name)) = only {
             let Snapshot { stamp, catalog } = self.cluster.snapshot(None).await?;
