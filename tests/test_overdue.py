@@ -118,8 +118,7 @@ def test_a_node_keeps_its_votes_while_another_cannot_save(unstarted, fsyncs, tro
         assert eventually(lambda: readings.read(sound)) == sorted(grid(15))
 
 
-def test_a_sleeping_replica_notices_that_its_disk_has_room_again(up):
-    cluster = up(seal_after="1s")
+def give_node_3_a_small_disk(cluster):
     small = cluster.node(3)
     small.kill()
     mount = 'mount -t tmpfs -o size=200m,mode=700 tmpfs "$0" && exec "$@"'
@@ -127,6 +126,38 @@ def test_a_sleeping_replica_notices_that_its_disk_has_room_again(up):
     cluster.processes.append(subprocess.Popen([*command, "--config", small.dir / "config.toml"], env=environment(None)))
     wait_until(lambda: cluster.value("SELECT max(incarnation) FROM system.nodes"), "it has joined on a small disk")
     trefoil("status", "--wait", "--url", cluster.url)
+    return small
+
+
+def fill_disk(small):
+    filler = Path(f"/proc/{small.pid}/root{small.data}/filler")
+    with pytest.raises(OSError, match="No space"):
+        filler.write_bytes(bytes(200 << 20))
+    return filler
+
+
+def test_a_rebooted_node_gets_its_votes_back_beside_a_full_disk(cluster):
+    (sound, rebooted, _), small = cluster.nodes, give_node_3_a_small_disk(cluster)
+    cluster.sql(readings.create(shards=SHARDS))
+    readings.copy(cluster, grid(5))
+    trefoil("status", "--wait", "--url", cluster.url)
+    fill_disk(small)
+
+    def is_behind():
+        write(sound, grid(range(5, 10)))
+        applied = {(it.partition, it.node): it.applied_index or 0 for it in cluster.replicas()}
+        return any(index > applied[partition, 3] + 20 for (partition, _), index in applied.items())
+
+    wait_until(is_behind, "it takes no entries")
+    rebooted.kill()
+    reboot([rebooted])
+    write(sound, grid(range(10, 15)))
+    assert eventually(lambda: readings.read(rebooted)) == sorted(grid(15))
+
+
+def test_a_sleeping_replica_notices_that_its_disk_has_room_again(up):
+    cluster = up(seal_after="1s")
+    small = give_node_3_a_small_disk(cluster)
     cluster.sql(readings.create(shards=SHARDS))
     readings.copy(cluster, grid(5))
     wait_until(lambda: all(it.sealed for it in cluster.replicas()), "all are sealed")
@@ -136,9 +167,7 @@ def test_a_sleeping_replica_notices_that_its_disk_has_room_again(up):
     def is_full():
         return any("node 3 has no room" in problem.message for problem in problems(cluster))
 
-    filler = Path(f"/proc/{small.pid}/root{small.data}/filler")
-    with pytest.raises(OSError, match="No space"):
-        filler.write_bytes(bytes(200 << 20))
+    filler = fill_disk(small)
     wait_until(is_full, "it has no room")
     filler.unlink()
     wait_until(lambda: not is_full(), "it has room again")

@@ -1,7 +1,7 @@
 //! One term as leader: the callers who wait on it, the roster it steers to, and whom it yields to.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use raft::eraftpb::{Entry, EntryType};
 use raft::{Raft, StateRole};
@@ -9,6 +9,7 @@ use trefoil_model::{Fence, LogIndex, LogPosition, MemberId, NodeId, PartitionId,
 
 use crate::budget::Reply;
 use crate::chain::{self, Payload};
+use crate::election::ELECTION_TICKS;
 use crate::fences::Fences;
 use crate::followers::{Floor, Followers, matched};
 use crate::handover::{Handover, Urge};
@@ -58,6 +59,8 @@ pub(crate) struct Lead {
     pub followers: Followers,
     /// The marked members that wait to be vouched for.
     surveyors: BTreeSet<u64>,
+    /// The ticks since each voter without a mark first asked to be vouched for, and since it last did.
+    unvouched: BTreeMap<u64, [usize; 2]>,
     /// The round of fences that the remaining voters must answer before a demotion, and the entry that they must have.
     shrink_round: Option<(u64, u64)>,
     handover: Handover,
@@ -119,6 +122,7 @@ impl Lead {
             fences: Fences::default(),
             followers: Followers::new(raft),
             surveyors: BTreeSet::new(),
+            unvouched: BTreeMap::new(),
             shrink_round: None,
             handover: Handover::default(),
             held: Vec::new(),
@@ -191,6 +195,9 @@ impl Lead {
         nonce: u64,
         mark: RunMark,
     ) -> Option<LogPosition> {
+        if voters(raft).any(|voter| voter == peer) {
+            self.unvouched.entry(peer).or_default()[1] = 0;
+        }
         if let Some(floor) = self.followers.floor(peer).filter(|floor| floor.nonce == nonce) {
             let position = LogPosition { index: LogIndex(floor.index), term: Term(self.term) };
             return (floor.index <= raft.raft_log.committed).then_some(position);
@@ -322,6 +329,8 @@ impl Lead {
     /// `bytes_ahead` is what all the node's groups have yet to commit.
     pub fn tick(&mut self, raft: &Raft<Storage>, bytes_ahead: usize) {
         self.followers.tick(raft);
+        self.unvouched.values_mut().flatten().for_each(|ticks| *ticks += 1);
+        self.unvouched.retain(|_, [_, last]| *last < ELECTION_TICKS);
         // The worst among the best followers that make a majority with this member.
         let of_majority = |ticks: fn(&Followers, u64) -> usize| {
             let ticks = |voter| if voter == raft.id { 0 } else { ticks(&self.followers, voter) };
@@ -340,8 +349,15 @@ impl Lead {
     }
 
     /// Whether no majority has been heard from for an election timeout.
+    ///
+    /// Followers without room do not count while a voter waits to be vouched for. They cannot commit that entry, and
+    /// its survey is answered only when nobody leads.
     pub fn is_deserted(&self, raft: &Raft<Storage>) -> bool {
-        let is_present = |voter| self.followers.presence(raft, raft_id(voter)) != Presence::Silent;
+        let needs_room = self.unvouched.values().any(|[first, last]| first - last > ELECTION_TICKS);
+        let is_present = |voter| {
+            self.followers.presence(raft, raft_id(voter)) != Presence::Silent
+                && (!needs_room || self.followers.condition(raft_id(voter)).has_room())
+        };
         !membership(raft).has_majority(is_present)
     }
 
