@@ -18,5 +18,5 @@ def test_a_node_that_is_cut_off_shows_a_dropped_user_no_system_table(unstarted):
             relays.cut.add(3)
             eventually(lambda: cluster.node(1).sql("DROP USER IF EXISTS ann"))
             with contextlib.suppress(psycopg.errors.CannotConnectNow):
-                ann.execute("TABLE system.users")
+                ann.execute("TABLE system.nodes")
                 raise StillBroken("it has answered")

@@ -1,5 +1,7 @@
 """`trefoil.max_staleness`: true earlier snapshots, which need no leader."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import psycopg
 import pytest
 
@@ -108,3 +110,21 @@ def test_a_node_that_is_cut_off_goes_by_no_rights_of_the_past(unstarted):
             for connection, statement in (ann, "TABLE t"), (bob, "TABLE t"), (ann, "FETCH held"):
                 with pytest.raises(psycopg.errors.CannotConnectNow):
                     connection.execute(statement)
+
+
+def test_a_node_that_is_cut_off_tells_a_dropped_admin_nothing_of_other_users(unstarted):
+    cluster = unstarted()
+    with Relays(cluster) as relays:
+        cluster.sql("CREATE USER ann PASSWORD 'a' IN ROLE admin")
+        cluster.node(3).sql("SELECT trefoil_snapshot()")
+        relays.cut.add(3)
+        eventually(lambda: cluster.node(1).sql("DROP USER IF EXISTS ann"))
+
+        def check(table):
+            cluster.node(3).sql(f"TABLE system.{table}")
+            with psycopg.connect(cluster.node(3).url, user="ann", password="a", autocommit=True) as ann:
+                with pytest.raises(psycopg.errors.CannotConnectNow):
+                    ann.execute(f"TABLE system.{table}")
+
+        with ThreadPoolExecutor(5) as pool:
+            list(pool.map(check, ["users", "audit", "queries", "slow_queries", "query_totals"]))

@@ -63,7 +63,7 @@ impl<Row> Columns<'_, Row> {
     }
 }
 
-type Describe<Row> = fn(&mut Columns<'_, Row>);
+pub(super) type Describe<Row> = fn(&mut Columns<'_, Row>);
 
 fn batch<Row>(describe: Describe<Row>, rows: &[Row]) -> RecordBatch {
     let mut columns = Columns { rows, fields: Vec::new(), arrays: Vec::new() };

@@ -1,6 +1,6 @@
 //! The `system` tables, `trefoil_verify()` and `trefoil_advise()`: the cluster, described in SQL.
 //!
-//! They are computed when scanned, and need no majority, since that is when they are wanted most.
+//! They are computed when scanned, and those about the cluster need no majority, since that is when they are wanted most.
 
 mod advise;
 mod aggregates;
@@ -23,11 +23,11 @@ use trefoil_catalog::{Catalog, TableEntry};
 use trefoil_cluster::{
     Clearance, Cluster, MonitorRequest, Selection, Settings, Snapshot, find_problems, require,
 };
-use trefoil_model::{Client, Result, Role, Stamp, UserId};
+use trefoil_model::{Client, FIRST_USER, Result, Role, Stamp, UserId};
 use trefoil_plan::system::SystemTables;
 use trefoil_scan::route::Dispatcher;
 
-use self::computed::{computed, fallible, guarded};
+use self::computed::{Describe, computed, fallible, guarded};
 pub use self::queries::Queries;
 pub use self::queries::Running;
 pub(crate) use self::queries::cancel_query;
@@ -84,6 +84,33 @@ impl System {
         move || clearance.check_covers_all(&what, what == "system.trash")
     }
 
+    /// A table about users and what they do. A node that is cut off cannot know who has been dropped, so for any
+    /// viewer who can be, it first takes a stamp, and with it the catalog.
+    fn personal<Row: 'static, Rows>(
+        &self,
+        describe: Describe<Row>,
+        check: impl Fn() -> Result<()> + Send + Sync + 'static,
+        compute: impl Fn() -> Rows + Send + Sync + 'static,
+    ) -> Arc<dyn TableProvider>
+    where
+        Rows: Future<Output = Vec<Row>> + Send + 'static,
+    {
+        let viewer = self.viewer.clone().filter(|it| it.user != FIRST_USER);
+        let parts = Arc::new((self.cluster.clone(), viewer, check, compute));
+        let rows = move || {
+            let parts = parts.clone();
+            async move {
+                let (cluster, viewer, check, compute) = &*parts;
+                if let Some(viewer) = viewer {
+                    require(&cluster.snapshot(None).await?.catalog, viewer, None)?;
+                }
+                check()?;
+                Ok(compute().await)
+            }
+        };
+        fallible(describe, || Ok(()), rows)
+    }
+
     /// Gives the one user whose queries the viewer may see at that moment, unless it may see everybody's.
     fn only_own(&self) -> impl Fn() -> Option<UserId> + Send + Sync + use<> {
         let (is_admin, viewer) = (self.admins_only(), self.viewer.clone());
@@ -125,28 +152,38 @@ impl SystemTables for System {
                 async move { find_problems(&*cluster).await }
             }),
             "clocks" => guarded(clocks::columns, of_all, move || clocks::clocks(cluster.clone())),
-            "queries" => computed(of_queries!(queries::columns), move || {
-                queries::list(queries.clone(), cluster.clone(), only())
-            }),
-            "query_totals" => computed(of_queries!(monitoring::totals_columns), move || {
-                rows_of_all(
-                    cluster.clone(),
-                    MonitorRequest::Totals(Selection::new(&*cluster, only())),
-                )
-            }),
-            "slow_queries" => computed(of_queries!(monitoring::slow_columns), move || {
-                rows_of_all(
-                    cluster.clone(),
-                    MonitorRequest::Slow(Selection::new(&*cluster, only())),
-                )
-            }),
+            "queries" => self.personal(
+                of_queries!(queries::columns),
+                || Ok(()),
+                move || queries::list(queries.clone(), cluster.clone(), only()),
+            ),
+            "query_totals" => self.personal(
+                of_queries!(monitoring::totals_columns),
+                || Ok(()),
+                move || {
+                    rows_of_all(
+                        cluster.clone(),
+                        MonitorRequest::Totals(Selection::new(&*cluster, only())),
+                    )
+                },
+            ),
+            "slow_queries" => self.personal(
+                of_queries!(monitoring::slow_columns),
+                || Ok(()),
+                move || {
+                    rows_of_all(
+                        cluster.clone(),
+                        MonitorRequest::Slow(Selection::new(&*cluster, only())),
+                    )
+                },
+            ),
             "memory" => guarded(monitoring::memory_columns, of_all, move || {
                 rows_of_all(cluster.clone(), MonitorRequest::Memory)
             }),
-            "users" => guarded(users::user_columns, of_all, move || {
+            "users" => self.personal(users::user_columns, of_all, move || {
                 std::future::ready(users::users(&cluster.catalog()))
             }),
-            "audit" => guarded(users::event_columns, self.guard("system.audit"), move || {
+            "audit" => self.personal(users::event_columns, self.guard("system.audit"), move || {
                 std::future::ready(users::events(&cluster.catalog()))
             }),
             _ => return None,
