@@ -53,6 +53,8 @@ class Relays:
         self.reset = set()
         #: Nodes whose links behave as if they lost one packet in five.
         self.lossy = set()
+        #: Nodes whose connections each carry a megabyte a second.
+        self.slow = set()
         #: What follows these bytes on a connection is delivered only once `goes_on` is set.
         self.held_from, self.has_held, self.goes_on = None, threading.Event(), threading.Event()
         self._listeners = []
@@ -103,6 +105,8 @@ class Relays:
             with contextlib.suppress(OSError):
                 for due, data in iter(line.get, None):
                     time.sleep(max(0, due - time.monotonic()))
+                    if self.slow.intersection(ends):
+                        time.sleep(len(data) / 1e6)
                     if self.held_from and self.held_from in data:
                         self.has_held.set()
                         self.goes_on.wait()

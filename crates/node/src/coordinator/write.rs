@@ -709,6 +709,17 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_write_that_was_long_on_its_way_to_a_deposed_leader_is_sent_again() {
+        let (leader, writer) = Leader::with_writer(Err(LeaderError::Deposed));
+        let answer_late = async {
+            leader.has_had(1).await;
+            tokio::time::sleep(crate::net::leaders::PATIENCE).await;
+            leader.replies.add_permits(1);
+        };
+        assert_eq!(tokio::join!(leader.calls_of(&writer, 1, 1, 2), answer_late).0, 2);
+    }
+
+    #[tokio::test]
     async fn writes_that_wait_for_their_turn_are_not_sent_once_their_statement_has_ended() {
         for (most, first) in [(2, 2), (1 << 20, WRITES_AT_ONCE)] {
             let (leader, writer) = Leader::with_writer(Ok(()));

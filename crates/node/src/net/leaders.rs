@@ -215,7 +215,7 @@ impl Leaders {
     where
         C: Call<Reply = Result<T, LeaderError>>,
     {
-        let deadline = Instant::now() + PATIENCE;
+        let (mut deadline, mut is_renewed) = (Instant::now() + PATIENCE, false);
         let (mut maybe_done, mut pause) = (false, Duration::ZERO);
         let (mut node, mut round) = (self.guess(group_members), Vec::new());
         let (mut broken_by, mut complaint) = (None, None);
@@ -225,7 +225,7 @@ impl Leaders {
                 let error = ErrorKind::Cancelled.error("the statement has ended");
                 return Err(Unconfirmed { maybe_done, error });
             }
-            let mut hint = None;
+            let (mut hint, began) = (None, Instant::now());
             let reply = tokio::select! {
                 biased;
                 reply = self.call_or_relay(node, call, is_abandoned) => reply,
@@ -233,6 +233,13 @@ impl Leaders {
                     return Ok(reply);
                 }
             };
+            // A large request may have spent all that time on a slow link, to a leader that has been replaced for it.
+            if reply.is_ok()
+                && began.elapsed() > PATIENCE / 2
+                && !std::mem::replace(&mut is_renewed, true)
+            {
+                deadline = Instant::now() + PATIENCE / 2;
+            }
             match reply {
                 Ok(Ok(reply)) => {
                     self.remember(group_members.group, node);
