@@ -6,6 +6,6 @@
 
 **Cause.** It went by its own catalog, however old.
 
-**Fix.** A refusal of a read or a write first takes a stamp. A stale read needs one from the last 10 s, and a statement that takes a right away waits that long unless every node confirms it. A node cannot tell being cut off from the loss of its peers, so this costs stale reads in a longer loss of the majority. The `system` tables stay readable, since an operator needs them then.
+**Fix.** A refusal of a read or a write first takes a stamp. A stale read needs one from the last 10 s, and a statement that takes a right away waits that long unless every node confirms it. A node cannot tell being cut off from the loss of its peers, so this costs stale reads in a longer loss of the majority. The `system` tables of queries, users and the audit log take a stamp too, since they showed a dropped admin what others were doing. The rest stay readable. The node cannot refuse those to a dropped user without refusing `status` to every other admin in an outage.
 
-**Test.** `test_a_node_that_is_cut_off_goes_by_no_rights_of_the_past` in `tests/test_stale_reads.py`.
+**Test.** `test_a_node_that_is_cut_off_goes_by_no_rights_of_the_past` in `tests/test_stale_reads.py`, and `test_a_node_that_is_cut_off_tells_a_dropped_admin_nothing_of_other_users` there.
