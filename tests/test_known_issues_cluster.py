@@ -8,7 +8,7 @@ import psycopg
 import pytest
 
 from harness.relays import Relays
-from harness.waiting import eventually
+from harness.waiting import eventually, wait_until
 from test_long_answers import ROWS, fetch_through_restarts
 from test_mending import fill, until_whole
 
