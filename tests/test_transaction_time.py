@@ -10,6 +10,10 @@ STATEMENTS = [
     "INSERT INTO t (v, s, time) VALUES (%s, 'a', current_timestamp - interval '1 min')",
     "INSERT INTO t SELECT now(), 'a', %s",
     "INSERT INTO t VALUES (clock_timestamp(), 'a', %s)",
+    "INSERT INTO t SELECT clock_timestamp(), 'a', %s",
+    "INSERT INTO t (s, v) SELECT 'a', %s",
+    "INSERT INTO t SELECT g, 'a', %s FROM generate_series(now(), now(), interval '1 s') g",
+    "INSERT INTO t SELECT unnest(ARRAY[localtimestamp]), 'a', %s",
 ]
 
 
@@ -37,6 +41,14 @@ def test_each_reading_of_a_series_is_kept(one, begin, insert):
     assert values(one) == list(range(12))
 
 
+@pytest.mark.parametrize("rows", ["SELECT max(time), 'a', %s FROM clock", "VALUES ((SELECT time FROM clock), 'a', %s)"])
+def test_so_is_each_that_a_view_dates(one, rows):
+    one.execute("CREATE OR REPLACE VIEW clock AS SELECT now() AS time")
+    with one.transaction():
+        one.cursor().executemany(f"INSERT INTO t {rows}", [[0], [1], [2]])
+    assert values(one) == [0, 1, 2]
+
+
 def test_so_is_each_that_is_copied(one):
     with one.transaction():
         for v in range(3):
@@ -53,11 +65,39 @@ def test_other_series_and_upserts_have_the_transactions_time(one):
     assert values(one) == [2, 1]
 
 
-def test_a_time_that_is_passed_on_twice_is_refused(one):
+def test_so_is_each_that_has_the_time_elsewhere_in_its_key(one):
+    one.execute("DROP TABLE t; CREATE TABLE t (time timestamptz, s timestamptz DEFAULT now(), v int, PRIMARY KEY (time, s))")
+    with one.transaction():
+        for v in range(3):
+            one.execute("INSERT INTO t (time, v) VALUES ('2026-03-01', %s)", [v])
+    assert values(one) == [0, 1, 2]
+
+
+def test_a_time_that_comes_back_twice_in_milliseconds_is_refused(one):
+    with one.transaction():
+        (now,) = one.execute("SELECT date_trunc('milliseconds', now())").fetchone()
+        one.execute("INSERT INTO t VALUES (%s, 'a', 1)", [now])
+        with pytest.raises(errors.UniqueViolation), one.transaction():
+            one.execute("INSERT INTO t VALUES (%s, 'a', 2)", [now])
+    assert values(one) == [1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a table does not know that its times came from now()")
+def test_readings_that_are_dated_in_a_staging_table_are_kept(one):
+    with one.transaction():
+        one.execute("CREATE TEMP TABLE staging (time timestamptz DEFAULT now(), s text, v int)")
+        for v in range(3):
+            one.execute("INSERT INTO staging (s, v) VALUES ('a', %s)", [v])
+        one.execute("INSERT INTO t TABLE staging")
+    assert values(one) == [0, 1, 2]
+
+
+@pytest.mark.parametrize("time", ["now()"])
+def test_a_time_that_is_passed_on_twice_is_refused(one, time):
     one.execute("PREPARE p (timestamptz, int) AS INSERT INTO t VALUES ($1, 'a', $2)")
-    one.execute("BEGIN; EXECUTE p(now(), 1)")
+    one.execute(f"BEGIN; EXECUTE p({time}, 1)")
     with pytest.raises(errors.UniqueViolation):
-        one.execute("EXECUTE p(now(), 2)")
+        one.execute(f"EXECUTE p({time}, 2)")
     one.execute("COMMIT")
     assert values(one) == [1]
 
@@ -66,3 +106,36 @@ def test_no_reading_lies_in_its_transactions_future(one):
     with one.transaction():
         one.cursor().executemany(STATEMENTS[1], [[1], [2], [3]])
         assert one.execute("SELECT count(*) FROM t WHERE time <= now()").fetchone() == (3,)
+
+
+MANY = "FROM generate_series(1, 250000) i"
+OLD = "timestamptz '2026-03-01' + i * interval '1 ms'"
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        [f"INSERT INTO t SELECT {OLD}, '{s}', 1 {MANY} WHERE {OLD} < now()" for s in "ab"],
+        [f"INSERT INTO t SELECT {OLD}, 'a', {v} FROM generate_series(1, 2) i WHERE {OLD} < now()" for v in (1, 2)],
+        [f"INSERT INTO t SELECT now() - i * interval '1 us', '{s}', 1 {MANY}" for s in "ab"],
+        [STATEMENTS[0] % 1, "DELETE FROM t WHERE s = 'a'", STATEMENTS[0] % 2],
+        [
+            "INSERT INTO t VALUES (now(), 'b', 1); DELETE FROM t WHERE s = 'b'; SAVEPOINT p",
+            *[STATEMENTS[0] % 1, "ROLLBACK TO p", STATEMENTS[0] % 2],
+        ],
+    ],
+    ids=["many stored times", "stored times again", "many dated rows", "deleted", "rolled back"],
+)
+def test_it_moves_for_nothing_but_a_reading_that_would_be_replaced(one, steps):
+    with one.transaction():
+        began = one.execute("SELECT now()").fetchone()
+        for step in steps:
+            one.execute(step)
+        assert one.execute("SELECT now()").fetchone() == began
+
+
+def test_the_last_of_many_dated_readings_is_kept_too(one):
+    with one.transaction():
+        one.execute(f"INSERT INTO t SELECT now() - (250000 - i) * interval '1 s', 'a', 1 {MANY}")
+        one.execute(STATEMENTS[0], [2])
+    assert one.execute("SELECT count(*) FROM t").fetchone() == (250_001,)

@@ -12,8 +12,11 @@ use trefoil_scalar::Type;
 
 use crate::table::UserTable;
 
+/// Is in the qualifier of a table with changes that have yet to be saved.
+pub(crate) const CHANGED: &str = "#changed";
 const MODIFIERS: &str = "trefoil.modifiers";
 const ROUNDED: &str = "trefoil.rounded";
+const OF_THE_CLOCK: &str = "trefoil.of_the_clock";
 
 /// The functions whose numerics have only as many digits as they choose.
 const INEXACT: [&str; 16] = [
@@ -46,7 +49,12 @@ pub fn is_rounded(field: &Field) -> bool {
     field.metadata().contains_key(ROUNDED)
 }
 
-/// The schema of a plan's answer, with both of those. The plan must be as it was bound.
+/// Whether a [described] column is computed from `now()` or the like.
+pub fn is_of_the_clock(field: &Field) -> bool {
+    field.metadata().contains_key(OF_THE_CLOCK)
+}
+
+/// The schema of a plan's answer, with all of those. The plan must be as it was bound.
 pub fn described(schema: &Schema, plan: &LogicalPlan) -> Schema {
     let definitions = Definitions::of(plan);
     let fields = schema.fields().iter().zip(plan.schema().columns()).map(|(field, column)| {
@@ -59,9 +67,24 @@ pub fn described(schema: &Schema, plan: &LogicalPlan) -> Schema {
         if ty == Some(Type::Numeric) && definitions.is_rounded(&column) {
             metadata.insert(ROUNDED.into(), String::new());
         }
+        let is_clock = |it: &Expr| matches!(called(it), Some(("now" | "statement_timestamp", _)));
+        if !field.data_type().is_floating() && definitions.comes_of(&column, is_clock) {
+            metadata.insert(OF_THE_CLOCK.into(), String::new());
+        }
         Field::clone(field).with_metadata(metadata)
     });
     Schema::new(Vec::from_iter(fields))
+}
+
+/// The table that a bound plan stands for, with or without changes that have yet to be saved.
+fn table_of(plan: &LogicalPlan) -> Option<&UserTable> {
+    let is_changed =
+        matches!(plan, LogicalPlan::SubqueryAlias(it) if it.alias.table().contains(CHANGED));
+    let first_inputs = std::iter::successors(Some(plan), |it| {
+        is_changed.then(|| it.inputs().first().copied()).flatten()
+    });
+    let LogicalPlan::TableScan(scan) = first_inputs.last()? else { return None };
+    UserTable::of(scan)
 }
 
 /// The binder gives each column of a query a name of its own, which only a union shares with its first branch.
@@ -103,6 +126,13 @@ impl Definitions {
         };
         let _ = node.apply_expressions(|it| it.apply(&mut note_cast));
         let columns = node.schema().columns();
+        if let Some(source) = table_of(node) {
+            if source.entry.table.materialized().is_some() {
+                self.derived.extend(columns.iter().cloned());
+            }
+            let declared = |(at, column)| Some((column, source.entry.table.converted(at)?.clone()));
+            return self.stored.extend(columns.into_iter().enumerate().filter_map(declared));
+        }
         let mut define_last = |exprs: &[Expr]| {
             for (column, expr) in columns.iter().rev().zip(exprs.iter().rev()) {
                 if expr.try_as_col() != Some(column) {
@@ -126,14 +156,6 @@ impl Definitions {
                         input.schema().columns().into_iter().map(Expr::Column),
                     ));
                 }
-            }
-            LogicalPlan::TableScan(scan) if let Some(source) = UserTable::of(scan) => {
-                if source.entry.table.materialized().is_some() {
-                    self.derived.extend(columns.iter().cloned());
-                }
-                let declared =
-                    |(at, column)| Some((column, source.entry.table.converted(at)?.clone()));
-                self.stored.extend(columns.into_iter().enumerate().filter_map(declared));
             }
             _ => {}
         }
@@ -182,19 +204,26 @@ impl Definitions {
     }
 
     fn is_rounded(&self, expr: &Expr) -> bool {
+        self.comes_of(expr, |part| {
+            part.try_as_col().is_some_and(|it| self.derived.contains(it))
+                || self.of_floats.contains(part)
+                || INEXACT.contains(&match part {
+                    Expr::AggregateFunction(call) => call.func.name(),
+                    Expr::WindowFunction(call) => call.fun.name(),
+                    _ => called(part).map_or("", |it| it.0),
+                })
+        })
+    }
+
+    /// Whether any part of what an expression is computed from passes a test.
+    fn comes_of(&self, expr: &Expr, test: impl Fn(&Expr) -> bool) -> bool {
         let (mut left, mut seen) = (vec![expr], HashSet::new());
         while let Some(expr) = left.pop() {
-            let is_inexact = |part: &Expr| {
+            let passes = |part: &Expr| {
                 left.extend(self.behind(part, &mut seen).unwrap_or_default());
-                Ok(part.try_as_col().is_some_and(|it| self.derived.contains(it))
-                    || self.of_floats.contains(part)
-                    || INEXACT.contains(&match part {
-                        Expr::AggregateFunction(call) => call.func.name(),
-                        Expr::WindowFunction(call) => call.fun.name(),
-                        _ => called(part).map_or("", |it| it.0),
-                    }))
+                Ok(test(part))
             };
-            if expr.exists(is_inexact).unwrap_or(false) {
+            if expr.exists(passes).unwrap_or(false) {
                 return true;
             }
         }

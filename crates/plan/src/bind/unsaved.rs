@@ -19,6 +19,7 @@ use trefoil_model::{ColumnRole, Deletion, EncodedRows, OnConflict, Rows, Table, 
 use trefoil_sql::failure::into_datafusion;
 
 use super::{Binder, Relation, filter, project};
+use crate::provenance::CHANGED;
 
 /// The part and the row that a value comes from. Without one it is null.
 type Origin = Option<(usize, usize)>;
@@ -87,7 +88,8 @@ impl Binder<'_> {
                 .union(project(changed, named(columns))?)?
                 .build()?;
         }
-        let plan = LogicalPlanBuilder::from(plan).alias(self.new_qualifier(name))?.build()?;
+        let qualifier = self.new_qualifier(&format!("{name}{CHANGED}"));
+        let plan = LogicalPlanBuilder::from(plan).alias(qualifier)?.build()?;
         Ok(Relation { columns: self.declare_all(&plan), plan, order: Vec::new() })
     }
 }

@@ -33,7 +33,7 @@ const BUDGET_FOR_A_KEY: u64 = 1024;
 pub struct Ingest {
     pub(super) load: Load,
     /// The table's column for each of a batch's.
-    columns: Vec<usize>,
+    pub(super) columns: Vec<usize>,
     /// Not handed on yet, and already in the table's types.
     batches: Vec<RecordBatch>,
     /// About what those take.

@@ -332,9 +332,17 @@ pub(crate) async fn query(
     parameters: Vec<ScalarValue>,
 ) -> Result<usize> {
     let settings = at_snapshot_of(&load, settings);
+    let mut described = None;
+    if load.may_be_dated() {
+        let types = Vec::from_iter(parameters.iter().map(|it| Some(it.data_type())));
+        described = Some(Box::pin(engine.prepare(query, &types, &settings)).await?.schema);
+    }
     let answer = engine.run(query, parameters.clone(), &settings).await?;
     let mut ingest = Ingest::new(load, &target.columns, answer.schema.fields().len())?;
     ingest.load.obey(target)?;
+    if let Some(schema) = described {
+        ingest.load.dates_by(&ingest.columns, &schema, settings.transaction_time);
+    }
     ingest.keeps_whole = !ingest.load.is_unseen;
     save(ingest, answer, Box::pin(engine.run(query, parameters, &settings))).await
 }

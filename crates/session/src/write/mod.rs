@@ -545,7 +545,7 @@ impl Load {
             return Err(self.numbering.locate(too_much_text(), self.next_row() + row));
         }
         if self.dating.is_some() {
-            off_the_reactor(rows.len(), || self.check_dates(rows))?;
+            Box::pin(self.check_dates(rows)).await?;
         }
         self.trace(rows)?;
         if self.collisions.is_none() {
