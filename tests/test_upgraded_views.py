@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness import releases
+from harness import releases, trefoil, wait_until
 
 BUCKETS = "SELECT time_bucket('1 day', time, '+02:00') AS day, time_bucket('1 week', time::date) AS week FROM t"
 GRANTS = "SELECT table_name FROM information_schema.table_privileges WHERE grantee = 'eve'"
@@ -49,3 +49,25 @@ def test_a_view_that_was_dropped_before_keeps_its_grants_with_its_own_table(old)
     for name in "alone", "both", "both_t", "swapped":
         old.sql(f'RESTORE TABLE "{name}"')
     assert sorted(old.sql(GRANTS)) == [("alone",), ("both",), ("early",)]
+
+
+def test_views_that_were_restored_onto_a_dropped_column_hold_up_no_expiry_and_no_restore(old, up, tmp_path):
+    old.sql("CREATE TABLE r (time timestamptz PRIMARY KEY, kw int, wind int)")
+    old.sql("INSERT INTO r VALUES (now() - interval '20 days', 1, 10), (now() - interval '10 days', 2, 20), (now(), 4, 40)")
+    query = "SELECT time_bucket('1 day', time), max(kw) AS kw, max(wind) AS wind FROM r GROUP BY 1"
+    old.sql(f"CREATE VIEW plain AS {query}")
+    old.sql(f"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS {query} WITH NO DATA")
+    for step in "ALTER TABLE r DROP wind CASCADE", "RESTORE TABLE daily", "RESTORE TABLE plain":
+        old.sql(step)
+    trefoil("backup", "--url", old.url, tmp_path / "before")
+    restart(old)
+    releases.finish_upgrade(old)
+    totals = "SELECT sum(kw), sum(wind) FROM daily"
+    assert old.sql(totals) == [(7, 70)]
+    old.sql("ALTER TABLE r SET (retention = '5 days')")
+    wait_until(lambda: old.sql("SELECT kw FROM r") == [(4,)], "the old rows expire")
+    trefoil("backup", "--url", old.url, tmp_path / "after")
+    for backup in "before", "after":
+        other = up(1)
+        trefoil("restore", "--url", other.url, tmp_path / backup)
+        assert other.sql(totals) == old.sql(totals) == [(7, 70)]

@@ -121,8 +121,9 @@ impl Catalog {
                 let Some(&table) = named.get(&*source.table) else { continue };
                 let was_parted =
                     was.dropped.is_some() || !named_before.contains_key(&*former.table);
-                let is_stranger = if is_from_backup {
-                    table.request != view.request
+                // Two that come from one backup have never been parted.
+                let is_stranger = if is_from_backup && table.request != view.request {
+                    true
                 } else if was.restoring.is_none() && was_parted {
                     let presumed =
                         (!self.has_format_17()).then(|| presumed_ties(was, before, stamp));

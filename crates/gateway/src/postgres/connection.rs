@@ -174,7 +174,10 @@ impl<'a> Connection<'a> {
             }
             Request::Bind(bind) => {
                 let (name, prepared) = (bind.portal, self.statements.get(bind.statement)?.clone());
-                let prepared = prepared.fitting(&self.session, &bind).await;
+                let text =
+                    |at: usize| Some(str::from_utf8((*bind.parameters.get(at)?)?).ok()?.into());
+                let is_described = prepared.is_described.load(Relaxed);
+                let prepared = prepared.fitting(&self.session, text, is_described).await;
                 self.portals
                     .insert(name, Portal::new(prepared, bind, self.session.time_style())?)?;
                 if !name.is_empty() {
@@ -301,6 +304,7 @@ impl<'a> Connection<'a> {
         let (prepared, formats) = match subject {
             Subject::Statement(name) => {
                 let prepared = self.statements.get(name)?.clone();
+                prepared.is_described.store(true, Relaxed);
                 let oids = prepared.parameters.iter().map(|ty| ty.oid()).collect();
                 self.outbox.send(ParameterDescription::new(oids));
                 (prepared, Formats::default())

@@ -74,6 +74,7 @@ impl Connection<'_> {
         arguments: Arguments,
     ) -> Result<Option<Answer>> {
         let prepared = self.statements.get(name)?.clone();
+        let prepared = prepared.fitting(&self.session, |at| arguments.literal(at), true).await;
         // The protocol can prepare an `EXECUTE` of itself.
         let Some(statement) = prepared.statement.as_ref().filter(|it| it.named().is_none()) else {
             return Err(

@@ -1,9 +1,10 @@
 //! What the extended protocol has a connection remember: statements that have been prepared, and
 //! portals, which are statements with their parameters bound.
 
+use std::borrow::Cow;
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering::Relaxed};
 
 use arrow::array::timezone::Tz;
 use arrow::datatypes::DataType;
@@ -34,6 +35,8 @@ pub(super) struct Prepared {
     given: Vec<Option<Type>>,
     pub origin: Origin,
     pub runs: AtomicU32,
+    /// Whether the client has asked for its columns, and not only for a portal's.
+    pub is_described: AtomicBool,
 }
 
 impl Prepared {
@@ -80,19 +83,25 @@ impl Prepared {
             given,
             origin,
             runs: 0.into(),
+            is_described: false.into(),
         })
     }
 
     /// The statement to bind some values to. An untyped argument of `time_bucket` is taken for an origin, and only its
     /// value can show it to be a zone, as that of a literal does. Where only a time will do, that still fails.
-    pub async fn fitting(self: Arc<Self>, session: &Session, bind: &Bind<'_>) -> Arc<Self> {
+    /// A zone may change the bucket's type, unless the client has been told the columns, so that it `is_described`.
+    pub async fn fitting<'a>(
+        self: Arc<Self>,
+        session: &Session,
+        text: impl Fn(usize) -> Option<Cow<'a, str>>,
+        is_described: bool,
+    ) -> Arc<Self> {
         let is_zone = |&at: &usize| {
-            let text = || str::from_utf8((*bind.parameters.get(at)?)?).ok();
-            self.parameters[at] == Type::TIMESTAMPTZ
+            matches!(self.parameters[at], Type::TIMESTAMPTZ | Type::TIMESTAMP | Type::DATE)
                 && self.given.get(at).is_none_or(Option::is_none)
                 && !self.is_for_a_column(at)
-                && text().is_some_and(|it| {
-                    !it.starts_with(char::is_numeric) && trefoil_scalar::Zone::named(it).is_ok()
+                && text(at).is_some_and(|it| {
+                    !it.starts_with(char::is_numeric) && trefoil_scalar::Zone::named(&it).is_ok()
                 })
         };
         let zones = Vec::from_iter((0..self.parameters.len()).filter(is_zone));
@@ -103,7 +112,9 @@ impl Prepared {
         given.resize(self.parameters.len(), None);
         zones.into_iter().for_each(|at| given[at] = Some(Type::TEXT));
         match Box::pin(Self::of(session, statement.clone(), given, Origin::default())).await {
-            Ok(other) if other.signature.schema == self.signature.schema => other.into(),
+            Ok(other) if !is_described || other.signature.schema == self.signature.schema => {
+                other.into()
+            }
             _ => self,
         }
     }

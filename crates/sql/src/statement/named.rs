@@ -4,6 +4,7 @@
 //! protocol's `Parse` does. Drivers mix the two ways freely, so the gateway keeps both kinds in one
 //! place, and these statements are handed to it.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use trefoil_model::{Error, ErrorKind, Result};
@@ -70,6 +71,15 @@ impl Arguments {
     /// As they were written.
     pub fn texts(&self) -> &[String] {
         &self.0
+    }
+
+    /// The text of one that is just a quoted literal.
+    pub fn literal(&self, at: usize) -> Option<Cow<'_, str>> {
+        let mut lexer = Lexer::new(self.0.get(at)?);
+        match (lexer.next().ok()?, lexer.next().ok()?) {
+            (Token::Text(text), Token::End) => Some(text),
+            _ => None,
+        }
     }
 
     /// About the memory that they take.

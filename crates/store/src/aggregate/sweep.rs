@@ -220,8 +220,8 @@ impl Sweep {
         if self.strips.is_none() || self.shortcuts.stems {
             return self.cover_from_sources(ranges, None);
         }
-        let (edges, rest) =
-            Edges::take(&self.question, self.is_refresh, self.predicate.series.as_ref(), ranges);
+        let series = (self.predicate.series.as_ref(), self.resolved.groups.series_bound);
+        let (edges, rest) = Edges::take(&self.question, self.is_refresh, series, ranges);
         self.cover_edges(edges, rest);
     }
 

@@ -2,8 +2,10 @@
 
 use rand::prelude::*;
 use trefoil_model::ColumnType::{Float32, Float64, Int32, Int64, Timestamp};
-use trefoil_model::{Deletion, Filter, Function, Grid, Grouping, Measure, Tag, TagSet, TimeRange};
-use trefoil_store::{Cache, Known, Options};
+use trefoil_model::{
+    Deletion, Filter, Function, Grid, Grouping, Measure, Outer, Tag, TagSet, TimeRange,
+};
+use trefoil_store::{Aggregate, Cache, Known, Options};
 
 use crate::aggregates::{aggregate, rows};
 use crate::groupings::{by, compiled, panel};
@@ -359,4 +361,41 @@ fn long_windows_stay_right_as_they_slide_over_corrections_and_late_rows() {
             }
         }
     }
+}
+
+#[test]
+fn a_series_may_come_between_the_slices_of_an_outer_aggregate() {
+    let (mut model, dir, rng) =
+        (model(0), tempfile::tempdir().unwrap(), &mut StdRng::seed_from_u64(1));
+    let replica = open(dir.path(), &model.table, 1, &Options::default()).unwrap();
+    let batches = Vec::from_iter((0..600).map(|second| batch(second, (2, 0, false), rng)));
+    batches.iter().for_each(|batch| model.write(SECOND, batch));
+    model.catch_up(&replica);
+    replica.flush().unwrap();
+    let (cache, start) = (Cache::new(256 << 20), (EPOCH / (60 * SECOND) + 1) * 60 * SECOND);
+    let time = TimeRange { first: start, last: start + 480 * SECOND - 1 };
+    let filter = Filter { time, ..Filter::default() };
+    let chart = |tags, width| {
+        by(tags, Some(Grid { width, origin: 0 }), vec![Measure::of(Function::Max, 4)])
+    };
+    let total = by(Vec::new(), None, vec![Measure::of(Function::Sum, 5)]);
+    let outer = Outer { grouping: total.clone().into(), types: vec![Float64], ..Outer::default() };
+    let nested = Grouping { outer: Some(outer.into()), ..chart(vec![1, 2, 3], SECOND) };
+    let nested = Aggregate { outer: Some(compiled(&total).into()), ..compiled(&nested) };
+    let begun = [None, Some(&cache)]
+        .map(|cache| replica.view().aggregate(model.stamp(), &filter, &nested, cache).unwrap());
+
+    let mut newcomer = batches[599][0].clone();
+    newcomer[2] = Cell::Integer(MACHINES);
+    model.write(1, &[newcomer]);
+    model.catch_up(&replica);
+    for viewer in 0..4 * VIEWERS as i64 {
+        let grouping = chart(vec![1], 7 * SECOND + viewer);
+        aggregate(&replica.view(), model.stamp(), &filter, &grouping, Some(&cache)).unwrap();
+    }
+    let [plain, cached] = begun.map(|mut it| {
+        let totals = std::iter::repeat_with(|| it.step().unwrap()).flatten().next();
+        totals.unwrap().into_batch(&model.table, &nested).unwrap()
+    });
+    assert_eq!(plain, cached);
 }

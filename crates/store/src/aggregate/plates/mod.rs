@@ -64,10 +64,11 @@ pub type Rest = (TimeRange, Option<Selection>);
 
 impl Edges {
     /// Divides the rows of some series in some ranges into those that are better read from plates, and the rest.
+    /// The question has groups for the first `known` series.
     pub fn take(
         question: &Question,
         is_refresh: bool,
-        series: Option<&Selection>,
+        (series, known): (Option<&Selection>, usize),
         ranges: &[TimeRange],
     ) -> (Self, Vec<Rest>) {
         let reach = |time: TimeRange, is_wide: bool| {
@@ -87,7 +88,7 @@ impl Edges {
         let racks = ranges
             .iter()
             .find_map(|&it| reach(it, false))
-            .and_then(|_| racks_for(question, series));
+            .and_then(|_| racks_for(question, series, known));
         let (racks, is_wide) = racks.unwrap_or_default();
         let (settled, mut rest) = (last_plated(question, is_wide), Vec::new());
         let mut all = Self { racks, edges: Vec::new() };
@@ -275,7 +276,11 @@ fn seconds_in(time: TimeRange) -> u64 {
 
 /// The racks that have a question's series, each with the lanes of those, unless it wants too little of them. It says too
 /// whether the question is *wide*: of so many sensors that plates pay only for its edges in files.
-fn racks_for(question: &Question, wanted: Option<&Selection>) -> Option<(Vec<Wanted>, bool)> {
+fn racks_for(
+    question: &Question,
+    wanted: Option<&Selection>,
+    known: usize,
+) -> Option<(Vec<Wanted>, bool)> {
     let (version, cache) =
         (&*question.version, question.cache.as_ref().filter(|it| it.has_tiles())?);
     let (table, replica) = (&*version.table, version.changes.id);
@@ -286,6 +291,8 @@ fn racks_for(question: &Question, wanted: Option<&Selection>) -> Option<(Vec<Wan
         _ => return None,
     };
     let all = version.dictionary.read();
+    // A series that has come since would be wanted too, and have no group.
+    (wanted.is_some() || all.len() <= known).then_some(())?;
     let label = |shelf: Shelf| Label { replica, shelf, series: shelf.len(&all), value };
     let suits = |labels: &Vec<Label>| {
         let sizes = labels.iter().map(|it| it.series);
