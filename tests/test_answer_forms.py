@@ -142,9 +142,44 @@ def test_a_buckets_zone_may_be_a_parameter_without_a_type(both, third, prepare):
     assert both[0].execute(sql.format("%s"), [third], prepare=prepare).fetchall() == expected
 
 
-@pytest.mark.xfail(strict=True, raises=psycopg.errors.InvalidDatetimeFormat, reason="the answer was described without a zone")
-def test_so_may_that_of_a_timestamp_without_a_zone(both):
-    both[0].execute("SELECT time_bucket('1 day', timestamp '2026-03-01', %s)", ["Europe/Berlin"])
+@pytest.mark.parametrize("type", ["timestamp", "date"])
+@pytest.mark.parametrize("prepare", [False, True])
+def test_so_may_that_of_a_timestamp_without_a_zone(both, type, prepare):
+    sql = f"SELECT time_bucket('2 days', {type} '2026-03-01', {{}})"
+    for third in ["Europe/Berlin", "2026-01-01"] * 3:
+        expected = both[0].execute(sql.format(f"'{third}'")).fetchall()
+        assert both[0].execute(sql.format("%s"), [third], prepare=prepare, binary=True).fetchall() == expected
+
+
+def test_so_may_one_of_execute(both):
+    sql = "SELECT time_bucket('1 day', timestamptz '2026-03-01 23:30Z', {})"
+    both[0].execute(f"PREPARE bucket AS {sql.format('$1')}")
+    for third in "'Europe/Berlin'", "'2026-01-01 06:00Z'":
+        assert both[0].execute(f"EXECUTE bucket ({third})").fetchall() == both[0].execute(sql.format(third)).fetchall()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the answer was described without a zone")
+def test_so_may_one_of_a_statement_that_has_been_described(both):
+    connection = both[0].pgconn
+    connection.prepare(b"described", b"SELECT time_bucket('1 day', timestamp '2026-03-01', $1)")
+    connection.describe_prepared(b"described")
+    assert connection.exec_prepared(b"described", [b"Europe/Berlin"]).ntuples == 1
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT n FROM (VALUES (0), (2)) v(n) WHERE n <> 0 AND (SELECT max(4 / g) FROM generate_series(0, 4) g WHERE g = n) > 0",
+        "SELECT (SELECT sum(1 / (kw - 1)) FROM scada WHERE turbine = o.turbine) FROM scada o WHERE n < 4 ORDER BY n",
+        "SELECT (SELECT replace(turbine, 'T1', '1')::int FROM scada WHERE n = k) FROM (VALUES (1), (9), (NULL)) v(k)",
+        "SELECT (SELECT 1 / (kw - 1) FROM scada WHERE turbine = t ORDER BY n LIMIT 1) FROM (VALUES ('T1'), ('T2')) v(t)",
+        "SELECT ARRAY(SELECT 6 / (n - 4) FROM scada WHERE turbine = t ORDER BY n) FROM (VALUES ('T1'), ('T9')) v(t)",
+        "SELECT (SELECT count(6 / (n - 4)) FROM scada WHERE turbine = o.turbine) FROM scada o GROUP BY turbine HAVING count(*) > 1",
+    ],
+)
+def test_a_subquery_does_not_fail_for_rows_that_nobody_asks_for(both, sql):
+    ours, theirs = (it.execute(sql).fetchall() for it in both)
+    assert ours == theirs
 
 
 def test_so_may_that_of_filled_buckets(both):

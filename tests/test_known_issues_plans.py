@@ -7,8 +7,6 @@ RATIO = "(SELECT max(g / n) FROM generate_series(0, 4) g WHERE g = n)"
 CHAIN = " OR ".join(f"(SELECT max(g + n + {k}) FROM generate_series(1, 4) g) = 4" for k in range(8, -1, -1))
 UNPROTECTED = {
     "chain": f"SELECT {CHAIN} OR {RATIO} > 0 FROM (VALUES (0), (2)) v(n)",
-    "unneeded_group": """SELECT n FROM (VALUES (0), (2)) v(n)
-        WHERE n <> 0 AND (SELECT max(4 / g) FROM generate_series(0, 4) g WHERE g = n) > 0""",
     "draw": f"SELECT CASE WHEN random() > 2 THEN {RATIO} END FROM (VALUES (0), (2)) v(n)",
     "other_side": f"SELECT n FROM (VALUES (0), (2)) v(n) LEFT JOIN (VALUES (0), (1)) w(m) ON CASE WHEN m > 1 THEN {RATIO} END = m",
     "random_rows": f"SELECT CASE WHEN n > 0 THEN {RATIO} END FROM (SELECT n FROM (VALUES (0), (2)) v(n) WHERE random() < 2) x",

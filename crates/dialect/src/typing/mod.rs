@@ -444,6 +444,11 @@ impl<'a> Typer<'a> {
         self.hazards.get() + self.calls.get()
     }
 
+    /// The same for ordinary values.
+    pub fn hazards(&self) -> usize {
+        self.hazards.get()
+    }
+
     /// Counts something that may fail for some row, if it `is_one`.
     pub fn note_hazard(&self, is_one: bool) {
         self.hazards.set(self.hazards.get() + usize::from(is_one));

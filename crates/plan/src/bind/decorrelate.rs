@@ -108,7 +108,9 @@ impl<'a> Domain<'a> {
             let is_usable = |test: &Expr| test.column_refs().iter().all(|it| has_column(plain, it));
             self.guard = self.guard.and_then(|guard| weakened(guard, is_usable));
         }
-        if self.guard.is_some() && is_volatile(self.source(true))? {
+        // So does a chain of queries that each read the one before twice, for a guard that stops no row.
+        let is_too_dear = self.guard == Some(lit(true)) && nodes_in(plain)? > MAX_REPEATED_NODES;
+        if is_too_dear || self.guard.is_some() && is_volatile(self.source(true))? {
             self.guard = None;
         }
         Ok(self)

@@ -7,7 +7,9 @@ use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, Result};
 use datafusion::logical_expr::utils::split_binary;
-use datafusion::logical_expr::{BinaryExpr, Case, Expr, Operator, binary_expr, cast, lit, when};
+use datafusion::logical_expr::{
+    BinaryExpr, Case, Expr, LogicalPlan, Operator, binary_expr, cast, lit, when,
+};
 use trefoil_dialect::called;
 
 use super::Binder;
@@ -43,6 +45,14 @@ impl Path {
 
 fn can_fail(expr: &Expr) -> bool {
     super::contains(expr, |it| matches!(it, Expr::ScalarFunction(_)) && !super::is_constant(it))
+}
+
+/// Whether a plan has a call that can fail in a select list or an aggregate.
+pub(super) fn computes(plan: &LogicalPlan) -> Result<bool> {
+    plan.exists(|node| {
+        let is_list = matches!(node, LogicalPlan::Projection(_) | LogicalPlan::Aggregate(_));
+        Ok(is_list && node.expressions().iter().any(can_fail))
+    })
 }
 
 /// A test that is made only for the rows that meet a guard, and is null for the others.

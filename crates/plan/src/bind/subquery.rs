@@ -19,7 +19,7 @@ use trefoil_model::ErrorKind;
 
 use super::decorrelate::{correlation, note_outer_columns, or_else, outer_columns};
 use super::expression::{binary, function_name, without_brackets};
-use super::guard::weakened;
+use super::guard::{computes, weakened};
 use super::scope::Level;
 use super::search::any_expression;
 use super::{
@@ -36,6 +36,8 @@ pub(super) struct Subquery {
     question: Question,
     /// Whether some values can make its plan fail.
     can_fail: bool,
+    /// Whether even ordinary ones can.
+    is_hazardous: bool,
     /// The condition for a row to need it: see [`super::guard`].
     guard: Option<Expr>,
 }
@@ -119,6 +121,7 @@ impl Binder<'_> {
             return Ok(Some(expr));
         }
         let (risks, earlier) = (self.typer.risks(), self.level().subqueries.len());
+        let hazards = self.typer.hazards();
         let query_of = |syntax| query_of(syntax).ok_or_else(|| foreign("subquery"));
         let (expr, is_negated) = match syntax {
             E::Subquery(query) => (self.only_value(query)?, false),
@@ -154,8 +157,11 @@ impl Binder<'_> {
         };
         let (expr, name) = (if is_negated { !expr } else { expr }, self.subquery_name.clone());
         let can_fail = self.planner.is_to_run && self.typer.risks() > risks;
+        let is_hazardous = can_fail && self.typer.hazards() > hazards;
         let level = self.level();
-        level.subqueries[earlier..].iter_mut().for_each(|it| it.can_fail = can_fail);
+        for subquery in &mut level.subqueries[earlier..] {
+            (subquery.can_fail, subquery.is_hazardous) = (can_fail, is_hazardous);
+        }
         let counts_rows = level.subqueries[earlier..].iter().any(Subquery::counts_rows);
         match known {
             Some((_, first, _)) => level.repeats.push((expr.clone(), first)),
@@ -274,7 +280,8 @@ impl Binder<'_> {
 
     fn ask(&mut self, column: Column, plan: LogicalPlan, question: Question) -> Expr {
         let outcome = column.clone().into();
-        let subquery = Subquery { column, plan, question, can_fail: false, guard: None };
+        let subquery =
+            Subquery { column, plan, question, can_fail: false, is_hazardous: false, guard: None };
         self.level().subqueries.push(subquery);
         outcome
     }
@@ -485,7 +492,7 @@ impl Binder<'_> {
         if let Some(lost) = outer.iter().find(|it| self.is_in_scope(it) && !has_column(&plan, it)) {
             return Err(self.misplaced(lost));
         }
-        let Subquery { column, plan: mut rows, question, can_fail, guard } = subquery;
+        let Subquery { column, plan: mut rows, question, can_fail, is_hazardous, guard } = subquery;
         let needed_if = guard.clone().filter(|_| can_fail);
         if let Some(guard) = &needed_if {
             rows = self.tied_to_guard(rows, &plan, guard)?;
@@ -495,6 +502,8 @@ impl Binder<'_> {
                 if let Some(guard) = guard {
                     value = when(guard, value).end()?;
                 }
+                // Without any guard, it may be computed for groups that no row asks for.
+                let needed_if = needed_if.or((is_hazardous && computes(&rows)?).then(|| lit(true)));
                 self.join_total(plan, rows, named(value, &column), needed_if)
             }
             Question::Exists(condition) if kind != JoinType::LeftMark => {
