@@ -39,8 +39,10 @@ worked got `0A000`. A subquery is not guarded there any more, except for countin
 
 Six subqueries with aggregates in one `AND` or `OR` took two to four times as long as before, on a busy machine. A few statements with many subqueries are newly refused with `0A000`.
 
-**Still open.** An aggregate that is tied only by equalities, and has no guard, is computed for all its groups, and can fail for one that no row needs. That review found it. The tests that a guard leaves out protect nothing. Nor is there a guard for a subquery with an aggregate where the outer rows cannot be read twice, as in a recursion's step
+That review also found [a failure in groups that no row needs](bug-subquery-fails-for-other-keys.md).
+
+**Still open.** The tests that a guard leaves out protect nothing. Nor is there a guard for a subquery with an aggregate where the outer rows cannot be read twice, as in a recursion's step
 (`test_any_earlier_test_protects_a_correlated_subquery`). Both need the outer rows to be computed once and kept, which no plan does.
 
 Another independent review held 50 guarded subqueries with `OR`, `AND` and `IS NOT DISTINCT FROM` against SQLite, and all agreed. Of 19 such `DELETE`s, five removed the right rows, 13 were refused with `0A000`, and one
-failed in an aggregate's group that no row needed, which is the open case above. It did not time the joins.
+failed in an aggregate's group that no row needed. It did not time the joins.

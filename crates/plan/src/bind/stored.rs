@@ -50,11 +50,13 @@ impl Binder<'_> {
         as_then: Option<&ViewSource>,
     ) -> Result<Stored> {
         let table = entry.table.clone();
+        // 0.2.0 restored aggregates onto dropped columns, and their final buckets cannot be made again.
+        let is_for_aggregate = self.views.last().is_some_and(|it| it.continuous().is_some());
         let shown: Vec<_> = match as_then {
             None => table.declared().into_iter().map(|(at, it)| (at, it.name)).collect(),
             Some(source)
                 if table.columns.starts_with(&source.stored)
-                    && !source.used.iter().any(|&at| table.hides(at)) =>
+                    && (is_for_aggregate || !source.used.iter().any(|&at| table.hides(at))) =>
             {
                 source.columns.clone()
             }
