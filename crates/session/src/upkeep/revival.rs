@@ -16,7 +16,7 @@ use trefoil_sql::Query;
 use super::filler::{Filler, Look, Values, Work, column_name, ends_of, rows_of, sql_name};
 
 /// Once an aggregate's buckets form so many ranges, a window adds only a few. The catalog holds them all, and so does each plan.
-const MAX_RANGES: usize = 4096;
+const MAX_RANGES: usize = 1024;
 const FEW_RANGES: usize = 8;
 const BUCKETS_AT_ONCE: usize = 1000;
 
@@ -70,13 +70,16 @@ impl Filler {
         while let Some(look) = self.look().await?
             && let replaced =
                 look.snapshot.catalog.replaced_buckets(self.id).intersect(&left.into())
-            && let Some(time) = look.first_job(&replaced, 1).or(replaced.iter().next())
+            && let Some(all) = replaced.hull()
+            && let replaced =
+                replaced.intersect(&look.first_job(&all.into(), 1).unwrap_or(all).into())
+            && let Some(time) = replaced.hull()
         {
             let used =
                 look.aggregate.continuous().map_or(0, |it| it.holdings.finals().iter().len());
             let most = MAX_RANGES.saturating_sub(used).max(FEW_RANGES);
             let kept = self.irreplaceable(&look, time).await?.coarsened(most, |_| true);
-            let buckets = TimeSet::from(time).without(&kept);
+            let buckets = replaced.without(&kept);
             if !buckets.is_empty() {
                 let step = Upkeep::Revive(self.id, look.snapshot.stamp, buckets);
                 self.engine.cluster().change(Change::Upkeep(step)).await?;

@@ -628,12 +628,13 @@ impl Load {
             guard::list_keys(&mut self.guarded_keys, &rows);
         }
         match (&mut self.rounds, guard) {
-            (Some(rounds), _) => rounds.push(rows),
+            (Some(rounds), _) => return rounds.push(rows),
             (None, Some(guard)) => {
                 guard.protect(self.id, rows).iter().try_for_each(|it| self.held.push(it))
             }
             (None, None) => self.held.push(&rows),
-        }
+        }?;
+        memory::check_size(self.held.earlier.size())
     }
 
     /// Saves a [round](Rounds), given its last rows. Says whether another must follow.
