@@ -161,8 +161,9 @@ def test_a_transactions_refresh_commits_although_another_has_ended_first(one, ot
 
 
 @pytest.mark.parametrize("last", ["", "GRANT SELECT ON t TO PUBLIC"])
-def test_rows_that_wait_are_saved_after_a_longer_retention(one, other, last):
+@pytest.mark.parametrize("first", ["", "TRUNCATE t"])
+def test_rows_that_wait_are_saved_after_a_longer_retention(one, other, first, last):
     one.execute(f"CREATE TABLE t {KINDS['series']} WITH (retention = '5 days'); INSERT INTO t VALUES (0, 0, now())")
-    one.execute("BEGIN; ALTER TABLE t SET (retention = '50 days'); TRUNCATE t")
+    one.execute(f"BEGIN; ALTER TABLE t SET (retention = '50 days'); {first}")
     one.execute(f"INSERT INTO t VALUES (1, 1, now() - interval '30 days'); {last}; COMMIT")
-    assert rows(other) == [(1, 1)]
+    assert rows(other) == ([] if first else [(0, 0)]) + [(1, 1)]

@@ -311,13 +311,16 @@ def leader_and_sender(cluster):
     return cluster.node(leader), sender
 
 
-def test_a_write_does_not_land_once_its_node_has_given_it_up(unstarted):
+@pytest.mark.parametrize("time_out", [0, 2000])
+def test_a_write_does_not_land_once_its_node_has_given_it_up(unstarted, time_out):
     cluster = unstarted()
     with Relays(cluster) as relays:
         leader, sender = leader_and_sender(cluster)
         write = "INSERT INTO t VALUES ('2026-03-01', '{}')".format
         relays.held_from = b"stuck"
         with Wire(sender) as wire:
+            wire.send(query(f"SET statement_timeout = {time_out}"))
+            wire.tags()
             wire.send(query(write("stuck")))
             assert relays.has_held.wait(PATIENCE)
             relays.delays = {(sender.number, node.number): 3600 for node in cluster.nodes}

@@ -241,6 +241,11 @@ pub trait Cluster: Send + Sync + 'static {
         Box::pin(async { Ok(true) })
     }
 
+    /// Whether it would change nothing to write these rows now, whatever they expect. It needs format 17.
+    fn holds(&self, _: Stamp, _: TableId, _: Gathered) -> BoxFuture<'_, Result<bool>> {
+        Box::pin(async { Ok(true) })
+    }
+
     /// Counts the rows that a deletion would remove at a fresh snapshot. It changes nothing.
     fn count_to_delete<'a>(
         &'a self,

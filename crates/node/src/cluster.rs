@@ -234,6 +234,10 @@ impl Cluster for ClusterHandle {
         Box::pin(self.writer.check_ahead(stamp, table, rows))
     }
 
+    fn holds(&self, stamp: Stamp, table: TableId, rows: Gathered) -> BoxFuture<'_, Result<bool>> {
+        Box::pin(self.writer.holds(stamp, table, rows))
+    }
+
     fn find_stored<'a>(
         &'a self,
         stamp: Stamp,

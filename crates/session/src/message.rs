@@ -65,9 +65,15 @@ impl Session {
     /// Whether any new rows for a table should.
     pub(super) fn defers_rows(&self, table: TableId) -> bool {
         let changes_columns = |change: &Redefinition| matches!(change, Redefinition::Edit(id, Edit::Show(..) | Edit::Column(_, ColumnEdit::Drop)) if *id == table);
+        let keeps_longer = |change: &Redefinition| {
+            change.table() == Some(table)
+                && commit::new_retention(change, &self.engine.cluster().catalog()).is_gt()
+        };
         self.defers_deletions(table)
             && (self.defers_all()
-                || self.open().is_some_and(|it| it.definitions.list().iter().any(changes_columns)))
+                || self.open().is_some_and(|it| {
+                    it.definitions.list().iter().any(|it| changes_columns(it) || keeps_longer(it))
+                }))
     }
 
     /// Saves all that waits, before the commit.

@@ -23,6 +23,7 @@ use super::replacements::Replacements;
 use super::write::Dated;
 
 const MAX_SAVEPOINTS: usize = 1000;
+const SETTLED_POLL: std::time::Duration = std::time::Duration::from_millis(2);
 
 /// What lies between `BEGIN` and its end.
 pub(super) struct Transaction {
@@ -100,6 +101,13 @@ impl Session {
             None => TransactionStatus::Idle,
             Some(transaction) if transaction.failed => TransactionStatus::Failed,
             Some(_) => TransactionStatus::Open,
+        }
+    }
+
+    /// Waits until no write of a statement that has failed can land. Only then may its client hear of that, and correct the rows.
+    pub async fn until_settled(&self) {
+        while self.sender.is_unsettled() {
+            tokio::time::sleep(SETTLED_POLL).await;
         }
     }
 

@@ -106,6 +106,7 @@ impl Caller {
             work(&mut self.session).await
         };
         let outcome = supervise(configured, std::future::pending()).await;
+        self.session.until_settled().await;
         outcome.map_err(|error| status(&self.session.fail(error)))
     }
 }

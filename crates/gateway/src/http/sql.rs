@@ -63,6 +63,7 @@ pub(super) async fn run(
     let is_json = names(&head.headers, CONTENT_TYPE, "application/json");
     let outcome =
         supervise(respond(&mut session, &body, is_json, format), std::future::pending()).await;
+    session.until_settled().await;
     let response = outcome.map_err(|error| session.fail(error))?;
     if head.version < Version::HTTP_11 && response.body().size_hint().exact().is_none() {
         unframed.note();

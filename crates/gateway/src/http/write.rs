@@ -121,6 +121,7 @@ async fn save(
     let org = org.or(org_id).filter(|it| it != "-" && !bucket.is_empty()).unwrap_or_default();
     let bucket = [&*org, bucket.trim_end_matches("/autogen").trim_end_matches('/')];
     let outcome = supervise(session.write_points(&text, precision, &bucket), time_out).await;
+    session.until_settled().await;
     let refusals = outcome.map_err(|error| with_advice(session.fail(error)))?;
     let Some(error) = refusals.error() else { return Ok(None) };
 

@@ -156,6 +156,7 @@ impl Connection<'_> {
                 error.message.push_str(", but those in new tables are rolled back with them");
             }
         }
+        self.session.until_settled().await;
         self.outbox.error("ERROR", &error);
     }
 

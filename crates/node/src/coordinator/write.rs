@@ -278,7 +278,7 @@ impl Writer {
                 || write.rows.size() < LARGE_WRITE
                 || began.elapsed() > OVERLOAD_PATIENCE
             {
-                return Err(Box::pin(deadlines.give_up(failure, Some(abandoned))).await);
+                return Err(Box::pin(deadlines.give_up(failure)).await);
             }
             tokio::time::sleep(pause).await;
             pause = LONGEST_PAUSE.min(2 * pause);
@@ -335,7 +335,9 @@ impl Writer {
             let error = ErrorKind::Cancelled.error("the client hung up");
             return Err(Unconfirmed { maybe_done: false, error });
         }
-        Ok(Some(Premise { deadline: deadlines.next(now, bytes), ..origin.premise.clone() }))
+        let deadline = deadlines.next(now, bytes);
+        origin.sender.iter().for_each(|it| deadlines.tell(it));
+        Ok(Some(Premise { deadline, ..origin.premise.clone() }))
     }
 
     /// Has a partition log a deletion, given the content that its rows had at a stamp.
@@ -364,7 +366,7 @@ impl Writer {
             };
             let Err(failure) = outcome else { break outcome };
             if !deadlines.extend_after(&failure) {
-                break Err(deadlines.give_up(failure, abandoned).await);
+                break Err(deadlines.give_up(failure).await);
             }
         };
         self.in_flight.lock().settle(id);

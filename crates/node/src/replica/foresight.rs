@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use trefoil_model::{Deletion, Expectation, OnConflict, PartitionId, Parts, Result, Stamp};
+use trefoil_model::{Deletion, Expectation, OnConflict, PartitionId, Parts, Result, Rows, Stamp};
 use trefoil_store::View;
 
 use super::lead::{APPLYING_PATIENCE, Save};
@@ -34,6 +34,17 @@ pub(crate) struct FindStored(pub PartitionId, pub Parts);
 impl Call for FindStored {
     type Reply = Result<Vec<u32>, LeaderError>;
     const NAME: &'static str = "find-stored";
+    const TRAFFIC_CLASS: TrafficClass = Save::TRAFFIC_CLASS;
+    const TIMEOUT: Duration = Save::TIMEOUT;
+}
+
+/// Asks whether some rows would change nothing, whatever they expect.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Holds(pub PartitionId, pub Parts);
+
+impl Call for Holds {
+    type Reply = Result<bool, LeaderError>;
+    const NAME: &'static str = "holds-rows";
     const TRAFFIC_CLASS: TrafficClass = Save::TRAFFIC_CLASS;
     const TIMEOUT: Duration = Save::TIMEOUT;
 }
@@ -79,9 +90,24 @@ pub(super) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
             Ok(numbers)
         })
     });
+    handlers.serve(local, |local, Holds(partition, parts)| {
+        look(local, partition, move |view| {
+            parts.iter().try_fold(true, |so_far, part| Ok(so_far && holds(&view, part.decode()?)?))
+        })
+    });
     handlers.serve(local, |local, MayHaveRepeated(partition, rows, read)| {
         look(local, partition, move |view| view.may_have_repeated_among(&rows, read))
     });
+}
+
+fn holds(view: &View, rows: Rows) -> Result<bool> {
+    let on_conflict = match rows.on_conflict.clone() {
+        OnConflict::DeleteAsRead(_) => return Ok(view.stored_among(&rows)?.next().is_none()),
+        OnConflict::UpdateAsRead(_, rules) => OnConflict::Update(rules),
+        OnConflict::Fail => OnConflict::Replace,
+        rule => rule,
+    };
+    view.holds(&Rows { on_conflict, ..rows })
 }
 
 /// Puts a question to a leader's store, once that has every write that was acknowledged.

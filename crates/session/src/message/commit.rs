@@ -84,7 +84,7 @@ fn drops(change: &Redefinition, all: &Uncommitted, catalog: &Catalog) -> bool {
 }
 
 /// How the retention that a change sets compares with its table's.
-fn new_retention(change: &Redefinition, catalog: &Catalog) -> Ordering {
+pub(super) fn new_retention(change: &Redefinition, catalog: &Catalog) -> Ordering {
     let Redefinition::Edit(id, Edit::Options(options)) = change else { return Ordering::Equal };
     let old = catalog.tables.get(id).and_then(|it| it.table.retention);
     let [new, old] = [options.retention.unwrap_or(old), old].map(|it| it.unwrap_or(Duration::MAX));

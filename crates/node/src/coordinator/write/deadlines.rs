@@ -1,9 +1,9 @@
 //! For how long the copies of one write may be logged. Its client hears of a failure only after that, since it may then correct the rows.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep_until};
-use tokio_util::sync::CancellationToken;
 use trefoil_model::Stamp;
 
 use crate::net::leaders::Unconfirmed;
@@ -27,6 +27,7 @@ pub(super) struct Deadlines {
     last: Option<Instant>,
     in_doubt: Option<Instant>,
     maybe_done: bool,
+    on_its_way: Option<Arc<std::time::Instant>>,
 }
 
 impl Deadlines {
@@ -49,14 +50,15 @@ impl Deadlines {
         self.has_missed_one
     }
 
-    /// The write's failure, once no copy can land, or its statement has ended.
-    pub async fn give_up(
-        &self,
-        last: Unconfirmed,
-        abandoned: Option<&CancellationToken>,
-    ) -> Unconfirmed {
+    /// Has a client that cancels the write wait for the last copy's deadline too, unless the write ends first.
+    pub fn tell(&mut self, sender: &trefoil_model::Sender) {
+        self.on_its_way = self.last.map(|it| sender.note_on_its_way(it - Instant::now()));
+    }
+
+    /// The write's failure, once no copy can land.
+    pub async fn give_up(&self, last: Unconfirmed) -> Unconfirmed {
         if let Some(end) = self.in_doubt {
-            abandoned.cloned().unwrap_or_default().run_until_cancelled(sleep_until(end)).await;
+            sleep_until(end).await;
         }
         Unconfirmed { maybe_done: self.maybe_done, ..last }
     }

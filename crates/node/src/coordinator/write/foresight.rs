@@ -8,7 +8,7 @@ use trefoil_model::{Gathered, Result, Rows, Stamp, TableId};
 use super::{WRITES_AT_ONCE, Write, Writer};
 use crate::net::call::Call;
 use crate::net::leaders::{GroupMembers, LeaderError};
-use crate::replica::foresight::{FindStored, FindUnmet, MayHaveRepeated};
+use crate::replica::foresight::{FindStored, FindUnmet, Holds, MayHaveRepeated};
 
 impl Writer {
     /// See [`trefoil_cluster::Cluster::check_ahead`].
@@ -22,6 +22,13 @@ impl Writer {
             writes.iter().map(|it| to(&it.partition, FindUnmet(it.partition.id, it.rows.clone())));
         let unmet = self.ask_each(calls.collect()).await?.into_iter().flatten().next();
         unmet.map_or(Ok(()), |it| Err(it.error()))
+    }
+
+    /// See [`trefoil_cluster::Cluster::holds`].
+    pub async fn holds(&self, stamp: Stamp, table: TableId, rows: Gathered) -> Result<bool> {
+        let writes = self.split(stamp, table, rows).await?;
+        let calls = writes.into_iter().map(|it| to(&it.partition, Holds(it.partition.id, it.rows)));
+        Ok(!self.ask_each(calls.collect()).await?.contains(&false))
     }
 
     /// See [`trefoil_cluster::Cluster::find_stored`].

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use trefoil_catalog::table_was_dropped;
@@ -20,6 +21,9 @@ use crate::effects::{Effect, Moment};
 use crate::modification::expired;
 use crate::write::waiting::Meaning;
 use crate::write::{Progress, collisions};
+
+/// For how long a client that has cancelled its commit is kept waiting, if that goes on.
+const LONGEST_SAVING: Duration = Duration::from_secs(120);
 
 /// One write to one table.
 struct Stage {
@@ -46,8 +50,9 @@ impl Deferred {
             // A cancel or a hang-up would leave a large table with both its old rows and its new.
             let effects = stages.iter().flat_map(|it| it.effects.clone()).collect();
             let unhurried = Sender::new(self.sender.author);
+            let kept = (passes, self.sender.note_on_its_way(LONGEST_SAVING));
             let saving = tokio::spawn(async move {
-                let (_passes, progress) = (passes, Mutex::<Progress>::default());
+                let (_kept, progress) = (kept, Mutex::<Progress>::default());
                 let outcome = save_in_turn(&*cluster, stages, &unhurried, &progress).await;
                 outcome.map_err(|error| progress.lock().account_for(error))
             });
