@@ -92,7 +92,7 @@ def test_readings_that_are_dated_in_a_staging_table_are_kept(one):
     assert values(one) == [0, 1, 2]
 
 
-@pytest.mark.parametrize("time", ["now()"])
+@pytest.mark.parametrize("time", ["now()", "now() - interval '1 s'"])
 def test_a_time_that_is_passed_on_twice_is_refused(one, time):
     one.execute("PREPARE p (timestamptz, int) AS INSERT INTO t VALUES ($1, 'a', $2)")
     one.execute(f"BEGIN; EXECUTE p({time}, 1)")

@@ -97,6 +97,7 @@ impl Connection<'_> {
         }
         let unrounded = |(value, text): (_, &String)| prepared.unrounded(value, text.as_bytes());
         let values = Vec::from_iter(values.into_iter().zip(arguments.texts()).map(unrounded));
+        self.session.note_arguments(arguments.texts());
         self.start(statement, &values, Some(&prepared)).await
     }
 
