@@ -6,6 +6,6 @@
 
 **Cause.** A guard took every row to have a byte.
 
-**Fix.** A row needs a bit, and 65,536 need nothing. Each still counts as a byte of memory.
+**Fix.** A row needs a bit, and a million need nothing. Each still counts as a byte of memory.
 
 **Test.** `test_an_ingest_takes_rows_of_less_than_a_byte`.

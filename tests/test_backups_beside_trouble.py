@@ -99,15 +99,14 @@ def test_a_large_trash_gives_way_to_the_nodes_own_rows_but_to_no_other_programs_
     fill("t")
     wait_until(lambda: stored() > 10 * MIB, "the small disk has the table")
     cluster.sql("DROP TABLE t")
-    leave_free(node, 100 * MIB)
+    leave_free(node, 120 * MIB)
     # A node looks at its disk every second.
     time.sleep(4)
     cluster.sql("RESTORE TABLE t")
     assert cluster.value("SELECT count(*) FROM t") == 80000
 
-    (data_of(node) / "filler").unlink()
+    # So it is too if the file is that of another node on the same disk.
     cluster.sql("DROP TABLE t")
-    while (before := stored()) < 72 * MIB and cluster.sql("TABLE system.trash"):
-        fill(f"more{before}")
-        wait_until(lambda: stored() > before + 10 * MIB or not cluster.sql("TABLE system.trash"), "it has that too")
+    for table in "u", "v":
+        fill(table)
     wait_until(lambda: not cluster.sql("TABLE system.trash"), "the trash is purged")

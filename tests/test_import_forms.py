@@ -216,6 +216,12 @@ def test_a_number_with_a_comma_is_not_taken_for_a_day_of_a_year(table):
     assert table.rows()[0].kw == 12345
 
 
+def test_nor_is_a_serial_number(table):
+    for serial in "2024-001", "2024-002":
+        assert table.load(f"time,serial,kw\n2026-01-01,{serial},1\n", "--create") == ""
+    assert [it.serial for it in table.rows()] == ["2024-001", "2024-002"]
+
+
 def test_parquet_on_the_standard_output_has_every_digit_of_a_quotient(shared_cluster):
     export = [command.BINARY, "export", "SELECT 1::numeric / 3 AS third", "-", "--format=parquet", f"--url={shared_cluster.url}"]
     written = subprocess.run(export, env=command.environment(None), stdout=subprocess.PIPE, check=True).stdout

@@ -224,6 +224,7 @@ def test_the_padding_of_a_character_parameter_is_not_compared(both):
     assert ours == theirs == [[b"a"]]
 
 
+@pytest.mark.parametrize("types", [(1042, 1014), (1043, 1015), (25, 1009)], ids=["bpchar", "varchar", "text"])
 @pytest.mark.parametrize("key", ["", ", PRIMARY KEY (at, code, wide)"])
 @pytest.mark.parametrize(
     "sql",
@@ -236,6 +237,7 @@ def test_the_padding_of_a_character_parameter_is_not_compared(both):
         "WITH c AS (SELECT n, code AS k FROM codes) SELECT n FROM (TABLE c) s WHERE k = $1 ORDER BY n",
         "SELECT n FROM (SELECT n, code::text FROM codes) s WHERE code = $1 ORDER BY n",
         "SELECT $1, $1 || 'x', length($1), coalesce($1, 'x') = 'E1', 'E1  '::varchar(4) = $1",
+        "SELECT CASE code WHEN $1 THEN n END FROM codes ORDER BY n",
         "SELECT min($1), count(DISTINCT $1) FROM codes",
         "SELECT note FROM codes UNION SELECT $1 ORDER BY 1",
         "DELETE FROM codes WHERE code = $1",
@@ -245,16 +247,29 @@ def test_the_padding_of_a_character_parameter_is_not_compared(both):
         "INSERT INTO codes SELECT '2026-01-02', 4, $1, $1, $1",
     ],
 )
-def test_a_bpchar_parameter_finds_a_varchar_that_ends_in_spaces(both, key, sql):
+def test_a_bpchar_parameter_finds_a_varchar_that_ends_in_spaces(both, key, sql, types):
     def tried(it):
         run(it, f"CREATE TEMP TABLE codes (at timestamptz, n int, code varchar(4), wide varchar(99), note text{key})")
         run(it, "INSERT INTO codes SELECT '2026-01-01', n, k, k, k FROM (VALUES (1, 'E1'), (2, 'E1  '), (3, 'E2')) v(n, k)")
-        answer = outcome(it, sql, *(([b"{E1}"], [1014]) if "ANY" in sql else ([b"E1"], [1042])))
+        answer = outcome(it, sql, *(([b"{E1}"], types[1:]) if "ANY" in sql else ([b"E1"], types[:1])))
         left = run(it, "SELECT n, code, wide, note FROM codes ORDER BY n")
         run(it, "DROP TABLE codes")
         return answer, left
 
     ours, theirs = map(tried, both)
+    assert ours == theirs
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a column of varchar is held as a text")
+@pytest.mark.parametrize("test", ["coalesce(code, '') = $1", "code IN (SELECT $1)", "free = $1"])
+def test_a_bpchar_parameter_finds_such_a_varchar_through_an_expression(both, test):
+    def found(it):
+        run(it, "CREATE TEMP TABLE padded AS SELECT 'E1 '::varchar(4) AS code, 'E1 '::varchar AS free")
+        answer = outcome(it, f"SELECT count(*) FROM padded WHERE {test}", [b"E1"], [1042])
+        run(it, "DROP TABLE padded")
+        return answer
+
+    ours, theirs = map(found, both)
     assert ours == theirs
 
 

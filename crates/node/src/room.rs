@@ -1,9 +1,8 @@
 //! Keeping room on this node: telling the catalog how many replicas its memory allows, warning when the
 //! cluster nears that limit, and giving up the trash when the disk runs low.
 
-use std::collections::VecDeque;
 use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -27,10 +26,8 @@ const MOST_REPLICAS: u64 = 65_536;
 /// lower one is above the point at which the log starts to refuse writes.
 const WANTED_FREE_BYTES: (u64, u64) = (128 << 20, 16 << 30);
 /// A trash that is smaller than that by over this factor is kept, since its room would hardly help.
+/// Any trash is kept until the node has grown by as much.
 const NEGLIGIBLE: u64 = 16;
-/// What other programs have on the disk is noted this often, and remembered for a day.
-const NOTE_EVERY: Duration = Duration::from_hours(1);
-const NOTES: usize = 24;
 
 pub(crate) async fn keep_room(
     client: Arc<CatalogClient>,
@@ -41,26 +38,14 @@ pub(crate) async fn keep_room(
     let capacity = max_replicas.unwrap_or_else(default_capacity);
     let mut warned: Option<Instant> = None;
     let mut purged = Vec::new();
-    let (mut others, mut noted) = (VecDeque::new(), None::<Instant>);
+    let mut when_low = None;
     loop {
-        if noted.is_none_or(|it| it.elapsed() > NOTE_EVERY) {
-            noted = Some(Instant::now());
-            others.extend(usual_bytes_of_others(&disk, keep_free).await);
-            others.drain(..others.len().saturating_sub(NOTES));
-        }
         let catalog = client.copy.get();
-        let mut change = None;
+        let (mut change, trash) = (None, trash_on(&catalog, me));
         if catalog.capacities.get(&me.node) != Some(&capacity) {
             change = catalog.is_current(me).then_some(Change::SetCapacity(me.node, capacity));
-        } else if let trash @ [item, ..] = &trash_on(&catalog, me)[..]
-            && needs_room(
-                &disk,
-                keep_free,
-                others.iter().copied().min().unwrap_or(0),
-                trash,
-                purged.clone(),
-            )
-            .await
+        } else if needs_room(&disk, keep_free, &mut when_low, &trash, purged.clone()).await
+            && let [item, ..] = &trash[..]
         {
             let what =
                 if item.window.is_some() { "a window of table" } else { "the dropped table" };
@@ -97,10 +82,6 @@ fn trash_on(catalog: &Catalog, me: MemberId) -> Vec<TrashItem> {
     catalog.trash().into_iter().filter(is_here).collect()
 }
 
-fn wanted_free(size: u64, keep_free: Option<u64>) -> u64 {
-    keep_free.unwrap_or((size / 20).clamp(WANTED_FREE_BYTES.0, WANTED_FREE_BYTES.1))
-}
-
 fn bytes_under(path: &Path) -> u64 {
     match path.symlink_metadata() {
         Ok(it) if it.is_dir() => entries_named(path, "").iter().map(|it| bytes_under(it)).sum(),
@@ -108,51 +89,33 @@ fn bytes_under(path: &Path) -> u64 {
     }
 }
 
-fn own_folders(disk: &Disk) -> [PathBuf; 4] {
-    [disk.replicas(), disk.log(), disk.set_aside(), disk.scratch()]
-}
-
-/// What is taken on the disk of the `replicas`, but not by the node's `own` folders.
-fn bytes_of_others(replicas: &Path, own: &[PathBuf]) -> Option<u64> {
-    let device = |path: &Path| Some(path.metadata().ok()?.dev());
-    let own = own.iter().flat_map(std::fs::canonicalize);
-    let own = own.filter(|it| device(it) == device(replicas)).map(|it| bytes_under(&it)).sum();
-    size_and_available(replicas).map(|(size, free)| size.saturating_sub(free).saturating_sub(own))
-}
-
-/// The same, unless they may just have filled it.
-async fn usual_bytes_of_others(disk: &Disk, keep_free: Option<u64>) -> Option<u64> {
-    let (replicas, own) = (disk.replicas(), own_folders(disk));
-    blocking(move || {
-        let (size, available) = size_and_available(&replicas)?;
-        (available >= wanted_free(size, None).min(wanted_free(size, keep_free))).then_some(())?;
-        bytes_of_others(&replicas, &own)
-    })
-    .await
-}
-
 /// Whether the disk wants the room of the `trash`, even though the files of the partitions that were `purged` last are gone.
-/// What other programs have taken beyond the `usual` counts as free: they can give that back, but a purge is for good.
+///
+/// The trash gives way only to what the node has added to the bytes that it had when the disk ran low, `when_low`. Another
+/// program can give back what it has taken, but a purge is for good.
 async fn needs_room(
     disk: &Disk,
     keep_free: Option<u64>,
-    usual: u64,
+    when_low: &mut Option<u64>,
     trash: &[TrashItem],
     purged: Vec<PartitionId>,
 ) -> bool {
-    let (replicas, own) = (disk.replicas(), own_folders(disk));
+    let (replicas, before) = (disk.replicas(), *when_low);
+    let own = [disk.replicas(), disk.log(), disk.set_aside()];
     let trash = Vec::from_iter(trash.iter().flat_map(|it| it.partitions().map(|it| it.id)));
-    blocking(move || {
+    let found = blocking(move || {
+        let (size, available) = size_and_available(&replicas)?;
+        let (least, most) = WANTED_FREE_BYTES;
+        let wanted = Some(keep_free.unwrap_or((size / 20).clamp(least, most)))
+            .filter(|&it| available < it)?;
+        let own = || own.iter().flat_map(std::fs::canonicalize).map(|it| bytes_under(&it)).sum();
+        let (before, much) = (before.unwrap_or_else(own), wanted / NEGLIGIBLE);
         let folder = |id: &PartitionId| replicas.join(id.to_string());
-        let is_low = size_and_available(&replicas).is_some_and(|(size, available)| {
-            let wanted = wanted_free(size, keep_free);
-            let helps = || {
-                trash.iter().map(|id| bytes_under(&folder(id))).sum::<u64>() >= wanted / NEGLIGIBLE
-            };
-            let taken = || bytes_of_others(&replicas, &own).unwrap_or(size).saturating_sub(usual);
-            wanted > size || available < wanted && helps() && available + taken() < wanted
-        });
-        is_low && !purged.iter().any(|id| folder(id).exists())
+        let helps = || trash.iter().map(|id| bytes_under(&folder(id))).sum::<u64>() >= much;
+        let is_wanted = wanted > size || helps() && own() >= before + much;
+        Some((before, is_wanted && !purged.iter().any(|id| folder(id).exists())))
     })
-    .await
+    .await;
+    *when_low = found.map(|it| it.0);
+    found.is_some_and(|it| it.1)
 }

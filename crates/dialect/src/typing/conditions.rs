@@ -376,10 +376,11 @@ impl Typer<'_> {
         let (bind, hazards) = (|syntax| self.bind(syntax, names), self.hazards.get());
         let operand = operand.map(bind).transpose()?;
         let label = operand.as_ref().and_then(|it| it.label);
+        let is_varchar = operand.as_ref().is_some_and(|it| it.is_varchar);
         let operand = operand.map(|it| self.unified("CASE", vec![it])).transpose()?;
         let test = |branch: &ast::CaseWhen| match &operand {
             Some(operand) => self.compare(
-                Typed { label, ..self.copy(&operand[0])? },
+                Typed { label, is_varchar, ..self.copy(&operand[0])? },
                 Operator::Eq,
                 self.bind(&branch.condition, names)?,
             ),

@@ -1,4 +1,4 @@
-//! A parameter that is declared as a `character(n)`, which comes as Arrow's large text, and without its padding.
+//! A parameter that is declared as a `character(n)`, which comes as a dictionary, and without its padding.
 //!
 //! PostgreSQL compares a `varchar` with one as if that were padded too, and a `text` as it is.
 
@@ -16,7 +16,8 @@ impl Typed {
             Some(DataType::List(element)) => Some(element.data_type()),
             other => other.as_ref(),
         };
-        element == Some(&DataType::LargeUtf8) && matches!(self.expr, Expr::Placeholder(_))
+        matches!(element, Some(DataType::Dictionary(..)))
+            && matches!(self.expr, Expr::Placeholder(_))
     }
 }
 

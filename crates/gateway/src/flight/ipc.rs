@@ -131,7 +131,7 @@ impl Decoder {
         let bytes = checked_size(batch, &body)?;
         // A row takes at least a bit, unless all its values are null. It counts as a byte.
         let rows =
-            usize::try_from(batch.length()).ok().filter(|&it| it <= (8 * bytes).max(1 << 16));
+            usize::try_from(batch.length()).ok().filter(|&it| it <= (8 * bytes).max(1 << 20));
         let bytes = bytes.max(rows.ok_or_else(|| malformed("a batch has more rows than bits"))?);
         if bytes > MAX_MESSAGE_BYTES {
             return Err(message_too_large());

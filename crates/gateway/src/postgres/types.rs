@@ -106,13 +106,11 @@ pub(crate) fn arrow(ty: &Type) -> Option<DataType> {
 
 /// The same, for the planner. It must tell a `varchar` from a `text`, since only that gives way to a `name`.
 pub(super) fn declared(ty: &Type) -> Option<DataType> {
-    // By this the planner knows a text whose padding does not count.
+    // By this it knows a text whose padding does not count. No other parameter is a dictionary.
+    let padded = || DataType::Dictionary(DataType::Int32.into(), DataType::Utf8.into());
     match *ty {
-        Type::BPCHAR => return Some(DataType::LargeUtf8),
-        Type::BPCHAR_ARRAY => return Some(DataType::new_list(DataType::LargeUtf8, true)),
-        _ => {}
-    }
-    match *ty {
+        Type::BPCHAR => Some(padded()),
+        Type::BPCHAR_ARRAY => Some(DataType::new_list(padded(), true)),
         Type::VARCHAR => Some(DataType::LargeUtf8),
         Type::NAME_ARRAY | Type::CHAR_ARRAY => arrow(&Type::TEXT_ARRAY),
         _ => arrow(ty),

@@ -226,9 +226,11 @@ fn type_of(
             _ => ColumnType::Float64,
         };
     }
-    // SQL would read `12,345` as a year and its day.
-    let has_one_mark =
-        |text: &str| matches!(text.trim_matches(|it: char| it.is_ascii_digit()), "," | ".");
+    // SQL would read `12,345` or `2024-001` as a year and its day.
+    let has_one_mark = |text: &str| {
+        let groups = Vec::from_iter(text.split(|it: char| !it.is_ascii_digit()).map(str::len));
+        matches!(groups[..], [_, 3])
+    };
     // A time that is ambiguous is a time, and reading it will name the flag that it needs.
     let is_time =
         times.read(&texts).err().is_none_or(|(_, error)| error.message.contains("ambiguous"));
