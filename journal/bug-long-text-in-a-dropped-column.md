@@ -6,6 +6,6 @@
 
 **Cause.** A dropped column looked like one that an open transaction has added, whose values must be kept.
 
-**Fix.** A write erases the text of a hidden column that the table was created with, or whose committed drop the catalog has noted. It notes none that 0.2.0 both added and dropped, so such a row must still be deleted and inserted again.
+**Fix.** A write erases the text of a hidden column that the table was created with, or whose committed drop the catalog has noted. 0.2.0 noted no drops, so a column that is hidden at the upgrade counts as dropped, and a transaction that is adding one just then fails.
 
-**Test.** `test_a_row_can_be_written_again_once_its_long_text_is_dropped`.
+**Test.** `test_a_row_can_be_written_again_once_its_long_text_is_dropped`, and `test_a_row_can_be_changed_whose_long_text_the_previous_release_added_and_dropped`.

@@ -4,8 +4,11 @@
 
 **How it showed.** `23502` for a null in what had been a tag, and `22008` for equal buckets between many that differ.
 
-**Cause.** Such a key is stored as a tag. And each range of final buckets adds a scan to every query, so they are joined beyond eight in a window.
+**Cause.** Such a key is stored as a tag. And each range of final buckets added a scan to every query, so they were joined beyond eight in a window.
 
-**Fix.** None. The first needs the aggregate to be stored anew, and refusing such tables would stop those without nulls. The second needs one scan to leave out many ranges.
+**Fix.** For the second, ranges beyond 16 share their scans, which search them for each row's time. They are joined only beyond 1,024 in the aggregate.
+The test then showed that a leader joined a write's times into 64 ranges, across final buckets, and refused it for those. It no longer joins across them.
 
-**Test.** Two expected failures in `tests/test_remade_tables.py`.
+The first is open. Every value of a tag is taken, so a null needs the aggregate to be stored anew. Refusing such tables would stop those without nulls.
+
+**Test.** `test_equal_buckets_between_many_that_differ_take_rows`, and an expected failure in the same file.

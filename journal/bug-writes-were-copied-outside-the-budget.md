@@ -1,7 +1,5 @@
 # Writes and connections took a small node past its budget
 
-This bug is mended in part.
-
 **How it showed.** Rows of 62 MiB took a node of 512 MiB to about 700 MiB, and a dozen backfills of a wide table at once to 620 MiB. 4,900 connections, each with part of a message, took it to 536 MiB.
 
 **The cause.** A write was copied about ten times between the socket and its segment, and the share `loads` counted one copy. A cancelled write gave that back while it still had its rows. Nothing tied connections to the budget.
@@ -16,8 +14,10 @@ A leader with followers also copies it into a packet for each, and again if it r
 A lower limit on entries would refuse an ordinary `COPY` of 64 MiB. The log would have to take an entry in pieces.
 A limit of a fifth of the budget is the least that refuses no such load, and would not be enough: writes of 100 MiB through all three nodes at once took one to 554 MiB.
 
+**The last fix.** The copies stay, and a node refuses a write of over a sixth of its budget. On one of 512 MiB that can be a `COPY` of 64 MiB of short values that do not compress. The node that receives the write judges it, so a smaller peer is not protected.
+
 **The tests.** `test_the_longest_rows_fit_the_smallest_node`, `test_a_small_node_takes_only_as_many_connections_as_it_has_memory_for` and `the_memory_of_a_write_that_outlives_its_statement_stays_reserved`.
-`test_the_largest_writes_fit_three_of_the_smallest_nodes` is expected to fail.
+`test_the_largest_writes_fit_three_of_the_smallest_nodes` shows the last fix.
 
 **The cost.** A node of under 1.6 GiB refuses rows that it used to take, and one of under 2.5 GiB takes fewer connections unless it is told otherwise. Large loads that come at once wait longer for one another, and are sooner refused with `53000`.
 

@@ -18,9 +18,9 @@ from test_large_writes import NOTES, copy
 FAULT = Path(__file__).parents[1] / "scripts/fault.sh"
 
 
-def largest_write(second, count=1400):
-    """Rows that come to 125 MiB in the log, since hardly a text comes twice in one part. A small node takes 900 of them."""
-    rows = np.arange(count, dtype="int32")
+def largest_write(second):
+    """Rows that come to 125 MiB in the log, since hardly a text comes twice in one part."""
+    rows = np.arange(1400, dtype="int32")
     notes = pa.DictionaryArray.from_arrays(rows % 170, [base64.b64encode(os.urandom(70_000)).decode() for _ in range(170)])
     times = pa.array(np.full(len(rows), 1_780_272_000 + second), pa.timestamp("s", "UTC"))
     return pa.table({"time": times, "k": rows, "note": notes})
@@ -32,13 +32,10 @@ def test_the_largest_writes_fit_three_of_the_smallest_nodes(up):
     cluster = up(memory=MEMORY)
     cluster.sql(f"{NOTES} WITH (shards = 1)")
     for second in range(9):
-        # A busy host may have it refused for now, which takes the memory all the same.
-        with pytest.raises(adbc_driver_manager.Error, match="a sixth of --memory" if second == 0 else None):
+        with pytest.raises(adbc_driver_manager.Error, match="a sixth of --memory"):
             flight.ingest(cluster.nodes[second % 3], "t", largest_write(second))
-        with contextlib.suppress(adbc_driver_manager.Error):
-            flight.ingest(cluster.nodes[second % 3], "t", largest_write(second, 900))
-    wait_until(lambda: cluster.value("SELECT max(k) FROM t") == 899, "only the smaller ones are saved")
-    check_peaks(cluster)
+    assert cluster.value("SELECT count(*) FROM t") == 0
+    check_peaks(cluster, 416 * MIB)
 
 
 def test_a_node_keeps_nothing_of_an_entry_that_it_has_read_back_from_its_log(up):

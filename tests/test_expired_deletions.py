@@ -141,6 +141,17 @@ def test_a_series_that_its_client_has_carried_to_a_new_tag_keeps_its_expired_row
     assert left(db) >= EXPIRED
 
 
+def test_a_statement_that_has_copied_nothing_of_a_table_spares_none_of_its_rows(db):
+    fill(db)
+    expire(db)
+    db.execute("CREATE TABLE empty AS TABLE t WITH NO DATA")
+    db.execute("INSERT INTO empty SELECT * FROM empty AS t")
+    with pytest.raises(psycopg.errors.UndefinedColumn):
+        db.execute("INSERT INTO empty SELECT nothing FROM t")
+    db.execute("TRUNCATE t")
+    assert left(db) == set()
+
+
 def test_no_window_comes_back_between_a_deletion_and_its_commit(cluster):
     with cluster.connect() as db, cluster.connect() as other:
         fill(db)

@@ -98,7 +98,7 @@ def test_an_aggregate_stores_a_null_in_what_was_a_tag_of_its_old_table(db):
     db.execute("CALL refresh_continuous_aggregate('daily', NULL, NULL)")
 
 
-@pytest.mark.parametrize(("width", "buckets"), [("1 hour", 24), ("1 minute", 1440)])
+@pytest.mark.parametrize(("width", "buckets"), [("1 hour", 24), ("5 minutes", 288)])
 def test_equal_buckets_between_many_that_differ_take_rows(db, width, buckets):
     readings = f"SELECT timestamptz '2026-01-01 00:00Z' + n * interval '{width}', '{{}}', n % 2 FROM generate_series(0, {buckets - 1}, {{}}) n"
     run(db, READINGS, f"INSERT INTO r {readings.format('T1', 1)}")

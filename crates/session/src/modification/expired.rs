@@ -46,22 +46,33 @@ impl Reach {
 /// Whether a statement makes a copy of rows.
 pub(crate) fn stores_its_query(statement: &Statement) -> bool {
     match &*statement.0 {
-        Command::Define(it) => matches!(**it, Definition::CreateTableAs { .. }),
+        Command::Define(it) => matches!(**it, Definition::CreateTableAs { with_data: true, .. }),
         command => matches!(command, Command::InsertQuery(..)),
     }
 }
 
 impl Session {
-    /// Keeps later deletions from the expired rows of what such a statement reads.
+    /// Keeps later deletions from the expired rows of what such a statement has read.
     pub(crate) async fn spare_expired_sources(&self, statement: &Statement) -> Result<()> {
-        let snapshot = self.fresh_snapshot().await?;
-        let catalog = &snapshot.catalog;
-        let has_trash = catalog.tables.values().any(|it| !it.trashed_times().is_empty());
-        let Some(query) = statement.source().filter(|_| has_trash) else { return Ok(()) };
-        for (table, _) in named_in(query, &snapshot).into_iter().filter(|it| it.1.is_none()) {
-            note(&**self.engine.cluster(), table, Missed::Copy, &TimeSet::all()).await?;
+        let cluster = &**self.engine.cluster();
+        let has_trash = |it: &(TableId, Option<usize>)| {
+            it.1.is_none()
+                && cluster.catalog().missing(it.0, Missed::Copy, &TimeSet::all()).is_some()
+        };
+        if !statement
+            .source()
+            .is_some_and(|it| named_in(it, &self.latest_known()).iter().any(has_trash))
+        {
+            return Ok(());
         }
-        Ok(())
+        let spare = async {
+            let sources = self.sources_of(statement, &self.fresh_snapshot().await?).await;
+            for (table, _) in sources.into_iter().filter(|it| it.1.is_none()) {
+                note(cluster, table, Missed::Copy, &TimeSet::all()).await?;
+            }
+            Ok(())
+        };
+        spare.await.map_err(|error: Error| ErrorKind::OutcomeUnknown.error(error.message))
     }
 
     /// Has a deletion of series reach the trash, so that it has `missed` nothing.

@@ -38,7 +38,7 @@ pub(super) fn check_size(bytes: usize) -> Result<()> {
     }
     Err(ErrorKind::TooLarge
         .error(format!(
-            "the statement's rows take over {} MiB even when compressed, a sixth of --memory",
+            "the statement's rows take over {} MiB, a sixth of --memory, even when compressed",
             most >> 20
         ))
         .with_hint("Send fewer rows in each statement, or give the nodes more memory."))
