@@ -14,7 +14,7 @@ A leader with followers also copies it into a packet for each, and again if it r
 A lower limit on entries would refuse an ordinary `COPY` of 64 MiB. The log would have to take an entry in pieces.
 A limit of a fifth of the budget is the least that refuses no such load, and would not be enough: writes of 100 MiB through all three nodes at once took one to 554 MiB.
 
-**The last fix.** The copies stay, and a node refuses a write of over a sixth of its budget. On one of 512 MiB that can be a `COPY` of 64 MiB of short values that do not compress. The node that receives the write judges it, so a smaller peer is not protected.
+**The last fix.** The copies stay, and a node refuses a write of over a sixth of its budget. On three of 512 MiB and a busy host, nine writes of 80 MiB in a row then took the fullest to 420, 463 and 487 MiB in three runs. The node that receives the write judges it, so a smaller peer is not protected.
 
 **The tests.** `test_the_longest_rows_fit_the_smallest_node`, `test_a_small_node_takes_only_as_many_connections_as_it_has_memory_for` and `the_memory_of_a_write_that_outlives_its_statement_stays_reserved`.
 `test_the_largest_writes_fit_three_of_the_smallest_nodes` shows the last fix.

@@ -436,9 +436,6 @@ impl Session {
         if self.is_isolated() {
             Box::pin(self.isolate(statement)).await?;
         }
-        if modification::expired::stores_its_query(statement) {
-            Box::pin(self.spare_expired_sources(statement)).await?;
-        }
         self.note_refresh(statement);
         if self.note_copy(statement) {
             Box::pin(self.note_sources(statement)).await?;
@@ -461,6 +458,9 @@ impl Session {
                 break outcome?;
             }
         };
+        if modification::expired::stores_its_query(statement) {
+            Box::pin(self.spare_expired_sources(statement)).await?;
+        }
         if access == Access::Read {
             // Its snapshot has brought the catalog up to date, perhaps with a `REVOKE`.
             self.authorize(statement)?;
