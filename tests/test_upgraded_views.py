@@ -71,3 +71,24 @@ def test_views_that_were_restored_onto_a_dropped_column_hold_up_no_expiry_and_no
         other = up(1)
         trefoil("restore", "--url", other.url, tmp_path / backup)
         assert other.sql(totals) == old.sql(totals) == [(7, 70)]
+
+
+def test_a_default_keeps_the_bucket_that_it_had_when_it_was_written(old):
+    rests = ["'+02:00'", "'-05:30'::text", "'+02'", "'+02:00'::interval", "interval '+02:00'", "'Asia/Tokyo'"]
+    rests += ["timezone => '+02:00'", "'+02:00', timestamptz '2026-01-01 06:00Z'", "'+02:00', \"offset\" => interval '1 hour'"]
+    calls = [f"time_bucket('1 day', timestamptz '2026-07-01 12:00Z', {it})" for it in rests]
+    columns = ", ".join(f"c{n} timestamptz DEFAULT {it}" for n, it in enumerate(calls))
+
+    def create(name):
+        old.sql(f"CREATE TABLE {name} (k int, {columns}); INSERT INTO {name} VALUES (1)")
+        return old.sql(f"SELECT {', '.join(f'{it} AS c{n}' for n, it in enumerate(calls))}")
+
+    meant = {"early": create("early")}
+    restart(old)
+    meant["midway"] = create("midway")
+    releases.finish_upgrade(old)
+    meant["late"] = create("late")
+    for name, [row] in meant.items():
+        old.sql(f"INSERT INTO {name} VALUES (2), (3); UPDATE {name} SET c0 = DEFAULT WHERE k = 3")
+        for stored in old.sql(f"TABLE {name}"):
+            assert dict(zip(rests, stored[1:])) == dict(zip(rests, row)), (name, stored.k)

@@ -4,6 +4,7 @@
 //! its [`Shape`] to find a cached plan by: a worker parses it, since that can overflow a stack.
 
 pub mod blank;
+pub mod bucket_zones;
 pub mod failure;
 pub mod lexer;
 pub mod literal;

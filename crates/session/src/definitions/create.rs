@@ -16,9 +16,9 @@ use trefoil_model::{
 use trefoil_plan::provenance;
 use trefoil_query::PreparedQuery;
 use trefoil_scalar::Type;
-use trefoil_sql::Query;
 use trefoil_sql::lexer::{Lexer, Token, mentions};
 use trefoil_sql::statement::{Definition, Noun, TableName, Target};
+use trefoil_sql::{Query, bucket_zones};
 
 use super::{Uncommitted, find};
 use crate::upkeep::rows_of;
@@ -102,7 +102,10 @@ impl Session {
             false => format!("SELECT ({text})"),
         };
         let may_be_time = |place: &Range<usize>, _: &str| is_time || place.len() < text.len();
-        self.with_times_fixed(text, &self.variables.settings, query, may_be_time).await.map(Some)
+        let fixed =
+            self.with_times_fixed(text, &self.variables.settings, query, may_be_time).await?;
+        let is_upgraded = self.engine.cluster().catalog().has_format_17();
+        Ok(Some(if is_upgraded { bucket_zones::as_stored(&fixed) } else { fixed }))
     }
 
     /// SQL in which those `chosen` literals that its `query` reads as times are spelt so that everyone reads them as these settings do.
