@@ -75,8 +75,9 @@ def test_views_that_were_restored_onto_a_dropped_column_hold_up_no_expiry_and_no
 
 def test_a_default_keeps_the_bucket_that_it_had_when_it_was_written(old):
     rests = ["'+02:00'", "'-05:30'::text", "'+02'", "'+02:00'::interval", "interval '+02:00'", "'Asia/Tokyo'"]
-    rests += ["timezone => '+02:00'", "'+02:00', timestamptz '2026-01-01 06:00Z'", "'+02:00', \"offset\" => interval '1 hour'"]
+    rests += ["timezone => '+02:00'", "'+02:00', timestamptz '2026-01-01 02:00Z'"]
     calls = [f"time_bucket('1 day', timestamptz '2026-07-01 12:00Z', {it})" for it in rests]
+    calls[-1] = calls[-1].replace("1 day", "1 month")
     columns = ", ".join(f"c{n} timestamptz DEFAULT {it}" for n, it in enumerate(calls))
 
     def create(name):

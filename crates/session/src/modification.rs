@@ -188,7 +188,14 @@ impl Session {
         settings: &Settings,
     ) -> Result<usize> {
         let load = self.load_in_turn(&statement.table, privilege_for(statement)).await?;
-        let (query, columns) = new_rows(statement, load.table())?;
+        let mut statement = statement.clone();
+        for (name, value) in statement.assignments.iter_mut().filter(|it| it.1.is_none()) {
+            let column = load.table().declared_at(load.table().declared_named(name)?);
+            let is_upgraded = self.engine.cluster().catalog().has_format_17();
+            *value = column
+                .and_then(|it| Some(trefoil_sql::bucket_zones::as_run(&it.default?, is_upgraded)));
+        }
+        let (query, columns) = new_rows(&statement, load.table())?;
         let load = load.of_stored_rows(&columns, statement.assignments.is_empty());
         let settings = &self.at_held_snapshot(std::borrow::Cow::Borrowed(settings));
         let load = load.deferring_in(self);

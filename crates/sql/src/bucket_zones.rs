@@ -1,4 +1,4 @@
-//! Keeps the meaning of a column's default that has an offset for the zone of `time_bucket`.
+//! Keeps the meaning of a column's default that has an offset as the third and last argument of `time_bucket`.
 //!
 //! Before format 17, `'+02:00'` lay east of Greenwich there, and now it lies west. A default is stored only as its
 //! text. So a bare offset in one always has the earlier meaning, and a later one is stored as `'UTC+02:00'`.
@@ -18,21 +18,23 @@ pub fn as_run(default: &str, has_format_17: bool) -> String {
 }
 
 fn respelt(sql: &str, [plus, minus]: [&str; 2]) -> String {
-    let (mut lexer, mut last, mut edits) = (Lexer::new(sql), String::new(), Vec::new());
+    let (mut lexer, mut last, mut edits) = (Lexer::new(sql), Token::End, Vec::new());
     // For each bracket that is open, whether it is such a call's, and how many commas it has had.
     let mut calls = Vec::new();
     while let (Ok(from), Ok(token)) = (lexer.next_start(), lexer.next()) {
         match (&token, calls.last_mut()) {
             (Token::End, _) => break,
-            (Token::Symbol(b'=' | b'>' | b':'), _) => continue,
-            (Token::Symbol(b'('), _) => calls.push((last == "time_bucket", 0)),
+            (Token::Symbol(b'('), _) => calls.push((
+                matches!(last, Token::Word(it) if it.eq_ignore_ascii_case("time_bucket")),
+                0,
+            )),
             (Token::Symbol(b')'), _) => _ = calls.pop(),
             (Token::Symbol(b','), Some((_, commas))) => *commas += 1,
-            (Token::Text(zone), Some((true, commas)))
-                if (last == "timezone" || last.is_empty() && *commas == 2)
+            (Token::Text(zone), Some((true, 2)))
+                if last == Token::Symbol(b',')
                     && zone.starts_with(['+', '-'])
                     && zone.parse::<Tz>().is_ok()
-                    && !is_cast_to_interval(lexer.rest()) =>
+                    && ends_call(lexer.rest()) =>
             {
                 let sign = if zone.starts_with('+') { plus } else { minus };
                 let place = sql.len() - from.len()..sql.len() - lexer.rest().len();
@@ -43,18 +45,16 @@ fn respelt(sql: &str, [plus, minus]: [&str; 2]) -> String {
             }
             _ => {}
         }
-        last = match token {
-            Token::Word(word) => word.to_ascii_lowercase(),
-            Token::Quoted(name) => name.into(),
-            _ => String::new(),
-        };
+        last = token;
     }
     let mut sql = sql.to_owned();
     edits.into_iter().rev().for_each(|(place, zone)| sql.replace_range(place, &zone));
     sql
 }
 
-fn is_cast_to_interval(rest: &str) -> bool {
+/// Whether at most a cast to text comes before the closing bracket. Longer calls have kept their sign.
+fn ends_call(rest: &str) -> bool {
     let mut lexer = Lexer::new(rest);
-    lexer.symbol(b':') && lexer.symbol(b':') && lexer.name().is_ok_and(|it| it == "interval")
+    let is_cast = lexer.symbol(b':') && lexer.symbol(b':');
+    (!is_cast || lexer.name().is_ok_and(|it| it == "text" || it == "varchar")) && lexer.symbol(b')')
 }

@@ -9,7 +9,7 @@ use crate::Query;
 use crate::lexer::{Lexer, Token, is_reserved};
 
 /// An `UPDATE`, a `DELETE` or a `TRUNCATE`.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Modification {
     /// The table.
     pub table: TableName,
