@@ -221,7 +221,7 @@ impl<'a> Planner<'a> {
         self.states.narrow.optimizer().optimize(plan, self, |_, _| {})
     }
 
-    fn need(&self, needs: Needs) {
+    pub(crate) fn need(&self, needs: Needs) {
         self.needs.set(self.needs.get().max(needs));
     }
 

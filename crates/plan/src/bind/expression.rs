@@ -267,6 +267,10 @@ impl Binder<'_> {
             let what = format!("{} as an aggregate function", call.name);
             return Err(refusal(&what, "docs/sql.md lists the aggregates that there are."));
         }
+        // Its rules depend on the format, even if the query reads no table.
+        if call.name.starts_with("time_bucket") {
+            self.planner.need(crate::logical::Needs::Catalog);
+        }
         match call.name.as_str() {
             "grouping" => return self.grouping_call(&call).map(Some),
             ASSIGN if any_expression(&function.args, is_set_call) => {
