@@ -232,3 +232,22 @@ def test_a_swapped_table_that_the_survivor_has_is_served(up):
 def test_a_table_that_was_only_renamed_without_the_survivor_just_loses_its_last_writes(up):
     survivor = lose_the_holders_of_a_swapped_table(up(nodes=5), "ALTER TABLE next RENAME TO other")
     assert eventually(lambda: survivor.value("SELECT count(*) FROM other")) == 1
+
+
+def test_final_buckets_that_the_survivor_has_are_served_although_a_refresh_followed_an_election(up):
+    cluster, refresh = up(keep_free="0"), "CALL refresh_continuous_aggregate('daily', NULL, NULL)"
+    cluster.sql("CREATE TABLE r (time timestamptz, turbine int, kw float8, PRIMARY KEY (time, turbine)) WITH (shards = 4)")
+    cluster.sql(READINGS.format(1, 2))
+    cluster.sql("""CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS
+        SELECT time_bucket('1 day', time) AS day, turbine, count(*) AS n FROM r GROUP BY 1, 2""")
+    cluster.sql(refresh)
+    releases.restart(cluster.catalog_leader(), releases.current)
+    for statement in READINGS.format(3, 3), refresh, "ALTER TABLE r SET (retention = '90 days')":
+        eventually(lambda: cluster.sql(statement))
+    wait_until(lambda: cluster.value("SELECT count(*) FROM r") == 0, "the day has expired")
+    cluster.sql("PURGE TRASH OF r")
+    cluster.settle()
+    survivor, *lost = cluster.nodes
+    cluster.kill(lost)
+    wait_until(lambda: recover(survivor, lost).returncode == 0, "the recovery is made")
+    assert eventually(lambda: survivor.value("SELECT sum(n) FROM daily")) == 3

@@ -58,7 +58,13 @@ impl Catalog {
                 let last = last_write(partition.id);
                 let was_asked = last == floor
                     && new.filling(partition.id).is_some_and(|it| it.noted == self.changed);
-                if !was_asked && !is_unwritten(partition, last) {
+                // A job that began under this leader has written only where it knows.
+                let was_spared = last == floor
+                    && old.table.continuous().is_some_and(|it| {
+                        old.name_at(self.changed) == new.name_at(self.changed)
+                            && it.holdings.waiting_since(floor).intersect(&times).is_empty()
+                    });
+                if !was_asked && !was_spared && !is_unwritten(partition, last) {
                     writes.entry(new.id).or_default().push((partition.id, last));
                 }
             }
