@@ -187,3 +187,25 @@ def test_a_node_that_only_its_leader_cannot_reach_keeps_its_votes(unstarted):
         leader.kill()
         eventually(lambda: readings.copy(near, grid(range(5, 10))))
         assert eventually(lambda: readings.read(far)) == sorted(grid(10))
+
+
+def test_a_node_that_returns_beside_a_cut_link_gets_its_votes_back(unstarted):
+    cluster = unstarted()
+    with Relays(cluster, "--grace", "8s") as relays:
+        cluster.sql(readings.create(shards=SHARDS))
+        readings.copy(cluster, grid(5))
+        trefoil("status", "--wait", "--url", cluster.url)
+        leader = cluster.catalog_leader()
+        far, near = (node for node in cluster.nodes if node is not leader)
+
+        def count(step):
+            return sum(node.log().count(f"group=0 step={step}") for node in cluster.nodes)
+
+        demotions = count("Demote")
+        relays.cut.add(far.number)
+        wait_until(lambda: count("Demote") > demotions, "it has no vote")
+        promotions = count("Promote")
+        relays.severed |= {(leader.number, far.number), (far.number, leader.number)}
+        relays.cut.clear()
+        wait_until(lambda: count("Promote") > promotions, "it has its vote back")
+        wait_until(lambda: near.value("SELECT bool_and(voter) FROM system.replicas"), "it votes in all partitions")

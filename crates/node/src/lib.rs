@@ -79,7 +79,7 @@ use crate::rebalancer::Rebalancer;
 pub use crate::recovery::{NEW_ID, RecoveryPermit};
 use crate::recovery::{Parts, Recovery};
 use crate::replica::local::{LocalReplicas, ReplicaContext};
-use crate::replica::overdue::keep_demoting_and_promoting;
+use crate::replica::overdue::{keep_demoting_and_promoting, make_way};
 use crate::replica::scrub::keep_scrubbing;
 use crate::replica::seal::{keep_fetching_stragglers, keep_sealing};
 pub use crate::replica::set_aside::{GivenUp, read_tail};
@@ -380,7 +380,12 @@ async fn start_services(
     supervisor.spawn("checking links", net::echo::serve(peers.clone(), log.clone(), &mut handlers));
     supervisor.spawn(
         "checking links",
-        net::cuts::keep_reporting(peers.clone(), copy.watch(), reporter.notices.clone()),
+        net::cuts::keep_reporting(
+            peers.clone(),
+            copy.watch(),
+            reporter.notices.clone(),
+            make_way(local.clone(), voter.clone()),
+        ),
     );
     let handlers = peers.serve(handlers);
 

@@ -26,6 +26,7 @@ pub(crate) async fn keep_reporting(
     peers: Arc<Peers>,
     catalog: watch::Receiver<Arc<Catalog>>,
     notices: Arc<Notices>,
+    on_cut: impl Fn(NodeId),
 ) -> Result<()> {
     let (me, mut looks) = (peers.me.node, 0);
     loop {
@@ -35,6 +36,7 @@ pub(crate) async fn keep_reporting(
         looks = if cut.is_some() { looks + 1 } else { 0 };
         match cut.filter(|_| looks >= LOOKS) {
             Some(node) => {
+                on_cut(node);
                 let message = format!("cannot lose a node: node {me} cannot reach node {node}");
                 notices.post(KEY, Severity::AtRisk.problem("redundancy", message));
             }

@@ -77,6 +77,15 @@ pub(crate) async fn keep_demoting_and_promoting(
     }
 }
 
+/// Only a leader that reaches a node can give its votes back. So one that is cut off from it hands over its leads.
+pub(crate) fn make_way(local: Arc<LocalReplicas>, voter: Arc<Voter>) -> impl Fn(NodeId) {
+    move |node| {
+        if is_demoted(node, &local, &voter) {
+            local.log.note_choked();
+        }
+    }
+}
+
 /// Whether some group has taken the vote of a node's member for its silence.
 fn is_demoted(node: NodeId, local: &LocalReplicas, voter: &Voter) -> bool {
     let catalog = local.catalog.copy.get();
