@@ -74,6 +74,7 @@ impl Connection<'_> {
         arguments: Arguments,
     ) -> Result<Option<Answer>> {
         let prepared = self.statements.get(name)?.clone();
+        let prepared = prepared.fitting(&self.session, |at| arguments.literal(at), true).await;
         // The protocol can prepare an `EXECUTE` of itself.
         let Some(statement) = prepared.statement.as_ref().filter(|it| it.named().is_none()) else {
             return Err(
@@ -96,6 +97,7 @@ impl Connection<'_> {
         }
         let unrounded = |(value, text): (_, &String)| prepared.unrounded(value, text.as_bytes());
         let values = Vec::from_iter(values.into_iter().zip(arguments.texts()).map(unrounded));
+        self.session.note_arguments(arguments.texts());
         self.start(statement, &values, Some(&prepared)).await
     }
 
