@@ -73,6 +73,8 @@ pub struct Counted {
     pub stamp: Stamp,
     /// Each partition that has any, with their content.
     pub partitions: Vec<(Arc<Partition>, Content)>,
+    /// Those that it empties, and that a recovery had left short of rows.
+    pub mends: Vec<PartitionId>,
     /// The connection that deletes them, unless the cluster does so by itself.
     pub sender: Option<Sender>,
 }

@@ -44,23 +44,22 @@ impl ClusterHandle {
         let counts = Vec::from_iter(partitions.into_iter().zip(thresholds).map(count));
         let counts = stream::iter(counts).buffer_unordered(COUNTS_PER_NODE * catalog.nodes.len());
         let mut partitions: Vec<_> = counts.try_collect().await?;
-        let short = entry.short_partitions();
-        partitions.retain(|(it, content)| content.rows > 0 || short.contains(&it.id));
-        Ok(Counted { rows, stamp: *stamp, partitions, sender: None })
-    }
-
-    /// A partition that a recovery has left short of rows lacks none once it has been emptied.
-    pub(crate) async fn delete_counted(&self, counted: Counted) -> Result<()> {
-        let (catalog, Deletion { time, tags, listed, .. }) = (self.catalog(), &*counted.rows);
-        let table = counted.partitions.first().and_then(|it| catalog.tables.get(&it.0.table));
-        let mut mended = table.map(|it| it.short_partitions()).unwrap_or_default();
         let is_emptied = |it: &Partition| {
+            let Deletion { time, tags, listed, .. } = &*rows;
             tags.is_empty()
                 && listed.is_empty()
                 && time.contains(it.time.first)
                 && time.contains(it.time.last)
         };
-        mended.retain(|&id| counted.partitions.iter().any(|(it, _)| it.id == id && is_emptied(it)));
+        let mut mends = entry.short_partitions();
+        mends.retain(|&id| partitions.iter().any(|(it, _)| it.id == id && is_emptied(it)));
+        partitions.retain(|(it, content)| content.rows > 0 || mends.contains(&it.id));
+        Ok(Counted { rows, stamp: *stamp, partitions, mends, sender: None })
+    }
+
+    /// A partition that a recovery has left short of rows lacks none once it has been emptied.
+    pub(crate) async fn delete_counted(&self, counted: Counted) -> Result<()> {
+        let mended = counted.mends.clone();
         delete_rows(self.writer.clone(), counted).await?;
         if !mended.is_empty()
             && let Err(error) = self.catalog.change(Change::GiveUpFillings(mended)).await
@@ -115,7 +114,7 @@ impl ClusterHandle {
 pub(crate) async fn delete_rows(writer: Arc<Writer>, counted: Counted) -> Result<()> {
     let (total, abandoned) = (counted.total() as usize, CancellationToken::new());
     let _waiting = abandoned.clone().drop_guard();
-    let Counted { rows, stamp, partitions, sender: client } = counted;
+    let Counted { rows, stamp, partitions, sender: client, .. } = counted;
     // No leader logs it after a later one, since its rows were counted before.
     let (recovered, sender) = (writer.last_recovery(), writer.clone());
     let log = move |(partition, content): (Arc<Partition>, Content)| {

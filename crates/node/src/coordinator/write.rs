@@ -735,8 +735,13 @@ mod tests {
         let (leader, writer) = Leader::with_writer(Ok(()));
         let partitions = (0..LOGGED_AT_ONCE + 5).map(|it| (partition(it), Content::default()));
         let rows = Deletion::of_nothing().into();
-        let counted =
-            Counted { rows, stamp: Stamp(0), partitions: partitions.collect(), sender: None };
+        let counted = Counted {
+            rows,
+            stamp: Stamp(0),
+            partitions: partitions.collect(),
+            mends: Vec::new(),
+            sender: None,
+        };
         tokio::select! {
             _ = crate::coordinator::delete::delete_rows(writer.clone(), counted) => unreachable!("none is answered"),
             () = leader.has_had(LOGGED_AT_ONCE) => {}
@@ -799,7 +804,8 @@ mod tests {
             };
             let one_row = |shard| (partition(shard), Content { rows: 1, ..Content::default() });
             let (rows, partitions) = (Deletion::of_nothing().into(), (0..2).map(one_row).collect());
-            let counted = Counted { rows, stamp: Stamp(0), partitions, sender: None };
+            let counted =
+                Counted { rows, stamp: Stamp(0), partitions, mends: Vec::new(), sender: None };
             let deleting = crate::coordinator::delete::delete_rows(writer.clone(), counted);
             let (outcome, ()) = tokio::join!(deleting, recover);
             assert_eq!(outcome.err().map(|error| error.kind), expected);
