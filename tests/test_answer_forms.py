@@ -91,7 +91,7 @@ def test_a_query_fails_where_postgres_does(both, sql):
 @pytest.mark.parametrize("waiting", ["", "DELETE FROM prices WHERE price = 1;"])
 def test_a_table_that_is_made_from_a_query_keeps_the_scale_of_its_columns(both, query, waiting):
     def types(connection):
-        connection.execute("INSERT INTO prices VALUES (1)")
+        connection.execute("TRUNCATE prices; INSERT INTO prices VALUES (1)")
         connection.execute(f"DROP TABLE IF EXISTS more; {waiting} CREATE TEMP TABLE more AS {query}")
         shown = "SELECT format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 'more'::regclass"
         return connection.execute(f"{shown} AND attnum > 0 ORDER BY attnum").fetchall()

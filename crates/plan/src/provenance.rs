@@ -104,7 +104,7 @@ impl Definitions {
         let mut all = Self::default();
         let _ = plan.apply_with_subqueries(|node| {
             all.note(node);
-            Ok(TreeNodeRecursion::Continue)
+            Ok(table_of(node).map_or(TreeNodeRecursion::Continue, |_| TreeNodeRecursion::Jump))
         });
         all
     }
