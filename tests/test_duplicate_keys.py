@@ -24,3 +24,30 @@ def test_a_duplicate_key_in_a_batch_leaves_the_statements_before_it_saved(shared
         with pytest.raises(errors.UniqueViolation, match=f"the {before} rows of earlier" if before else "0 rows"):
             connection.cursor().executemany("INSERT INTO batched VALUES (%s)", [[key] for key in keys])
         assert [k for (k,) in connection.execute("SELECT k FROM batched ORDER BY k")] == [*range(-1, before)]
+
+
+def test_an_insert_with_a_key_twice_after_four_million_rows_saves_nothing(up):
+    one = up(1, memory="2GiB").connect()
+    one.execute("CREATE TABLE t (a bigint, b bigint, c bigint, PRIMARY KEY (a))")
+    rows = "SELECT coalesce(nullif(g, 6000000), 5900000), g, g FROM generate_series(1::bigint, 6000000) g"
+    with pytest.raises(errors.UniqueViolation):
+        one.execute(f"INSERT INTO t {rows}")
+    assert one.execute("SELECT count(*) FROM t").fetchone() == (0,)
+
+
+@pytest.mark.parametrize(
+    "rights",
+    [
+        "GRANT ALL ON t TO narrow; ALTER TABLE t ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON t USING (k = 0)",
+        "GRANT INSERT ON t TO narrow",
+    ],
+)
+def test_a_long_insert_whose_last_row_is_forbidden_saves_nothing(up, rights):
+    node = up(1, memory="2GiB").node(1)
+    node.sql("CREATE USER narrow PASSWORD 'a-long-secret'")
+    node.sql("CREATE TABLE t (time timestamptz, k bigint, v bigint, PRIMARY KEY (time, k))")
+    node.sql(f"INSERT INTO t VALUES (to_timestamp(1772323200 + 4500), 1, 0); {rights}")
+    rows = "SELECT to_timestamp(1772323200 + g / 1000::float8), g / 4500000, g FROM generate_series(1::bigint, 4500000) g"
+    with node.connect(user="narrow", password="a-long-secret") as narrow, pytest.raises(errors.InsufficientPrivilege):
+        narrow.execute(f"INSERT INTO t {rows}")
+    assert node.value("SELECT count(*) FROM t") == 1

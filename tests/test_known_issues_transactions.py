@@ -57,11 +57,24 @@ def test_repeatable_read_reads_its_own_update_and_not_a_later_one(one, shared_cl
     assert one.execute("SELECT v FROM t").fetchall() == [(1,)]
 
 
-@known("only so many keys of a long answer are remembered")
-def test_an_insert_with_a_key_twice_after_four_million_rows_saves_nothing(up):
-    one = up(1, memory="2GiB").connect()
-    one.execute("CREATE TABLE t (a bigint, b bigint, c bigint, PRIMARY KEY (a))")
-    rows = "SELECT coalesce(nullif(g, 6000000), 5900000), g, g FROM generate_series(1::bigint, 6000000) g"
-    with pytest.raises((errors.UniqueViolation, errors.StatementCompletionUnknown)):
+@known("its first batches are saved before a partition sees the last")
+def test_a_long_insert_with_too_many_series_at_its_end_saves_nothing(up):
+    one = up(1, memory="1GiB").connect()
+    one.execute("CREATE TABLE t (time timestamptz, k bigint, v bigint, PRIMARY KEY (time, k))")
+    rows = "SELECT to_timestamp(1772323200 + g / 1000::float8), greatest(g, 4000000), g FROM generate_series(1::bigint, 8000000) g"
+    with pytest.raises(errors.OperationalError, match="series"):
         one.execute(f"INSERT INTO t {rows}")
     assert one.execute("SELECT count(*) FROM t").fetchone() == (0,)
+
+
+@known("after WITH, a column of VALUES has one type")
+def test_values_after_with_round_no_bigint_beside_a_float(one):
+    one.execute("ALTER TABLE t ADD n bigint")
+    one.execute("WITH x AS (SELECT 1) INSERT INTO t (k, n) VALUES (2, 9007199254740993), (3, 1::float8)")
+    assert one.execute("SELECT max(n) FROM t").fetchone() == (9007199254740993,)
+
+
+@known("a view keeps its text as it was written")
+def test_the_definition_of_a_view_follows_a_rename(one):
+    one.execute("CREATE VIEW w AS SELECT v FROM t; ALTER TABLE t RENAME v TO renamed")
+    assert "renamed" in one.execute("SELECT definition FROM pg_views WHERE viewname = 'w'").fetchone()[0]

@@ -8,6 +8,7 @@
 //! wait as they were sent, until it is known which.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::datatypes::TimestampMicrosecondType;
@@ -18,7 +19,7 @@ use trefoil_sql::off_the_reactor;
 use super::builder::in_column;
 use super::conform::conform;
 use super::slices::slices;
-use super::waiting::{KeyHash, key_hash};
+use super::waiting::{KeyHash, key_hash, only};
 use super::{BATCH_BYTES, Load, target_columns};
 
 /// What an array costs however short it is.
@@ -26,7 +27,7 @@ const ARRAY_BYTES: usize = 256;
 /// The most that a query's answer may come to, and still be one write although it is longer than a batch.
 const MOST_WHOLE_BYTES: usize = 1 << 30;
 const MOST_WHOLE_ROWS: usize = 4_000_000;
-/// Of a longer answer, one key is remembered for so many bytes of `--memory`.
+/// Of a longer answer, one key is remembered at a time for so many bytes of `--memory`.
 const BUDGET_FOR_A_KEY: u64 = 1024;
 
 /// A write that is waiting for its Arrow batches. Dropping it saves nothing that is not yet saved.
@@ -47,6 +48,8 @@ pub struct Ingest {
     /// Whether it goes on past [`BATCH_BYTES`] for as long as its rows fit in one write. It then saves nothing
     /// before its end, since its query may have to run again.
     pub(super) keeps_whole: bool,
+    /// The rows whose keys this pass of a check remembers. Earlier passes have dealt with those before them.
+    remembered: Range<usize>,
 }
 
 impl Ingest {
@@ -59,7 +62,17 @@ impl Ingest {
     /// For a load that has its rule, and batches that have these of its table's columns.
     pub(super) fn of_columns(load: Load, columns: Vec<usize>) -> Self {
         let (batches, batch_bytes, waiting, sent_bytes, rows) = Default::default();
-        Self { load, columns, batches, batch_bytes, waiting, sent_bytes, rows, keeps_whole: false }
+        Self {
+            load,
+            columns,
+            batches,
+            batch_bytes,
+            waiting,
+            sent_bytes,
+            rows,
+            keeps_whole: false,
+            remembered: 0..most_keys(),
+        }
     }
 
     /// The memory that it holds.
@@ -167,21 +180,53 @@ impl Ingest {
 
     async fn check_conformed(&mut self, batch: RecordBatch, first: usize) -> Result<()> {
         self.check_times(&batch, first)?;
-        if self.load.on_conflict != OnConflict::Fail {
+        let needs_new_keys = self.load.on_conflict == OnConflict::Fail;
+        let scopes = self.load.scopes()?;
+        if !needs_new_keys && scopes.is_empty() && self.load.changeable().is_none() {
             return Ok(());
         }
-        let most = MOST_WHOLE_ROWS.max((Budget::current().total() / BUDGET_FOR_A_KEY) as usize);
-        let Load { table, keys, numbering, memory, .. } = &mut self.load;
-        let rows = off_the_reactor(batch.num_rows(), || Rows::from_batches(table, &[batch]))?;
-        let is_taken = |&place: &_| match key_hash(&rows, place) {
-            key if keys.len() < most => !keys.insert(key),
+        let load = &self.load;
+        let rows = off_the_reactor(batch.num_rows(), || Rows::from_batches(&load.table, &[batch]))?;
+        if let Some(row) = off_the_reactor(rows.len(), || load.outside(&rows, &scopes).next()) {
+            return Err(load.numbering.locate(load.violation(), first + row));
+        } else if !needs_new_keys {
+            return self.check_unchanged(rows).await;
+        }
+        let Load { keys, numbering, memory, .. } = &mut self.load;
+        let is_taken = |&place: &(usize, usize)| match key_hash(&rows, place) {
+            key if self.remembered.contains(&(first + place.1)) => !keys.insert(key),
             key => keys.contains(&key),
         };
         if let Some((_, row)) = off_the_reactor(usize::MAX, || rows.keys.rows().find(is_taken)) {
             return Err(numbering.locate(Expectation::Absent.error(), first + row));
         }
         memory.grow_to(keys.capacity() * size_of::<KeyHash>()).await?;
-        self.check_unstored(&rows).await
+        if self.remembered.start == 0 { self.check_unstored(&rows).await } else { Ok(()) }
+    }
+
+    /// Fails if a row would change a stored value that its user may not.
+    async fn check_unchanged(&self, mut rows: Rows) -> Result<()> {
+        let Load { cluster, snapshot, id, on_conflict, deferred, .. } = &self.load;
+        rows.on_conflict = on_conflict.clone();
+        self.load.spare_stored_values(&mut rows, |_| 1);
+        let rows = only(&rows, |(_, row)| rows.rounded.numbers.get(row) == Some(&1));
+        if !rows.is_empty()
+            && !rows.values.is_empty()
+            && snapshot.catalog.has_format_17()
+            && !deferred.as_ref().is_some_and(|it| it.has(*id))
+            && cluster.find_stored(snapshot.stamp, *id, &rows).await?.contains(&true)
+        {
+            return Err(self.load.collision());
+        }
+        Ok(())
+    }
+
+    /// Ends a pass of a check. Says whether keys are left that could come twice, and so need another.
+    pub(super) fn needs_another_pass(&mut self) -> bool {
+        let (rows, next) = (std::mem::take(&mut self.rows), self.remembered.end);
+        self.remembered = next..next + most_keys();
+        self.load.keys.clear();
+        self.load.on_conflict == OnConflict::Fail && next < rows
     }
 
     /// Fails if a stored row has the key of one that must be new. Changes that wait may have deleted it, and then it is found later.
@@ -299,4 +344,8 @@ pub(super) fn batch_bytes(batch: &RecordBatch) -> usize {
             .max(trefoil_dialect::bounded::expanded_bytes(array))
     };
     batch.columns().iter().map(bytes).sum()
+}
+
+fn most_keys() -> usize {
+    MOST_WHOLE_ROWS.max((Budget::current().total() / BUDGET_FOR_A_KEY) as usize)
 }

@@ -344,7 +344,7 @@ pub(crate) async fn query(
         ingest.load.dates_by(&ingest.columns, &schema, settings.transaction_time);
     }
     ingest.keeps_whole = !ingest.load.is_unseen;
-    save(ingest, answer, Box::pin(engine.run(query, parameters, &settings))).await
+    save(ingest, answer, || Box::pin(engine.run(query, parameters.clone(), &settings))).await
 }
 
 /// Runs the query of an `UPDATE` or a `DELETE`, which gives these columns of the table, and saves its rows in [rounds](super::rounds).
@@ -370,10 +370,10 @@ pub(crate) async fn of_stored_rows(
     }
 }
 
-async fn save(
+async fn save<'a>(
     mut ingest: Ingest,
     mut answer: Answer,
-    again: BoxFuture<'_, Result<Answer>>,
+    again: impl Fn() -> BoxFuture<'a, Result<Answer>>,
 ) -> Result<usize> {
     let mut too_long = false;
     while let Some(batch) = answer.batches.try_next().await? {
@@ -385,8 +385,14 @@ async fn save(
         if too_long { ingest.check(&batch).await? } else { ingest.append(&batch, bytes).await? }
     }
     if too_long {
+        while ingest.needs_another_pass() {
+            answer = again().await?;
+            while let Some(batch) = answer.batches.try_next().await? {
+                ingest.check(&batch).await?;
+            }
+        }
         ingest.rewind();
-        answer = again.await?;
+        answer = again().await?;
         while let Some(batch) = answer.batches.try_next().await? {
             ingest.append(&batch, batch_bytes(&batch)).await?;
         }

@@ -22,7 +22,7 @@ impl Load {
     }
 
     /// The readings that its rows may change, unless those are all.
-    fn changeable(&self) -> Option<Scope> {
+    pub(super) fn changeable(&self) -> Option<Scope> {
         let overwrites = matches!(self.on_conflict, OnConflict::Replace | OnConflict::Update(_));
         (overwrites && self.table.declaration.kind == TableKind::Readings).then_some(())?;
         let catalog = &self.snapshot.catalog;
