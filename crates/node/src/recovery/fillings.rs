@@ -13,9 +13,29 @@ use super::survey::Holdings;
 /// since most of a partition's disks are gone, or since the rows came after the oldest copy.
 pub(super) fn check(
     catalog: &mut Catalog,
-    (all, holders): (&[Holdings], &Holders),
+    disks: (&[Holdings], &Holders),
     losses: &Losses,
 ) -> Result<()> {
+    do_without(catalog, disks, losses);
+    check_can_be_stored(catalog, losses)
+}
+
+/// The `losses`, with the partitions that [`check`] would ask an operator for. So one refusal can name all.
+pub(super) fn with_undecided(
+    catalog: &Catalog,
+    disks: (&[Holdings], &Holders),
+    losses: &Losses,
+) -> Losses {
+    let mut all = losses.clone();
+    if !catalog.has_format_17() {
+        let mut trial = catalog.clone();
+        do_without(&mut trial, disks, losses);
+        all.partitions.extend(trial.tables_at(trial.changed).flat_map(|it| it.short_partitions()));
+    }
+    all
+}
+
+fn do_without(catalog: &mut Catalog, (all, holders): (&[Holdings], &Holders), losses: &Losses) {
     catalog.give_up_fillings(catalog.changed, &losses.partitions);
     let copies = all.iter().filter(|it| it.basis != Basis::Originals);
     let oldest = copies.map(|it| &*it.catalog).min_by_key(|it| it.changed);
@@ -51,7 +71,6 @@ pub(super) fn check(
         let lost = oldest.partitions().map(|it| it.id).filter(|id| empty.contains(id));
         catalog.do_without_fillings(&late, oldest, &lost.collect());
     }
-    check_can_be_stored(catalog, losses)
 }
 
 /// Stands in for a note that format 15 has not made. The first copy that has the change says how late that can be.

@@ -115,7 +115,8 @@ impl Plan {
         let details = String::from_iter(stranded.iter().map(|(id, node)| {
             format!("; node {node} has more of {id} than any sound replica, but is damaged")
         }));
-        losses.check_has(&catalog, lacking, &details)?;
+        fillings::with_undecided(&catalog, (all, &holders), losses)
+            .check_has(&catalog, lacking, &details)?;
         let left_out = &left_out((&catalog, &known), all, &holders) | &estranged;
         fillings::check(&mut catalog, (all, &holders), losses)?;
         let basis = all.iter().map(|it| it.basis).max().unwrap_or_default();
