@@ -233,9 +233,8 @@ impl Leaders {
                     return Ok(reply);
                 }
             };
-            // A large request may have spent all that time on a slow link, to a leader that has been replaced for it.
-            if reply.is_ok()
-                && began.elapsed() > PATIENCE / 2
+            // A request may have spent all that time on a slow link, or held back by a leader that has gone since.
+            if (PATIENCE / 2..C::TIMEOUT).contains(&began.elapsed())
                 && !std::mem::replace(&mut is_renewed, true)
             {
                 deadline = Instant::now() + PATIENCE / 2;
