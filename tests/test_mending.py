@@ -273,6 +273,19 @@ def test_new_windows_go_to_a_full_node_only_to_make_up_three_replicas(up, with_r
     assert holders()[full.number] == (0 if with_room == 4 else 8)
 
 
+def test_a_new_window_makes_up_three_with_the_node_that_fell_silent_last(up):
+    cluster = up(nodes=4)
+    voters, [dead] = voters_and_others(cluster)
+    leader = cluster.catalog_leader()
+    away = next(node for node in voters if node is not leader)
+    dead.kill()
+    wait_until(lambda: leader.value(f"SELECT state FROM system.nodes WHERE node = {dead.number}") == "down", "it is down")
+    fill(leader, "earlier")
+    away.kill()
+    fill(leader, shards=8)
+    assert dead.number not in {it.node for it in cluster.replicas("t")}
+
+
 def test_status_names_a_cut_between_two_followers(unstarted):
     cluster = unstarted()
     with Relays(cluster) as relays:

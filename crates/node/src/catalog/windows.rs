@@ -1,5 +1,6 @@
 //! Planning a new window on the catalog's leader: who is there to hold it, and how heavy its shards are.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -72,7 +73,19 @@ pub(crate) async fn plan(
         let few = format!("only {up} of the nodes that could hold a new window answer");
         return Err(ErrorKind::Unavailable.error(few));
     }
-    let nodes = Vec::from_iter(nodes.iter().map(|entry| entry.member.node));
+    let mut nodes = Vec::from_iter(nodes.iter().map(|entry| entry.member.node));
+    if up < REPLICAS {
+        // The node that fell silent last is the likeliest to return.
+        let silences = BTreeMap::from_iter(peers.silences());
+        nodes.sort_by_key(|&node| {
+            health
+                .down
+                .contains(&node)
+                .then(|| (!peers.has_ever_answered(node), silences.get(&node)))
+        });
+        nodes.truncate(REPLICAS);
+        nodes.sort();
+    }
     let (catalog, table) = (catalog.clone(), entry.table.clone());
     let plan = move || {
         let plans = place(&catalog, &health, &nodes, table.shards, table.layouts.len());
