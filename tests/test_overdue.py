@@ -155,6 +155,20 @@ def test_a_rebooted_node_gets_its_votes_back_beside_a_full_disk(cluster):
     assert eventually(lambda: readings.read(rebooted)) == sorted(grid(15))
 
 
+def test_a_program_that_keeps_filling_the_disk_does_not_get_the_logs_reserve(up):
+    cluster = up(wal_size="64MiB")
+    filler = fill_disk(give_node_3_a_small_disk(cluster))
+    ballast = filler.parent / "log" / "ballast"
+    half = ballast.stat().st_size // 2
+    for number in range(40):
+        eventually(lambda: cluster.sql(f"CREATE SCHEMA IF NOT EXISTS s{number}"))
+        # Between two batches, as a rule.
+        time.sleep(0.1)
+        with pytest.raises(OSError, match="No space"), filler.open("ab") as file:
+            file.write(bytes(1 << 20))
+    wait_until(lambda: ballast.stat().st_size > half // 8, "some of it is left", 10)
+
+
 def test_a_sleeping_replica_notices_that_its_disk_has_room_again(up):
     cluster = up(seal_after="1s")
     small = give_node_3_a_small_disk(cluster)

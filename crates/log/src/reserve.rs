@@ -72,6 +72,21 @@ impl Reserve {
         }
         free + held >= bytes
     }
+
+    /// Takes back what a write has not used, before another program does. The first half of the ballast is left to
+    /// the node's other files, such as the catalog's, without which it can remove no replica.
+    pub fn take_back(&mut self) {
+        let held = self.plan.ballast;
+        if self.plan.is_full
+            && held < self.size / 2
+            && let Ok(disk) = rustix::fs::fstatvfs(&self.file)
+        {
+            let wanted = (held + disk.f_frsize * disk.f_bavail).min(self.size / 2);
+            if wanted > held && allocate(&self.file, held..wanted).is_ok() {
+                self.plan.ballast = wanted;
+            }
+        }
+    }
 }
 
 /// Has the disk set room aside for a file that grows by these bytes.

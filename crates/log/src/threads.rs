@@ -231,7 +231,10 @@ fn write(wal: &Wal, queue: &Receiver<Batch>, inbox: &Inbox, patience: Duration) 
         }
         if let Some(batch) = waiting.take_if(|_| fits) {
             match wal.write(&batch) {
-                Ok(()) => _ = inbox.send(Input::Saved(batch), None),
+                Ok(()) => {
+                    reserve.take_back();
+                    inbox.send(Input::Saved(batch), None);
+                }
                 Err(error) if error.kind == ErrorKind::DiskFull => waiting = Some(batch),
                 Err(error) => return Err(error),
             }
