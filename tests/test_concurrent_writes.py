@@ -341,3 +341,42 @@ def test_lines_that_are_under_way_fail_only_for_a_dropped_column_that_they_give(
         leader.sql(f"ALTER TABLE t DROP {dropped}")
         relays.goes_on.set()
         assert sending.result()[0] == status
+
+
+def write_before_reading(one):
+    one.execute("CREATE TABLE u (k int PRIMARY KEY, v int, w int); INSERT INTO u VALUES (1, 0), (2, 0)")
+    one.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO u VALUES (7, 7)")
+    one.execute("UPDATE u SET v = v + 1 WHERE k <> 2; INSERT INTO u VALUES (1, 9), (2, 9) ON CONFLICT DO NOTHING")
+
+
+@pytest.mark.parametrize("between", ["", "TABLE t"])
+@pytest.mark.parametrize("change", ["UPDATE u SET v = v + 1", "UPDATE u SET v = NULL WHERE k = 1", "DELETE FROM u WHERE k = 7"])
+def test_repeatable_read_shows_no_later_change_of_a_row_that_it_wrote(one, other, change, between):
+    write_before_reading(one)
+    other.sql(change)
+    one.execute(between)
+    with pytest.raises(errors.FeatureNotSupported):
+        one.execute("TABLE u")
+
+
+def test_repeatable_read_reads_its_own_rows_beside_others_changes_of_other_rows(one, other):
+    write_before_reading(one)
+    other.sql("UPDATE u SET v = 2 WHERE k = 2; INSERT INTO u VALUES (3, 3)")
+    assert one.execute("SELECT v FROM u ORDER BY k").fetchall() == [(1,), (2,), (3,), (8,)]
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        "DELETE FROM u WHERE k = 7",
+        "TRUNCATE u; INSERT INTO u VALUES (7, 1)",
+        "ALTER TABLE u ADD x text; UPDATE u SET x = 'a'",
+        "ALTER TABLE u DROP w",
+        "CREATE TABLE r (k int); INSERT INTO r VALUES (1); TRUNCATE r; INSERT INTO r VALUES (2); DROP TABLE u; ALTER TABLE r RENAME TO u",
+    ],
+)
+def test_repeatable_read_takes_no_change_of_its_own_for_anothers(one, other, steps):
+    write_before_reading(one)
+    other.sql("INSERT INTO u VALUES (3, 3)")
+    one.execute(steps)
+    assert one.execute("TABLE u").fetchall()

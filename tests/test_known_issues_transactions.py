@@ -50,11 +50,13 @@ def test_a_transaction_that_writes_after_its_refresh_commits_beside_another_refr
     assert shared_cluster.value("SELECT count(*) FROM t") == 0
 
 
-@known("the snapshot is taken after the transaction's first writes")
-def test_repeatable_read_reads_its_own_update_and_not_a_later_one(one, shared_cluster):
+@known("only so many of a transaction's first rows are held against its snapshot")
+def test_repeatable_read_reads_its_own_large_update_and_not_a_later_one(one, shared_cluster):
+    one.execute("INSERT INTO t SELECT generate_series(2, 110000), 0")
     one.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; UPDATE t SET v = v + 1")
     shared_cluster.sql("UPDATE t SET v = v + 1")
-    assert one.execute("SELECT v FROM t").fetchall() == [(1,)]
+    with contextlib.suppress(errors.FeatureNotSupported):
+        assert one.execute("SELECT DISTINCT v FROM t").fetchall() == [(1,)]
 
 
 @known("its first batches are saved before a partition sees the last")

@@ -2,7 +2,7 @@
 //!
 //! A write is saved at once, after that snapshot, so no later query could see both it and the snapshot.
 //! Whatever would have to is refused. Writes that come before any table has been read are no trouble,
-//! since the snapshot is taken after them, or they [wait](super::message) and queries see them on top of it.
+//! since the snapshot is taken after them and [checked](FirstWrites), or they [wait](super::message) and queries see them on top of it.
 
 mod serial;
 
@@ -16,7 +16,7 @@ use trefoil_sql::modes::Isolation;
 use trefoil_sql::statement::{Command, Definition, Statement};
 
 use super::Session;
-use super::write::Guard;
+use super::write::{FirstWrites, Guard};
 
 /// Once a transaction has written more tables than this, it counts as having written all.
 const MAX_WRITTEN: usize = 100;
@@ -30,6 +30,7 @@ pub(super) struct HeldSnapshot {
     has_read: bool,
     written: BTreeSet<String>,
     reads: serial::Reads,
+    first_writes: Option<Arc<FirstWrites>>,
     /// The tables for which changes waited when it was taken.
     unsaved: Vec<(TableId, String)>,
     /// Whether a query of any table may lack something, as one of the catalog lacks a new table.
@@ -128,6 +129,7 @@ impl Session {
             let held = &mut self.current().held;
             (held.id, held.guard) = (Some(snapshot.id()), Some(Guard::new(snapshot.stamp).into()));
         }
+        Box::pin(self.check_first_writes(statement)).await?;
         // Once it has read, it can write no more.
         let writes = copies || !self.deferred.is_empty();
         if let Some(guard) = self.guard().filter(|_| writes && self.is_serializable()) {
@@ -136,6 +138,38 @@ impl Session {
             }
         }
         Ok(())
+    }
+
+    /// Keeps the transaction's writes until its first read, and then has it refuse the tables whose snapshot lacks one.
+    async fn check_first_writes(&mut self, statement: &Statement) -> Result<()> {
+        let (cluster, memory) = (self.engine.cluster().clone(), self.loads.clone());
+        let held = &mut self.current().held;
+        if !held.has_read && cluster.catalog().has_format_17() {
+            held.first_writes.get_or_insert_with(|| FirstWrites::new(memory).into());
+        } else if let Some(writes) = held.first_writes.take() {
+            let changed = writes.changed(&*cluster, self.sender.author).await?;
+            let known = self.latest_known();
+            for entry in changed.iter().filter_map(|it| known.catalog.tables.get(it)) {
+                self.current().held.note_written(cut_name(entry.table.own_name()).into());
+            }
+            if !changed.is_empty()
+                && self
+                    .sources_of(statement, &self.fresh_snapshot().await?)
+                    .await
+                    .iter()
+                    .any(|it| changed.contains(&it.0))
+            {
+                return Err(ErrorKind::Unsupported
+                    .error("reading what others have changed since the transaction wrote it is not supported")
+                    .with_hint("Its writes are saved. Use SERIALIZABLE, in which they wait, or READ COMMITTED."));
+            }
+        }
+        Ok(())
+    }
+
+    /// Where the transaction keeps what it saves before its first read.
+    pub(super) fn first_writes(&self) -> Option<Arc<FirstWrites>> {
+        self.open()?.held.first_writes.clone().filter(|_| self.defers())
     }
 
     pub(super) fn is_serializable(&self) -> bool {

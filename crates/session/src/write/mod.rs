@@ -21,6 +21,7 @@ mod dating;
 mod declared;
 mod deferred;
 mod delimited;
+mod first_writes;
 mod growth;
 mod guard;
 mod ingest;
@@ -49,6 +50,7 @@ pub use conform::convert;
 pub use copy::CopyIn;
 pub(super) use dating::{Dated, time_is_taken};
 pub(super) use deferred::Deferred;
+pub(super) use first_writes::FirstWrites;
 pub(super) use guard::Guard;
 pub use ingest::Ingest;
 pub use line_protocol::Precision;
@@ -209,6 +211,7 @@ pub(super) struct Load {
     former_attempt: Option<Attempt>,
     /// What its rows do to those that exist.
     on_conflict: OnConflict,
+    first_writes: Option<Arc<FirstWrites>>,
     guard: Option<Arc<Guard>>,
     /// If it has one, the keys of the rows that are held.
     guarded_keys: Vec<u64>,
@@ -276,6 +279,7 @@ impl Load {
             attempt: None,
             former_attempt: None,
             on_conflict: OnConflict::Replace,
+            first_writes: session.first_writes(),
             guard: session.guard(),
             guarded_keys: Vec::new(),
             dating: None,
@@ -700,7 +704,9 @@ impl Load {
             return self.write(rows).await;
         }
         let (count, effect) = (rows.rows(), self.effect());
-        let added = deferred.add(effect, self.snapshot.stamp, rows).await?;
+        let added = deferred.add(effect, self.snapshot.stamp, rows).await.map_err(|error| {
+            if error == collisions::collision_with_stored() { self.collision() } else { error }
+        })?;
         self.saved += count;
         self.waiting += count;
         self.skipped += added.gone;
@@ -729,6 +735,9 @@ impl Load {
     async fn write(&mut self, rows: Gathered) -> Result<()> {
         let count = rows.rows();
         self.record(count);
+        let first_writes = self.first_writes.clone();
+        let noting =
+            first_writes.as_ref().map(|it| it.noting((self.id, self.snapshot.stamp), &rows));
         let written = self.cluster.write(&self.snapshot, self.id, rows).await;
         self.recency.note_write();
         let Saved { rows, collisions } = written.inspect_err(|error| {
@@ -740,6 +749,7 @@ impl Load {
             let row = self.saved + number as usize - 1;
             return Err(self.numbering.locate(self.collision(), row));
         }
+        noting.into_iter().for_each(|note| note());
         self.saved += count - collisions.count;
         self.skipped += count - collisions.count - rows;
         self.collisions.iter_mut().for_each(|all| all.merge(collisions.clone()));

@@ -370,7 +370,7 @@ pub(super) fn is_deletion(rows: &Rows) -> bool {
 }
 
 /// Joins the rows of small statements.
-fn joined(parts: impl Iterator<Item = Result<Rows>>) -> Result<Gathered> {
+pub(super) fn joined(parts: impl Iterator<Item = Result<Rows>>) -> Result<Gathered> {
     let (mut all, mut run, mut bytes) = (Gathered::default(), Vec::<Rows>::new(), 0);
     for rows in parts.filter(|it| !it.as_ref().is_ok_and(Rows::is_empty)) {
         let rows = rows?;
