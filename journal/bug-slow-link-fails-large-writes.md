@@ -6,7 +6,7 @@
 
 **Cause.** The first attempt used up the 5 s in which a request looks for a leader.
 
-**Fix.** A long attempt that ends in a reply earns more time, once. Those writes were then saved, in 9 and 11 s.
+**Fix.** A long attempt earns more time, once. That also saves a write which a leader had held back before it was stopped. Those writes were then saved, in 9 and 11 s.
 
 **What is left.** Pings and echoes pass such a link, so the leader is replaced only once the write has reached it. At 10 Mbit/s, one write of two still missed [its deadline](bug-late-write.md). A longer deadline would also let a write of unknown outcome undo later corrections, so it stays. No probe of a link's speed was built.
 
