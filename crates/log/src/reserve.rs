@@ -40,6 +40,8 @@ pub(crate) struct Reserve {
     file: File,
     size: u64,
     plan: Plan,
+    /// The ballast before room was last made.
+    before: u64,
 }
 
 impl Reserve {
@@ -47,7 +49,7 @@ impl Reserve {
         let path = dir.join("ballast");
         let file = File::options().create(true).write(true).truncate(false).open(&path)?;
         let plan = Plan { ballast: file.metadata()?.len(), is_full: false };
-        Ok(Self { file, size, plan })
+        Ok(Self { file, size, plan, before: 0 })
     }
 
     pub fn is_full(&self) -> bool {
@@ -59,7 +61,7 @@ impl Reserve {
     pub fn make_room(&mut self, bytes: u64) -> bool {
         let Ok(disk) = rustix::fs::fstatvfs(&self.file) else { return true };
         let (free, held) = (disk.f_frsize * disk.f_bavail, self.plan.ballast);
-        self.plan = self.plan.next(self.size, free, bytes);
+        (self.plan, self.before) = (self.plan.next(self.size, free, bytes), held);
         if self.plan.ballast < held {
             // A file system that copies on write needs room even for that.
             if self.file.set_len(self.plan.ballast).is_err() {
@@ -73,7 +75,7 @@ impl Reserve {
         free + held >= bytes
     }
 
-    /// Takes back what a write has not used, before another program does. The first half of the ballast is left to
+    /// Takes back what it gave up for a write that has not used it, before another program does. The first half of the ballast is left to
     /// the node's other files, such as the catalog's, without which it can remove no replica.
     pub fn take_back(&mut self) {
         let held = self.plan.ballast;
@@ -81,7 +83,7 @@ impl Reserve {
             && held < self.size / 2
             && let Ok(disk) = rustix::fs::fstatvfs(&self.file)
         {
-            let wanted = (held + disk.f_frsize * disk.f_bavail).min(self.size / 2);
+            let wanted = (held + disk.f_frsize * disk.f_bavail).min(self.before);
             if wanted > held && allocate(&self.file, held..wanted).is_ok() {
                 self.plan.ballast = wanted;
             }
@@ -115,6 +117,15 @@ mod tests {
             write_zeros(&file, bytes.clone()).unwrap();
             assert_eq!(file.metadata().unwrap().len(), bytes.end);
         }
+    }
+
+    #[test]
+    fn a_reserve_takes_back_no_room_that_it_has_not_given_up() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut reserve = Reserve::open(dir.path(), 1 << 20).unwrap();
+        (reserve.plan.is_full, reserve.before) = (true, 4096);
+        reserve.take_back();
+        assert_eq!(reserve.file.metadata().unwrap().len(), 4096);
     }
 
     #[test]
