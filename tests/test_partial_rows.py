@@ -305,3 +305,17 @@ def test_a_row_can_be_changed_whose_long_text_the_previous_release_added_and_dro
     cluster.sql("UPDATE t SET v = 2")
     cluster.sql("ALTER TABLE t ADD doc text")
     assert cluster.value("SELECT concat(v, note, doc) FROM t") == "2kept"
+
+
+def test_a_dropped_text_stays_while_an_aggregate_that_the_previous_release_restored_reads_it(up):
+    with releases.previous():
+        cluster = up()
+    cluster.sql("CREATE TABLE t (time timestamptz PRIMARY KEY, v int, doc text)")
+    cluster.sql("INSERT INTO t VALUES ('2026-01-01', 1, 'hi')")
+    query = "SELECT time_bucket('1 day', time), doc, sum(v) FROM t GROUP BY 1, 2"
+    cluster.sql(f"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS {query}")
+    cluster.sql("ALTER TABLE t DROP doc CASCADE")
+    cluster.sql("RESTORE TABLE daily")
+    upgrade(cluster)
+    cluster.sql("UPDATE t SET v = 2")
+    assert cluster.value("SELECT concat(doc, sum) FROM daily") == "hi2"

@@ -39,7 +39,7 @@ impl Nemesis<'_> {
 
         let start = self.before_disaster().await?;
         self.cluster.end(nodes, Signal::KILL).await?;
-        self.workload.restores.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+        self.workload.restored_to.store(kept_before, std::sync::atomic::Ordering::Relaxed);
         for &node in nodes {
             let copy = self.cluster.path(node, "copy");
             disk::copy(&copy, &self.cluster.path(node, "disk/data"))

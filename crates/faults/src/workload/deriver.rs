@@ -14,7 +14,7 @@ use tokio::time::sleep;
 
 use super::{Connection, PIN_LIFE, RETRY_PAUSE, Workload};
 use crate::derived::{Act, Done, Sight, Subject, Tally, create};
-use crate::history::{Call, Event, Failure, Question, SECOND, Snapshot};
+use crate::history::{Call, Event, Failure, Micros, Question, SECOND, Snapshot};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(15);
 
@@ -23,7 +23,7 @@ struct Shared {
     schema: String,
     subjects: Vec<Subject>,
     serial: AtomicU64,
-    /// For each node, after how many restores its swapped tables were last seen to be whole.
+    /// For each node, after which restore its swapped tables were last seen to be whole.
     whole_after: Vec<AtomicU64>,
     /// The stamps of earlier looks at the buckets.
     pins: Mutex<Vec<(Instant, i64)>>,
@@ -33,6 +33,10 @@ struct Deriver {
     shared: Arc<Shared>,
     node: usize,
     connection: Option<Connection>,
+    /// By when all its swaps were over.
+    swapped: Micros,
+    /// The first restore since its tables were last seen to be whole.
+    first_unseen: Option<Micros>,
 }
 
 impl Workload {
@@ -63,7 +67,14 @@ impl Workload {
         for node in self.nodes() {
             let rng = SmallRng::seed_from_u64(self.seed ^ (node as u64) << 32);
             clients.spawn(
-                Deriver { shared: shared.clone(), node, connection: None }.run(rng, patience),
+                Deriver {
+                    shared: shared.clone(),
+                    node,
+                    connection: None,
+                    swapped: 0,
+                    first_unseen: None,
+                }
+                .run(rng, patience),
             );
         }
         Ok(())
@@ -71,9 +82,9 @@ impl Workload {
 }
 
 impl Shared {
-    /// The number of the last restore, unless a node's swapped tables have been seen to be whole since.
+    /// The time of the last restore, unless a node's swapped tables have been seen to be whole since.
     fn unseen_restore(&self, node: usize) -> Option<u64> {
-        let restores = self.workload.restores.load(Relaxed);
+        let restores = self.workload.restored_to.load(Relaxed);
         (self.whole_after[node - 1].load(Relaxed) < restores).then_some(restores)
     }
 }
@@ -113,6 +124,9 @@ impl Deriver {
         let Some((connection, start)) = self.begin(Snapshot::Fresh).await else { return Ok(()) };
         let reply = connection.execute(sql).await;
         let call = self.end(connection, start, reply.as_ref().err());
+        if matches!(act, Act::Swap(..)) {
+            self.swapped = if reply.is_ok() { call.end } else { Micros::MAX };
+        }
         self.shared.workload.recorder.record(&Event::Did(Done {
             act,
             rows: reply.unwrap_or(0),
@@ -124,27 +138,27 @@ impl Deriver {
     async fn mend(&mut self, rng: &SmallRng) -> Result<()> {
         let (shared, node) = (self.shared.clone(), self.node);
         let Some(restore) = shared.unseen_restore(node) else { return Ok(()) };
+        let was_at_risk = *self.first_unseen.get_or_insert(restore) <= self.swapped;
         let Some((connection, start)) = self.begin(Snapshot::Fresh).await else { return Ok(()) };
-        let sql = format!(
-            "SELECT 1 FROM system.problems WHERE kind = 'table_incomplete' AND message ~ '(table|copy)_{node}\"'"
-        );
-        // The `system` tables answer before the node has the restored catalog.
-        let reply = match connection.query("SELECT trefoil_snapshot()").await {
-            Ok(_) => connection.query(&sql).await,
-            failed => failed,
+        let reply = incomplete_tables(&connection, node).await;
+        let at = self.end(connection, start, reply.as_ref().err()).end;
+        let (Ok(tables), true) = (reply, shared.unseen_restore(node) == Some(restore)) else {
+            return Ok(());
         };
-        self.end(connection, start, reply.as_ref().err());
-        match reply.map(|warnings| warnings.is_empty()) {
-            Ok(true) => shared.whole_after[node - 1].store(restore, Relaxed),
-            Ok(false) => {
-                let serial = shared.serial.fetch_add(1, Relaxed);
-                let act = Act::Swap(node, serial);
-                println!("making the swapped tables of node {node} anew");
-                self.act(act, &act.sql(serial, &mut rng.clone())).await?;
-            }
-            Err(_) => {}
+        if tables.is_empty() {
+            shared.whole_after[node - 1].store(restore, Relaxed);
+            self.first_unseen = None;
+            return Ok(());
         }
-        Ok(())
+        for (table, answers) in tables.into_iter().filter(|it| it.1 || !was_at_risk) {
+            let but = if answers { "answers" } else { "is older than all the copies" };
+            let detail = format!("`status` says that {table} lacks rows, but it {but}");
+            shared.workload.recorder.record(&Event::Stuck { at, detail })?;
+        }
+        let serial = shared.serial.fetch_add(1, Relaxed);
+        let act = Act::Swap(node, serial);
+        println!("making the swapped tables of node {node} anew");
+        self.act(act, &act.sql(serial, &mut rng.clone())).await
     }
 
     /// Says whether it was answered.
@@ -184,4 +198,31 @@ impl Deriver {
         let (end, failure) = (self.shared.workload.recorder.now(), failure.cloned());
         Call { node: self.node, start, end, failure, ..Call::default() }
     }
+}
+
+/// Those of a node's swapped tables that `status` warns of, and whether each answers a query all the same.
+async fn incomplete_tables(
+    connection: &Connection,
+    node: usize,
+) -> Result<Vec<(String, bool)>, Failure> {
+    // The `system` tables answer before the node has the restored catalog.
+    connection.query("SELECT trefoil_snapshot()").await?;
+    let mut found = Vec::new();
+    for table in ["table", "copy"].map(|it| format!("{it}_{node}")) {
+        let warnings = format!(
+            "SELECT 1 FROM system.problems WHERE kind = 'table_incomplete' AND message ~ '{table}\"'"
+        );
+        if connection.query(&warnings).await?.is_empty() {
+            continue;
+        }
+        let answers = match connection.query(&format!("TABLE {table}")).await {
+            Err(failure) if failure.code.as_deref() == Some("55000") => false,
+            reply => reply.map(|_| true)?,
+        };
+        // A swap whose outcome was unknown may have landed meanwhile.
+        if !connection.query(&warnings).await?.is_empty() {
+            found.push((table, answers));
+        }
+    }
+    Ok(found)
 }

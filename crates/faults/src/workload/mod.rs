@@ -37,8 +37,8 @@ pub struct Workload {
     pub table: Table,
     /// Shared by those who wait for every replica to be ready, which another change of layouts would put off.
     pub settling: tokio::sync::RwLock<()>,
-    /// How often all disks have been restored from copies. It rises while every node is down.
-    pub restores: AtomicU64,
+    /// When the copying began for the last restore of all disks. It is set while every node is down.
+    pub restored_to: AtomicU64,
     seed: u64,
     ballast: u32,
     urls: Mutex<Vec<String>>,
@@ -67,7 +67,7 @@ impl Workload {
             recorder,
             table,
             settling: Default::default(),
-            restores: AtomicU64::new(0),
+            restored_to: AtomicU64::new(0),
             seed,
             ballast,
             urls: Mutex::new(urls),

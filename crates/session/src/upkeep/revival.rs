@@ -16,7 +16,7 @@ use trefoil_sql::Query;
 use super::filler::{Filler, Look, Values, Work, column_name, ends_of, rows_of, sql_name};
 
 /// Once an aggregate's buckets form so many ranges, a window adds only a few. The catalog holds them all, and so does each plan.
-const MAX_RANGES: usize = 1024;
+const MAX_RANGES: usize = 80;
 const FEW_RANGES: usize = 8;
 const BUCKETS_AT_ONCE: usize = 1000;
 

@@ -55,6 +55,9 @@ impl super::Load {
                 && (at + entry.columns_added.len() < table.columns.len()
                     || entry.hides_old_text(at)
                     || table.declaration.notes.dropped.contains(&at))
+                && !catalog
+                    .views_of(&table.name, self.snapshot.stamp)
+                    .any(|it| it.table.may_use(&table.name, at))
         };
         // A rounded row may change no stored value.
         if let OnConflict::Update(rules) | OnConflict::UpdateAsRead(_, rules) =
