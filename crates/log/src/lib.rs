@@ -81,6 +81,7 @@ mod threads;
 mod trace;
 mod transport;
 mod truncation;
+mod turns;
 mod wal;
 
 pub use files::is_panic_foreseen;

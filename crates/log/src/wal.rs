@@ -34,6 +34,7 @@ use crate::remains::forget_cuts;
 use crate::reserve::Reserve;
 use crate::tail::{SET_ASIDE, Tail};
 use crate::threads::without_panic;
+use crate::turns::Turns;
 use crate::{history, lineage};
 
 pub(crate) const RECORD: &[u8] = b"record";
@@ -74,6 +75,7 @@ pub(crate) struct Wal {
     marks: Vec<(File, Option<u32>)>,
     pub reserve: Mutex<Reserve>,
     readers: Readers,
+    turns: Turns,
     /// The number of the last batch. Only one thread writes.
     sequence: AtomicU64,
     lacks_room: AtomicBool,
@@ -192,6 +194,7 @@ impl Wal {
             marks,
             reserve,
             readers,
+            turns: Turns::default(),
             sequence: sequence.into(),
             lacks_room: false.into(),
             needed_rewrite_files: 0.into(),
@@ -231,7 +234,8 @@ impl Wal {
     /// Returns once the batch is durable. After an error nothing more may be written, unless it is
     /// a full disk: raft-engine takes such a write back before any fsync.
     pub fn write(&self, batch: &Batch) -> Result<()> {
-        let outcome = self.keep_tails(batch).and_then(|()| self.write_and_mark(batch));
+        let write = || self.keep_tails(batch).and_then(|()| self.write_and_mark(batch));
+        let outcome = self.turns.write(batch, |group| self.engine.last_index(group.0), write);
         let lacks_room = outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::DiskFull);
         self.lacks_room.store(lacks_room, Ordering::Relaxed);
         outcome
@@ -299,6 +303,7 @@ impl Wal {
     ///
     /// Returns the groups that have many entries in old files, which are moved unless they are dropped soon.
     pub fn purge(&self) -> Result<Vec<PartitionId>> {
+        let _turn = self.turns.of_a_purge();
         let purge = || purging(|| catch_folder_failure(|| self.engine.purge_expired_files()));
         // It reads the entries that it moves. It may wait for long, so it takes nobody's turn.
         let groups = on_own_thread(purge).map_err(folder_failure)?.map_err(failure)?;
@@ -527,6 +532,40 @@ mod tests {
         let files = purged_log(dir.path(), &options, "raftlog");
         std::fs::remove_file(&files[files.len() - 2]).unwrap();
         assert_eq!(verdict(dir.path(), &options), Err(ErrorKind::Corrupt));
+    }
+
+    #[test]
+    fn a_group_may_begin_again_below_the_entries_that_a_purge_is_moving() {
+        let options = Options { wal_bytes: 1 << 20, ..Options::default() };
+        let batch = |group, indexes: std::ops::Range<u64>, bytes, reset| {
+            let entry = |index| Entry { index, data: vec![7; bytes].into(), ..Entry::default() };
+            let (group, entries) = (PartitionId(group), indexes.map(entry).collect());
+            let (record, history, given_up) = Default::default();
+            let update = Update { group, reset, entries, record, history, given_up };
+            Batch { updates: vec![update], ..Batch::default() }
+        };
+        for is_reset in [true, false].repeat(3) {
+            let dir = tempfile::tempdir().unwrap();
+            let wal = Wal::open(dir.path(), member_id(1), &options).unwrap();
+            (0..40).for_each(|group| wal.write(&batch(group, 5..15, 30_000, false)).unwrap());
+            std::thread::scope(|scope| {
+                let before = wal.files.rewritten();
+                let purge = scope.spawn(|| wal.purge().unwrap());
+                while wal.files.rewritten() == before && !purge.is_finished() {}
+                if !is_reset {
+                    let removals = (0..40).map(PartitionId).collect();
+                    wal.write(&Batch { removals, ..Batch::default() }).unwrap();
+                }
+                let updates = (0..40).flat_map(|it| batch(it, 1..9, 1, is_reset).updates).collect();
+                wal.write(&Batch { updates, ..Batch::default() }).unwrap();
+            });
+            drop(wal);
+            let wal = Wal::open(dir.path(), member_id(1), &options).unwrap();
+            for group in 0..40 {
+                let found = wal.entries(PartitionId(group), 1, 8, usize::MAX).unwrap();
+                assert!(found == batch(group, 1..9, 1, false).updates[0].entries);
+            }
+        }
     }
 
     #[test]
