@@ -47,12 +47,17 @@ impl Premise {
 
     /// Fails if the statement's names no longer mean at `stamp` what they meant to it.
     pub fn check_table(&self, catalog: &Catalog, table: TableId, stamp: Stamp) -> Result<()> {
-        let entry = catalog.tables.get(&table).filter(|_| catalog.changed > self.seen);
-        // The cluster's own writes go by ids.
-        let Some(entry) = entry.filter(|_| self.author.is_some()) else { return Ok(()) };
-        if self.bucket.is_some_and(|(it, rivals)| entry.lineage.feeds.rivals_of(it) > rivals) {
+        let entry = catalog.tables.get(&table);
+        // They may have been counted before the snapshot was last renewed.
+        if entry
+            .zip(self.bucket)
+            .is_some_and(|(it, (bucket, rivals))| it.lineage.feeds.rivals_of(bucket) > rivals)
+        {
             return Err(ErrorKind::Conflict.error("another bucket has begun to feed these series"));
         }
+        let entry = entry.filter(|_| catalog.changed > self.seen);
+        // The cluster's own writes go by ids.
+        let Some(entry) = entry.filter(|_| self.author.is_some()) else { return Ok(()) };
         if let Some((old, new)) = entry.name_at(self.seen).zip(entry.name_at(stamp))
             && old != new
         {
@@ -109,5 +114,30 @@ impl Replica {
             None => stamp,
         };
         *run = Some(Run { term, author, after, last: stamp });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trefoil_catalog::example::catalog_with_windows;
+    use trefoil_catalog::{Change, Feed, Feeds};
+
+    use super::*;
+
+    #[test]
+    fn a_rival_bucket_stops_a_write_whose_snapshot_was_renewed_after_it_came() {
+        let (mut catalog, table) = (catalog_with_windows(1), TableId(1));
+        let buckets = ["north", "south"].map(|it| ShardKey::of([&it.into()]));
+        let holds = buckets.map(|bucket| {
+            let feeds =
+                Feeds { buckets: vec![Feed::new(bucket, [].into_iter())], ..Feeds::default() };
+            let seen = Stamp(catalog.changed.0 + 1);
+            catalog.apply(seen, &Change::Feed(table, feeds.into())).unwrap();
+            let (author, bucket) = (Some(Author(1)), Some((buckets[0], 0)));
+            Premise { author, seen, bucket, ..Premise::default() }
+                .check_table(&catalog, table, seen)
+                .is_ok()
+        });
+        assert_eq!(holds, [true, false]);
     }
 }
