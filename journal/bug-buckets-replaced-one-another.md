@@ -10,6 +10,6 @@
 
 A tag or a schema for the bucket would keep both points, but would change the tables that collectors and dashboards already use, and a key cannot grow. One flag for a table would refuse the corrections of buckets that share no series.
 
-**Cost.** The second point is refused, and so is a bucket's own correction in a shared series. Such writes wait until a replica has applied them. A new bucket or an early value of a tag takes a change of the catalog, and can cost another's request a 503.
+**Cost.** The second point is refused, and so is a bucket's own correction in a shared series. Such writes wait until a replica has applied them. A new bucket or an early value of a tag takes a change of the catalog, and can have another's request judged again.
 
 **Test.** tests/test_influx_buckets.py.

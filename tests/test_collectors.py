@@ -87,6 +87,8 @@ def test_a_column_takes_only_the_first_of_the_names_that_are_cut_to_its_own(node
     assert send(node, f"cut {STEM}a=1 60", f"cut {STEM}b=2 61")[0] == 422
     assert [send(node, f"cut {STEM}{it}")[0] for it in ("=3 60", "b=4 62", "a=5 63")] == [400, 400, 204]
     assert node.sql(f"SELECT {STEM} FROM cut ORDER BY time") == [(1,), (5,)]
+    node.sql(f"ALTER TABLE cut RENAME {STEM} TO short")
+    assert send(node, f"cut {STEM}=6 64")[0] == 204
 
 
 def test_only_an_admins_lines_change_tables_and_the_audit_log_has_that(node):

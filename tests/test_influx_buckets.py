@@ -8,6 +8,7 @@ import pytest
 from harness import wait_until
 from test_backup import backup, restore
 from test_collectors import send
+from test_known_issues_disks import StillBroken, known_issue
 
 BUCKET = "/api/v2/write?precision=s&bucket="
 _names = (f"fed_{n}" for n in itertools.count())
@@ -62,3 +63,23 @@ def test_a_table_knows_its_buckets_after_a_restart_and_from_a_backup(up, tmp_pat
         points = enumerate(["south", "north", ""], 2)
         assert [status(node, bucket, f"{table} v={v} 60") for v, bucket in points] == [400, 400, 204]
         assert node.sql(f"SELECT v FROM {table}") == [(4,)]
+
+
+def test_buckets_with_many_series_of_their_own_need_send_nothing_again(shared_cluster):
+    tables = list(itertools.islice(_names, 10))
+    assert status(shared_cluster.node(1), "", *(f"{it},host=first v=1 60" for it in tables)) == 204
+
+    def collect(host):
+        return status(shared_cluster.node(host % 3 + 1), f"b{host % 2}", *(f"{it},host={host} v=1 60" for it in tables))
+
+    with ThreadPoolExecutor(20) as pool:
+        assert set(pool.map(collect, range(60))) == {204}
+
+
+@known_issue("rows keep no bucket, and a query passes on nothing else")
+def test_a_copy_of_a_table_knows_its_buckets(shared_cluster):
+    node = shared_cluster.node(1)
+    assert status(node, "north", "original v=1 60") == 204
+    node.sql("CREATE TABLE duplicate (time timestamptz PRIMARY KEY, v float8); INSERT INTO duplicate TABLE original")
+    if status(node, "south", "duplicate v=2 60") == 204:
+        raise StillBroken("the other bucket's point is replaced")

@@ -119,14 +119,23 @@ impl Replica {
 
 #[cfg(test)]
 mod tests {
-    use trefoil_catalog::example::catalog_with_windows;
     use trefoil_catalog::{Change, Feed, Feeds};
+    use trefoil_model::{Column, ColumnType, Table, TableDefinition};
 
     use super::*;
 
     #[test]
     fn a_rival_bucket_stops_a_write_whose_snapshot_was_renewed_after_it_came() {
-        let (mut catalog, table) = (catalog_with_windows(1), TableId(1));
+        let (mut catalog, table) = (Catalog::default(), TableId(1));
+        let definition = Table::new(TableDefinition {
+            name: "t".into(),
+            columns: vec![Column { name: "time".into(), ty: ColumnType::Timestamp }],
+            primary_key: vec!["time".into()],
+            ..TableDefinition::default()
+        });
+        catalog
+            .apply(Stamp(1), &Change::CreateTable { table: definition.unwrap().into(), request: 1 })
+            .unwrap();
         let buckets = ["north", "south"].map(|it| ShardKey::of([&it.into()]));
         let holds = buckets.map(|bucket| {
             let feeds =

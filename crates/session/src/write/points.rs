@@ -126,19 +126,10 @@ impl Session {
             let cut = Vec::from_iter(
                 target.origins.iter().filter(|it| it.has_cut_name).map(|it| it.line as usize),
             );
-            let (mut rows, lines) = off_the_reactor(text.len() / 8, || target.take(&mut refusals))?;
+            let (rows, lines) = off_the_reactor(text.len() / 8, || target.take(&mut refusals))?;
             // The rows of an ordinary table are there to be changed.
             let bucket = bucket.filter(|_| !target.is_ordinary());
             let mut load = target.load;
-            let mut shared = load.feed(&rows, bucket, target.names).await?;
-            if !shared.is_empty() {
-                rows.rounded.numbers.resize(lines.len(), 0);
-                rows.rounded.skips_collisions = true;
-            }
-            for it in &mut shared {
-                rows.rounded.numbers[*it] = lines[*it];
-                *it = lines[*it] as usize;
-            }
             // A null leaves its column as it is, so that column may be dropped meanwhile.
             let unused = load
                 .table
@@ -151,7 +142,8 @@ impl Session {
             (load.saved, load.numbering) = (refusals.saved, Numbering::Rows);
             // Or else the load could wait for an overdraft that this request holds.
             std::mem::swap(&mut load.memory, &mut memory);
-            load.save_keeping_memory(rows).await.map_err(worth_resending)?;
+            let saving = load.save_points(rows, &lines, bucket, &target.names);
+            let shared = saving.await.map_err(worth_resending)?;
             let Collisions { count, first } = load.collisions.take().unwrap_or_default();
             refusals.refused += count - first.len();
             for line in first.into_iter().map(|line| line as usize) {
@@ -382,10 +374,15 @@ impl Target {
 
     /// Fails if other lines have had another name that is cut to the same.
     fn long_names(&self, point: &Point) -> Result<Vec<(ShardKey, ShardKey)>> {
-        let names =
-            point.pairs.iter().map(|it| ("column", &it.0)).chain([("table", &point.measurement)]);
-        let checked = names.filter(|it| is_long(it.1)).map(|(kind, name)| {
-            let (cut, whole) = long_name(kind, name);
+        let table = &self.load.table;
+        let columns = point
+            .pairs
+            .iter()
+            .filter(|it| is_long(&it.0))
+            .filter_map(|it| Some((Some(table.column(&it.0)?), &it.0)));
+        let own = is_long(&point.measurement).then_some((None, &point.measurement));
+        let checked = columns.chain(own).map(|(column, name)| {
+            let (cut, whole) = long_name(column, name);
             let noted = &self.load.snapshot.catalog.tables[&self.load.id].lineage.feeds.names;
             match noted.get(&cut).or(self.names.get(&cut)).is_none_or(|it| *it == whole) {
                 true => Ok((cut, whole)),

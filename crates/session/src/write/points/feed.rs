@@ -18,14 +18,51 @@ pub(super) fn is_long(name: &str) -> bool {
     name.len() + char::MAX.len_utf8() > NAME_BYTES
 }
 
-/// The entry in [`Feeds::names`] for a long name of some kind.
-pub(super) fn long_name(kind: &str, name: &str) -> (ShardKey, ShardKey) {
-    (hash(&[kind, cut_name(name)]), hash(&[name]))
+/// The entry in [`Feeds::names`] for the long name of a column, or else of its table.
+pub(super) fn long_name(column: Option<usize>, name: &str) -> (ShardKey, ShardKey) {
+    (hash(&[&column.map_or(String::new(), |at| at.to_string()), cut_name(name)]), hash(&[name]))
 }
 
 impl Load {
+    /// Saves the rows of these lines. Returns the lines that could change no value, because of another bucket.
+    pub(super) async fn save_points(
+        &mut self,
+        mut rows: Rows,
+        lines: &[u32],
+        bucket: Option<ShardKey>,
+        names: &BTreeMap<ShardKey, ShardKey>,
+    ) -> Result<Vec<usize>> {
+        let mut in_doubt = None;
+        let outcome = async {
+            loop {
+                let shared = self.feed(&rows, bucket, names.clone()).await?;
+                for &row in &shared {
+                    rows.rounded.numbers.resize(lines.len(), 0);
+                    (rows.rounded.numbers[row], rows.rounded.skips_collisions) = (lines[row], true);
+                }
+                let again = self.held.bucket.map(|it| (it, rows.clone()));
+                let Err(error) = self.save_keeping_memory(rows).await else {
+                    return Ok(shared.into_iter().map(|row| lines[row] as usize).collect());
+                };
+                // They are judged again if another bucket has come meanwhile.
+                let Some(((bucket, rivals), same)) = again else { return Err(error) };
+                if !matches!(error.kind, ErrorKind::Conflict | ErrorKind::OutcomeUnknown)
+                    || self.refresh().await.is_err()
+                    || self.snapshot.catalog.tables[&self.id].lineage.feeds.rivals_of(bucket)
+                        <= rivals
+                {
+                    return Err(error);
+                } else if error.kind == ErrorKind::OutcomeUnknown {
+                    in_doubt = Some(error);
+                }
+                rows = same;
+            }
+        };
+        outcome.await.map_err(|error| in_doubt.unwrap_or(error))
+    }
+
     /// Notes the bucket and the long names of some points. Returns those whose keys another bucket may have.
-    pub(super) async fn feed(
+    async fn feed(
         &mut self,
         rows: &Rows,
         bucket: Option<ShardKey>,
