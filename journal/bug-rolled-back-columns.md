@@ -1,10 +1,9 @@
 # Columns that were rolled back count towards a table's limit
 
-Found by an independent test of tables. It is open.
+Found by an independent test of tables.
 
 **Cause.** A transaction reserves a stored column at once, so that it can write to it.
 
-**Considered, and not built.** Using such a column again would show values that the failed transaction saved, or take it from one that is still open: the catalog cannot tell either from an unused one.
-Reserving it only at the first write would move its position under the edits that already name it.
+**Fix.** The catalog cannot tell an unused column from one that has values, or whose transaction is still open. The connection can. So it gives its columns back when it gives up their definitions, unless it has begun to commit or has sent rows to that table. A later column takes a spare one of its stored type, if that comes after all that are shown. A node that dies gives nothing back, and such a column counts as a dropped one does.
 
-**Test.** `test_columns_that_were_rolled_back_leave_their_room` is expected to fail.
+**Tests.** tests/test_rolled_back_columns.py.

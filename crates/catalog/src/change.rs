@@ -130,6 +130,10 @@ pub enum Change {
     NoteMissed(TableId, crate::Missed, trefoil_model::TimeSet),
     /// Notes what is about to feed a table. Since format 17.
     Feed(TableId, Arc<crate::Feeds>),
+    /// Notes that some hidden columns have no values, and that nobody will show them. Since format 17.
+    SpareColumns(TableId, Vec<usize>),
+    /// Reserves such columns again, or fails if one is no longer spare.
+    TakeColumns(TableId, Vec<usize>),
 }
 
 /// A node that asks to be in the cluster.
@@ -230,6 +234,16 @@ impl Catalog {
             Change::GiveUpFillings(partitions) => self.give_up_fillings(stamp, partitions),
             Change::NoteMissed(table, missed, times) => self.note_missed(*table, *missed, times),
             Change::Feed(table, feeds) => self.note_feeds(stamp, *table, feeds),
+            Change::SpareColumns(table, columns) => {
+                Arc::make_mut(self.table_mut(*table)?).lineage.spare_columns.extend(columns);
+            }
+            Change::TakeColumns(table, columns) => {
+                let spare = &mut Arc::make_mut(self.table_mut(*table)?).lineage.spare_columns;
+                if !columns.iter().all(|it| spare.contains(it)) {
+                    return Err(ErrorKind::Conflict.error("another statement has added a column"));
+                }
+                spare.retain(|it| !columns.contains(it));
+            }
             Change::Recover => self.note_recovery(stamp),
             Change::Restore(request, step) => {
                 self.if_it_fits(|catalog| catalog.restore(stamp, *request, step))?;

@@ -179,6 +179,10 @@ impl Catalog {
         self.recovered = stamp;
         self.forget_former_disks();
         self.abandon_restores();
+        // A change that is lost may have taken them.
+        for entry in self.tables.values_mut().filter(|it| !it.lineage.spare_columns.is_empty()) {
+            Arc::make_mut(entry).lineage.spare_columns.clear();
+        }
         self.reconcile_aggregates(stamp);
     }
 

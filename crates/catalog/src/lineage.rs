@@ -33,6 +33,8 @@ pub struct Lineage {
     pub upgraded: Option<Stamp>,
     /// What has sent it line protocol.
     pub feeds: Arc<Feeds>,
+    /// Its stored columns whose adding was rolled back.
+    pub spare_columns: BTreeSet<usize>,
     /// What its expired windows have missed, by their starts and when they expired. Since format 17.
     pub(crate) missed: BTreeSet<(i64, Stamp, Missed)>,
 }
@@ -55,6 +57,7 @@ enum Stored {
     Upgraded(Stamp, Box<Stored>),
     Missed(BTreeSet<(i64, Stamp, Missed)>, Box<Stored>),
     Fed(Arc<Feeds>, Box<Stored>),
+    Spare(BTreeSet<usize>, Box<Stored>),
 }
 
 impl From<Stored> for Lineage {
@@ -67,6 +70,7 @@ impl From<Stored> for Lineage {
             }
             Stored::Upgraded(at, rest) => Self { upgraded: Some(at), ..Self::from(*rest) },
             Stored::Missed(missed, rest) => Self { missed, ..Self::from(*rest) },
+            Stored::Spare(spare_columns, rest) => Self { spare_columns, ..Self::from(*rest) },
             Stored::Fed(feeds, rest) => Self { feeds, ..Self::from(*rest) },
             Stored::Filled(fillings, rest) => Self { fillings, ..Self::from(*rest) },
         }
@@ -75,7 +79,17 @@ impl From<Stored> for Lineage {
 
 impl From<Lineage> for Stored {
     fn from(
-        Lineage { copy_of, origins, ties, restored, fillings, feeds, upgraded, missed }: Lineage,
+        Lineage {
+            copy_of,
+            origins,
+            ties,
+            restored,
+            fillings,
+            feeds,
+            spare_columns,
+            upgraded,
+            missed,
+        }: Lineage,
     ) -> Self {
         let rest = match origins.is_empty() && ties.is_empty() && restored.is_none() {
             true => copy_of.map_or(Self::First, Self::CopyOf),
@@ -84,6 +98,8 @@ impl From<Lineage> for Stored {
         let rest = upgraded.into_iter().fold(rest, |rest, at| Self::Upgraded(at, rest.into()));
         let rest = if missed.is_empty() { rest } else { Self::Missed(missed, rest.into()) };
         let rest = if *feeds == Feeds::default() { rest } else { Self::Fed(feeds, rest.into()) };
+        let rest =
+            if spare_columns.is_empty() { rest } else { Self::Spare(spare_columns, rest.into()) };
         if fillings == Fillings::default() { rest } else { Self::Filled(fillings, rest.into()) }
     }
 }

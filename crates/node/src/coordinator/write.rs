@@ -75,6 +75,7 @@ impl Writer {
         abandoned: CancellationToken,
     ) -> Result<Saved> {
         let _room = rows.room.take();
+        rows.sender.iter().for_each(|it| it.note_write(table));
         let (author, columns) =
             (rows.sender.as_ref().map(|it| it.author), std::mem::take(&mut rows.columns));
         let premise =

@@ -1,5 +1,7 @@
 //! `ALTER TABLE`, `ALTER VIEW` and `COMMENT`.
 
+mod reserved;
+
 use trefoil_catalog::{Change, Expected, Redefinition, TableEntry, table_was_dropped};
 use trefoil_cluster::Snapshot;
 use trefoil_model::{
@@ -7,6 +9,7 @@ use trefoil_model::{
 };
 use trefoil_sql::statement::{Alteration, Noun};
 
+pub(super) use self::reserved::Reserved;
 use super::Uncommitted;
 use super::drop::drops;
 use super::names::check_schema;
@@ -42,11 +45,39 @@ impl Session {
         id: TableId,
         alterations: &[Alteration],
     ) -> Result<Uncommitted> {
+        drop(self.deferred.giving_back.write().await);
+        loop {
+            if let Some(changes) = self.try_to_alter(id, alterations).await? {
+                return Ok(changes);
+            }
+        }
+    }
+
+    /// Gives nothing if another statement has taken a spare column first.
+    async fn try_to_alter(
+        &self,
+        id: TableId,
+        alterations: &[Alteration],
+    ) -> Result<Option<Uncommitted>> {
+        let (mut added, mut taken) = (Vec::new(), Vec::new());
         let (snapshot, mut changes) = (self.fresh_snapshot().await?, Vec::new());
         let mut table =
             Table::clone(&snapshot.catalog.tables.get(&id).ok_or_else(table_was_dropped)?.table);
         for alteration in alterations {
-            let edits = self.edits(&snapshot, &table, alteration).await?;
+            let mut edits = self.edits(&snapshot, &table, alteration).await?;
+            if let [Edit::Reserve(stored), Edit::Show(_, column)] = &edits[..] {
+                // A new column comes after all that are shown.
+                let after = table.declared().last().map_or(0, |it| it.0);
+                let spare = snapshot.catalog.tables[&id].lineage.spare_columns.range(after + 1..);
+                let spare = spare
+                    .copied()
+                    .find(|&at| table.columns.get(at).is_some_and(|it| it.ty == stored.ty));
+                added.push(spare.map_or(stored, |at| &table.columns[at]).name.clone());
+                if let Some(at) = spare {
+                    taken.push(at);
+                    edits = vec![Edit::Show(table.columns[at].name.clone(), column.clone())];
+                }
+            }
             if let (Alteration::Column { cascade: true, .. }, [Edit::Column(at, _)]) =
                 (alteration, &edits[..])
             {
@@ -70,6 +101,13 @@ impl Session {
         if table.view().is_none() {
             self.check_defaults(&table).await?;
         }
+        let cluster = self.engine.cluster();
+        if !taken.is_empty() {
+            match cluster.change(Change::TakeColumns(id, taken)).await {
+                Err(error) if error.kind == ErrorKind::Conflict => return Ok(None),
+                other => other.map_err(never_seen)?,
+            }
+        }
         // Rows can be written to a new column before the others see it, so the replicas must know of it now.
         let is_reserve =
             |it: &mut Redefinition| matches!(it, Redefinition::Edit(_, Edit::Reserve(_)));
@@ -85,7 +123,12 @@ impl Session {
                 self.engine.cluster().spread_catalog().await;
             }
         }
-        Ok(changes.into())
+        let (mut changes, catalog) = (Uncommitted::from(changes), cluster.catalog());
+        if self.defers() && catalog.has_format_17() && !added.is_empty() {
+            let columns = added.iter().filter_map(|it| catalog.tables.get(&id)?.table.column(it));
+            changes.reserve(Reserved::new(self, id, columns.collect()));
+        }
+        Ok(Some(changes))
     }
 
     async fn edits(

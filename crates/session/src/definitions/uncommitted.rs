@@ -10,6 +10,8 @@ use trefoil_cluster::Cluster;
 use trefoil_model::{Error, ErrorKind, Result, TEMPORARY, Table, TableId, full_name};
 use trefoil_scalar::quote_name;
 
+use super::alter::Reserved;
+
 /// Each statement of the connection goes through them all.
 const MAX_CHANGES: usize = 2000;
 /// The audit log has had each statement already.
@@ -35,13 +37,14 @@ impl Drop for Unseen {
     }
 }
 
-/// Oldest first. When they are given up, in whichever way, so are the tables that they would have shown.
+/// Oldest first. When they are given up, in whichever way, so are the tables that they would have shown,
+/// and the columns, each of which is kept with the place of its statement's first change.
 #[derive(Default)]
-pub(crate) struct Uncommitted(Vec<(Redefinition, Option<Unseen>)>);
+pub(crate) struct Uncommitted(Vec<(Redefinition, Option<Unseen>)>, Vec<(usize, Reserved)>);
 
 impl From<Vec<Redefinition>> for Uncommitted {
     fn from(changes: Vec<Redefinition>) -> Self {
-        Self(changes.into_iter().map(|change| (change, None)).collect())
+        Self(changes.into_iter().map(|change| (change, None)).collect(), Vec::new())
     }
 }
 
@@ -62,7 +65,7 @@ impl Uncommitted {
         cluster.change(begin).await.map_err(never_seen)?;
         let id = cluster.catalog().tables_of_restore(request).next().ok_or_else(was_lost)?.id;
         let (schema, name) = (table.schema().into(), table.own_name().into());
-        Ok(Self(vec![(Redefinition::Show { table: id, schema, name }, Some(unseen))]))
+        Ok(Self(vec![(Redefinition::Show { table: id, schema, name }, Some(unseen))], Vec::new()))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -82,13 +85,24 @@ impl Uncommitted {
         self.shown().next().expect("they create a table").0
     }
 
+    pub(super) fn reserve(&mut self, columns: Reserved) {
+        self.1.push((0, columns));
+    }
+
+    /// A commit may show them although it fails.
+    fn keep_columns(&mut self) {
+        self.1.drain(..).for_each(|it| it.1.keep());
+    }
+
     pub fn append(&mut self, later: Self) {
+        self.1.extend(later.1.into_iter().map(|(at, it)| (self.0.len() + at, it)));
         self.0.extend(later.0);
     }
 
     /// Gives up all but the first so many.
     pub fn truncate(&mut self, kept: usize) {
         self.0.truncate(kept);
+        self.1.retain(|it| it.0 < kept);
     }
 
     /// Takes note that they have been made.
@@ -129,23 +143,25 @@ impl Uncommitted {
     }
 
     /// Those that are for the catalog, and those about temporary tables, given the ones that there are.
-    pub fn split_by(self, temporary: &Self) -> (Self, Self) {
+    pub fn split_by(mut self, temporary: &Self) -> (Self, Self) {
+        self.keep_columns();
         let all = self.shown().chain(temporary.shown());
         let ids = BTreeSet::from_iter(all.filter(|it| it.1 == TEMPORARY).map(|it| it.0));
         let (lasting, temporary) =
             self.0.into_iter().partition(|it| it.0.table().is_none_or(|id| !ids.contains(&id)));
-        (Self(lasting), Self(temporary))
+        (Self(lasting, Vec::new()), Self(temporary, Vec::new()))
     }
 
     /// The same in two steps, which show each of their tables once.
     pub fn in_steps(mut self, steps: [Vec<Redefinition>; 2]) -> [Self; 2] {
+        self.keep_columns();
         let mut with_table = |change: Redefinition| {
             let shows = matches!(change, Redefinition::Show { .. });
             let mut same = self.0.iter_mut().filter(|it| shows && it.0.table() == change.table());
             let unseen = same.find_map(|it| it.1.take());
             (change, unseen)
         };
-        steps.map(|step| Self(step.into_iter().map(&mut with_table).collect()))
+        steps.map(|step| Self(step.into_iter().map(&mut with_table).collect(), Vec::new()))
     }
 
     /// Adds changes to temporary tables. One that is dropped goes without a trace.

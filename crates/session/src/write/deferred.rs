@@ -47,6 +47,8 @@ pub(crate) struct Deferred {
     tables: Mutex<BTreeMap<TableId, Waiting>>,
     /// For each table, those that the transaction has written from it.
     copies: Mutex<BTreeMap<TableId, BTreeSet<TableId>>>,
+    /// Held while the columns of a transaction that was rolled back are on their way back to the catalog.
+    pub giving_back: Arc<tokio::sync::RwLock<()>>,
 }
 
 impl Deferred {
@@ -57,6 +59,7 @@ impl Deferred {
         memory: Budget,
     ) -> Self {
         Self {
+            giving_back: Arc::default(),
             cluster,
             sender,
             progress,

@@ -44,6 +44,7 @@ impl Deferred {
         for table in self.tables() {
             turnstile.until_open(table, self.sender.author).await;
         }
+        self.tables().into_iter().for_each(|it| self.sender.note_write(it));
         passes.extend(self.tables().into_iter().map(|it| turnstile.enter(it)));
         let (stages, cluster) = (self.stages(is_redefined)?, self.cluster.clone());
         let outcome = if stages.iter().any(|it| it.series.is_some()) {
