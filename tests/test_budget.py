@@ -26,8 +26,20 @@ def largest_write(second):
     return pa.table({"time": times, "k": rows, "note": notes})
 
 
+@pytest.mark.peak_memory
+def test_the_largest_writes_fit_three_of_the_smallest_nodes(up):
+    """The node that receives a write holds its call, its entry and the log's batch, and the last entry if it lags."""
+    cluster = up(memory=MEMORY)
+    cluster.sql(f"{NOTES} WITH (shards = 1)")
+    for second in range(9):
+        with pytest.raises(adbc_driver_manager.Error, match="a sixth of --memory"):
+            flight.ingest(cluster.nodes[second % 3], "t", largest_write(second))
+    assert cluster.value("SELECT count(*) FROM t") == 0
+    check_peaks(cluster, 416 * MIB)
+
+
 def test_a_node_keeps_nothing_of_an_entry_that_it_has_read_back_from_its_log(up):
-    node = up(1, memory=MEMORY).node(1)
+    node = up(1, memory="768MiB").node(1)
     node.sql(f"{NOTES} WITH (shards = 1)")
     # A busy host may leave its outcome unknown.
     with contextlib.suppress(adbc_driver_manager.Error):
