@@ -6,7 +6,7 @@
 
 **Cause.** The commit checks only the tables that a query has read. A plain `UPDATE` or `DELETE` takes no snapshot for its transaction.
 
-**Fix.** Counting them as reads of their whole table would fail most concurrent updates of different rows. The rows that they found are checked already, so the commit only counts the rows that meet each condition, then and now. It does that only if another such transaction has committed, and the table was written.
+**Fix.** Counting them as reads of their whole table would fail most concurrent updates of different rows. The rows that they found are checked already, so the commit only counts the rows that meet each condition, then and now. A count of just the stored rows was fooled by one that the transaction's own write hid, so both counts see what waited. It does that only if another such transaction has committed, and the table was written.
 
 The tables that a query reads now come from the binder. Its words had also matched an alias, or a table of another schema, which gave a needless `40001` here and to a transaction that replaces a table.
 

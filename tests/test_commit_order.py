@@ -167,3 +167,13 @@ def test_rows_that_wait_are_saved_after_a_longer_retention(one, other, first, la
     one.execute(f"BEGIN; ALTER TABLE t SET (retention = '50 days'); {first}")
     one.execute(f"INSERT INTO t VALUES (1, 1, now() - interval '30 days'); {last}; COMMIT")
     assert rows(other) == ([] if first else [(0, 0)]) + [(1, 1)]
+
+
+@pytest.mark.parametrize("last", ["", "REFRESH MATERIALIZED VIEW m"])
+def test_a_refresh_that_has_lost_is_not_run_again_in_another_schema(one, other, last):
+    one.execute(f"CREATE TABLE t {KINDS['keyed']}; CREATE SCHEMA IF NOT EXISTS second")
+    one.execute("CREATE MATERIALIZED VIEW m AS TABLE t; CREATE MATERIALIZED VIEW second.m AS TABLE t")
+    one.execute(f"BEGIN; REFRESH MATERIALIZED VIEW m; SET search_path = second; {last}")
+    other.sql("REFRESH MATERIALIZED VIEW m")
+    with pytest.raises(errors.SerializationFailure):
+        one.execute("COMMIT")

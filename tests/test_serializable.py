@@ -46,3 +46,11 @@ def test_a_transaction_commits_beside_one_that_wrote_what_it_has_not_read(both, 
     both[1].execute(f"{BEGIN}; INSERT INTO t VALUES (7, 7); UPDATE t SET v = 5 WHERE k = 2; COMMIT")
     both[0].execute("COMMIT")
     assert both[1].execute("SELECT count(*) FROM t JOIN u USING (k) WHERE k = 7").fetchone() == (1,)
+
+
+def test_a_row_that_its_own_write_hides_makes_up_for_none_that_it_has_missed(both):
+    both[0].execute(f"{BEGIN}; INSERT INTO t VALUES (1, 9), (5, 9) ON CONFLICT (k) DO UPDATE SET v = excluded.v")
+    both[0].execute("UPDATE t SET v = 0 WHERE v = 1")
+    both[1].execute(f"{BEGIN}; DELETE FROM t WHERE k = 1; INSERT INTO t VALUES (3, 1); UPDATE t SET v = 0 WHERE v = 9; COMMIT")
+    with pytest.raises(errors.SerializationFailure):
+        both[0].execute("COMMIT")

@@ -33,10 +33,10 @@ pub(crate) struct Reads {
 
 struct Condition {
     read: (TableId, Stamp),
-    /// Counts the stored rows that meet it.
+    /// Counts the rows that meet it.
     count: Query,
     parameters: Vec<ScalarValue>,
-    /// Pinned to a snapshot from just before its statement.
+    /// Pinned to a snapshot from just before its statement, and with the changes that waited then.
     settings: Settings,
 }
 
@@ -75,7 +75,6 @@ impl Session {
         let settings = Settings {
             snapshot: Some(snapshot.id()),
             transaction_time: Some(settings.now(&snapshot)),
-            unsaved: Vec::new(),
             ..settings.clone()
         };
         let count = change.keys_and(&[], &["count(*)".into()]);

@@ -1,46 +1,52 @@
-//! Lets a transaction that ends in refreshes commit although another refresh of one of its views has ended first.
+//! Lets a transaction that ends in a refresh commit although another refresh of its view has ended first.
 //!
-//! In PostgreSQL one would have waited for the other. Here the other's rows may be the newer, so these are run again.
+//! In PostgreSQL one would have waited for the other. Here the other's rows may be the newer, so this one is run again.
 
+use std::sync::Arc;
+
+use trefoil_catalog::Redefinition;
 use trefoil_model::{ErrorKind, Result};
-use trefoil_sql::statement::{Command, Definition, Materialization, Statement};
+use trefoil_sql::statement::{Command, Definition, Materialization, Statement, TableName};
 
 use crate::definitions::Uncommitted;
 use crate::{Replacements, Session};
 
-const MOST_REFRESHES: usize = 100;
-
-/// A transaction's refreshes, for as long as they would give the same rows just after its commit.
+/// A transaction's only definition, if that is a refresh which would mean the same just after its commit.
 #[derive(Default)]
-pub(crate) struct Refreshes {
-    statements: Vec<Statement>,
-    /// Whether it has defined anything else, or has written or rolled back since the first.
-    are_tied: bool,
+pub(crate) enum Refreshes {
+    #[default]
+    None,
+    /// With the settings that it ran under.
+    One(Statement, Arc<[(String, String)]>),
+    /// It has defined something else, or has written or rolled back since.
+    Tied,
+}
+
+/// The statement as a refresh, and the name of its view.
+fn as_refresh(statement: &Statement) -> Option<(&Definition, &TableName)> {
+    let Command::Define(definition) = &*statement.0 else { return None };
+    match &**definition {
+        Definition::Materialize { name, action: Materialization::Refresh(_) } => {
+            Some((definition, name))
+        }
+        _ => None,
+    }
 }
 
 impl Session {
     /// Takes note of a statement that is about to run.
     pub(crate) fn note_refresh(&mut self, statement: &Statement) {
-        let has_any = self.open().is_some_and(|it| !it.refreshes.statements.is_empty());
-        let ties = match &*statement.0 {
-            _ if !self.defers() => false,
-            Command::Define(it)
-                if matches!(
-                    **it,
-                    Definition::Materialize { action: Materialization::Refresh(_), .. }
-                ) =>
-            {
-                let own = &mut self.current().refreshes.statements;
-                own.extend((own.len() < MOST_REFRESHES).then(|| statement.clone()));
-                own.len() == MOST_REFRESHES
+        let is_first = self.open().is_none_or(|it| matches!(it.refreshes, Refreshes::None));
+        self.current().refreshes = match &*statement.0 {
+            _ if !self.defers() => return,
+            _ if is_first && as_refresh(statement).is_some() => {
+                Refreshes::One(statement.clone(), self.variables.settings.variables.clone())
             }
-            Command::Define(_) | Command::CreateTable { .. } => true,
-            Command::RollbackTo(_) => has_any,
-            other => has_any && !other.changed_tables().is_empty(),
+            Command::Define(_) | Command::CreateTable { .. } => Refreshes::Tied,
+            Command::RollbackTo(_) if !is_first => Refreshes::Tied,
+            other if !is_first && !other.changed_tables().is_empty() => Refreshes::Tied,
+            _ => return,
         };
-        if ties {
-            self.current().refreshes.are_tied = true;
-        }
     }
 
     /// Commits the transaction's definitions and rows.
@@ -49,22 +55,34 @@ impl Session {
         definitions: Uncommitted,
         replacements: Replacements,
     ) -> Result<()> {
-        let Refreshes { statements, are_tied } = std::mem::take(&mut self.current().refreshes);
-        if statements.is_empty() || are_tied || self.is_isolated() {
+        let refreshes = std::mem::take(&mut self.current().refreshes);
+        let refresh = match &refreshes {
+            Refreshes::One(it, settings) if *settings == self.variables.settings.variables => {
+                as_refresh(it)
+            }
+            _ => None,
+        };
+        let Some((refresh, name)) = refresh.filter(|_| !self.is_isolated()) else {
             return self.commit_waiting(definitions, replacements).await;
-        }
+        };
+        let catalog = self.engine.cluster().catalog();
+        let view = definitions.list().iter().find_map(|change| match change {
+            Redefinition::Supersede(old, ..) => Some(catalog.tables.get(old)?.first_id()),
+            _ => None,
+        });
         self.commit_waiting(Uncommitted::default(), replacements).await?;
-        match self.commit_definitions(definitions, Some(&Replacements::default())).await {
-            Err(error) if error.kind == ErrorKind::Conflict => {}
+        let lost = match self.commit_definitions(definitions, Some(&Replacements::default())).await
+        {
+            Err(error) if error.kind == ErrorKind::Conflict => error,
             outcome => return outcome,
+        };
+        let now = self.find_as(&self.fresh_snapshot().await?, name, None);
+        if !now.is_ok_and(|it| Some(it.first_id()) == view) {
+            return Err(lost);
         }
         self.variables.settings.unsaved.clear();
         let is_in_message = std::mem::take(&mut self.is_in_message);
-        for statement in statements {
-            if let Command::Define(refresh) = &*statement.0 {
-                self.run_definition(refresh, Vec::new()).await?;
-            }
-        }
+        self.run_definition(refresh, Vec::new()).await?;
         self.is_in_message = is_in_message;
         Ok(())
     }
