@@ -359,6 +359,15 @@ def test_repeatable_read_shows_no_later_change_of_a_row_that_it_wrote(one, other
         one.execute("TABLE u")
 
 
+@pytest.mark.parametrize("changed", [1, 8])
+def test_nor_of_one_that_it_added_by_do_nothing(one, other, changed):
+    one.execute("CREATE TABLE u (k int PRIMARY KEY, v int); INSERT INTO u VALUES (1, 0)")
+    one.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO u VALUES (8, 8) ON CONFLICT DO NOTHING")
+    other.sql(f"UPDATE u SET v = 9 WHERE k = {changed}")
+    with pytest.raises(errors.FeatureNotSupported) if changed == 8 else contextlib.nullcontext():
+        assert one.execute("SELECT v FROM u WHERE k = 8").fetchall() == [(8,)]
+
+
 def test_repeatable_read_reads_its_own_rows_beside_others_changes_of_other_rows(one, other):
     write_before_reading(one)
     other.sql("UPDATE u SET v = 2 WHERE k = 2; INSERT INTO u VALUES (3, 3)")

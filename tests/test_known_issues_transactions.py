@@ -80,3 +80,13 @@ def test_values_after_with_round_no_bigint_beside_a_float(one):
 def test_the_definition_of_a_view_follows_a_rename(one):
     one.execute("CREATE VIEW w AS SELECT v FROM t; ALTER TABLE t RENAME v TO renamed")
     assert "renamed" in one.execute("SELECT definition FROM pg_views WHERE viewname = 'w'").fetchone()[0]
+
+
+@known("a table's name is enough to keep its schema")
+def test_a_commit_brings_back_no_dropped_schema(one, shared_cluster):
+    one.execute("CREATE SCHEMA passing")
+    one.execute("BEGIN; CREATE TABLE passing.u (k int)")
+    shared_cluster.sql("DROP SCHEMA passing")
+    with contextlib.suppress(errors.SerializationFailure):
+        one.execute("COMMIT")
+    assert not shared_cluster.sql("SELECT 1 FROM pg_namespace WHERE nspname = 'passing'")

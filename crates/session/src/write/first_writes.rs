@@ -26,7 +26,8 @@ struct Written {
     since: Stamp,
     rows: usize,
     bytes: usize,
-    parts: Vec<(EncodedRows, OwnedSemaphorePermit)>,
+    /// Each with whether all its rows were saved.
+    parts: Vec<(EncodedRows, bool, OwnedSemaphorePermit)>,
 }
 
 impl FirstWrites {
@@ -34,17 +35,17 @@ impl FirstWrites {
         Self(Mutex::default(), memory)
     }
 
-    /// Returns what takes note of some rows, once they are saved.
+    /// Returns what takes note of some rows, once it is known whether all are saved.
     pub(super) fn noting(
         &self,
         (table, since): (TableId, Stamp),
         rows: &Gathered,
-    ) -> impl FnOnce() + use<'_> {
+    ) -> impl FnOnce(bool) + use<'_> {
         let count = rows.rows();
         let last = rows.last.iter().filter(|_| count <= MOST_ROWS);
         let last = last.map(|it| off_the_reactor(it.len(), || it.encode().ok()));
         let parts: Option<Vec<_>> = rows.earlier.iter().cloned().map(Some).chain(last).collect();
-        move || {
+        move |is_whole| {
             let mut all = self.0.lock();
             let kept = all.entry(table).or_insert(Some(Written { since, ..Written::default() }));
             *kept = kept.take().and_then(|mut it| {
@@ -52,7 +53,7 @@ impl FirstWrites {
                 for part in parts? {
                     it.bytes += part.size();
                     let room = self.1.try_keep(part.size())?;
-                    it.parts.push((part, room));
+                    it.parts.push((part, is_whole, room));
                 }
                 (it.rows <= MOST_ROWS && it.bytes <= MOST_BYTES).then_some(it)
             });
@@ -71,8 +72,11 @@ impl FirstWrites {
             }
             let rows = off_the_reactor(bytes, || {
                 let mut seen = HashSet::default();
-                joined(parts.iter().rev().map(|(part, _)| {
-                    let rows = part.decode()?;
+                joined(parts.iter().rev().map(|(part, is_whole, _)| {
+                    let mut rows = part.decode()?;
+                    if *is_whole && rows.on_conflict == OnConflict::Nothing {
+                        rows.on_conflict = OnConflict::Replace;
+                    }
                     // `DO NOTHING` leaves what an earlier write has set.
                     let mut last = vec![rows.on_conflict == OnConflict::Nothing; rows.len()];
                     for place @ (_, row) in Vec::from_iter(rows.keys.rows()).into_iter().rev() {

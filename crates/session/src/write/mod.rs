@@ -749,7 +749,7 @@ impl Load {
             let row = self.saved + number as usize - 1;
             return Err(self.numbering.locate(self.collision(), row));
         }
-        noting.into_iter().for_each(|note| note());
+        noting.into_iter().for_each(|note| note(rows == count));
         self.saved += count - collisions.count;
         self.skipped += count - collisions.count - rows;
         self.collisions.iter_mut().for_each(|all| all.merge(collisions.clone()));
