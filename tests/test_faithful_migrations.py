@@ -101,6 +101,8 @@ def test_rows_that_have_passed_the_retention_make_no_other_look_changed_by_a_cli
 def test_values_of_other_types_arrive_whole_and_as_postgres_prints_them(up, database):
     values = {"inet": "10.0.0.1", "inet[]": "{::1,10.0.0.1/8}", "point": "(0.30000000000000004,1)"}
     values |= {"daterange": "[2026-03-04,2026-03-05)", "numeric": "-Infinity", "numeric[]": "{Infinity,NaN}"}
+    values["gateway"] = "10.0.0.2"
+    database("CREATE DOMAIN host AS inet; CREATE DOMAIN gateway AS host")
     columns = ", ".join(f"'{it}'::{type} AS c{n}" for n, (type, it) in enumerate(values.items()))
     database("ALTER ROLE ALL SET extra_float_digits = 0; ALTER ROLE ALL SET DateStyle = 'SQL, DMY'")
     migrate_postgres(database(f"CREATE TABLE odd AS SELECT {columns}"), target := up(1))

@@ -197,7 +197,8 @@ impl Table {
 
     async fn columns(&self, source: &Client) -> Result<Vec<Column>> {
         let query = format!(
-            "SELECT attname::text AS name, base.typname::text AS short_type, attnotnull OR own.typnotnull AS not_null,
+            "SELECT attname::text AS name, attnotnull OR own.typnotnull AS not_null,
+                CASE own.typoutput WHEN 'inet_out'::regproc THEN 'inet' ELSE base.typname::text END AS short_type,
                 format_type(base.oid, greatest(atttypmod, own.typtypmod)) AS full_type,
                 CASE attidentity WHEN '' THEN coalesce(pg_get_expr(adbin, adrelid), pg_get_expr(own.typdefaultbin, 0))
                     ELSE 'the next identity' END AS \"default\",
