@@ -267,9 +267,12 @@ impl<'a> Transfer<'a> {
         };
         let install = move || {
             super::set_aside::keep_unless_proven(&disk, &replica, differs)?;
+            let position = replica.store.install(&staging)?;
             #[cfg(all(test, target_os = "linux"))]
-            crate::simulation::check_is_no_last_copy(replica.id);
-            replica.store.install(&staging)
+            if position.index < replica.group.status().borrow().committed {
+                crate::simulation::check_is_no_last_copy(replica.id);
+            }
+            Ok(position)
         };
         self.context.installs.run(install).await
     }
