@@ -95,6 +95,7 @@ EXPIRED = {row for row in ALL if row[0]}
         ([COPY, "DELETE FROM t WHERE tag = 'a'"], "bz"),
         ([f"BEGIN; {COPY}; DELETE FROM t WHERE tag = 'a'; COMMIT"], "bz"),
         (["CREATE VIEW v AS TABLE t", "CREATE TABLE archive AS TABLE v", "TRUNCATE t"], ""),
+        (["CREATE TEMP TABLE t AS TABLE t", "TRUNCATE t"], ""),
         (["DELETE FROM t WHERE days <= 10"], ""),
         (["BEGIN; DELETE FROM t WHERE days <= 10 AND tag = 'a'; COMMIT"], "b"),
         (["DELETE FROM t WHERE time <= (SELECT max(time) FROM t)"], ""),

@@ -436,6 +436,10 @@ impl Session {
         if self.is_isolated() {
             Box::pin(self.isolate(statement)).await?;
         }
+        let copied = match modification::expired::stores_its_query(statement) {
+            true => Box::pin(self.expiring_sources(statement)).await?,
+            false => Vec::new(),
+        };
         self.note_refresh(statement);
         if self.note_copy(statement) {
             Box::pin(self.note_sources(statement)).await?;
@@ -458,8 +462,8 @@ impl Session {
                 break outcome?;
             }
         };
-        if modification::expired::stores_its_query(statement) {
-            Box::pin(self.spare_expired_sources(statement)).await?;
+        if !copied.is_empty() {
+            Box::pin(self.spare_expired(copied)).await?;
         }
         if access == Access::Read {
             // Its snapshot has brought the catalog up to date, perhaps with a `REVOKE`.

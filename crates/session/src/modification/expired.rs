@@ -52,27 +52,27 @@ pub(crate) fn stores_its_query(statement: &Statement) -> bool {
 }
 
 impl Session {
-    /// Keeps later deletions from the expired rows of what such a statement has read.
-    pub(crate) async fn spare_expired_sources(&self, statement: &Statement) -> Result<()> {
-        let cluster = &**self.engine.cluster();
-        let has_trash = |it: &(TableId, Option<usize>)| {
-            it.1.is_none()
-                && cluster.catalog().missing(it.0, Missed::Copy, &TimeSet::all()).is_some()
+    /// The tables that such a statement is about to read, if any may have expired rows. Its copy may take the name of one.
+    pub(crate) async fn expiring_sources(&self, statement: &Statement) -> Result<Vec<TableId>> {
+        let known = self.latest_known();
+        let expires = |it: &(TableId, Option<usize>)| {
+            let entry = known.catalog.tables.get(&it.0).filter(|_| it.1.is_none());
+            entry.is_some_and(|it| it.table.retention.is_some())
         };
-        if !statement
-            .source()
-            .is_some_and(|it| named_in(it, &self.latest_known()).iter().any(has_trash))
-        {
-            return Ok(());
+        if !statement.source().is_some_and(|it| named_in(it, &known).iter().any(expires)) {
+            return Ok(Vec::new());
         }
-        let spare = async {
-            let sources = self.sources_of(statement, &self.fresh_snapshot().await?).await;
-            for (table, _) in sources.into_iter().filter(|it| it.1.is_none()) {
-                note(cluster, table, Missed::Copy, &TimeSet::all()).await?;
-            }
-            Ok(())
-        };
-        spare.await.map_err(|error: Error| ErrorKind::OutcomeUnknown.error(error.message))
+        let sources = self.sources_of(statement, &self.fresh_snapshot().await?).await;
+        Ok(sources.into_iter().filter(|it| it.1.is_none()).map(|it| it.0).collect())
+    }
+
+    /// Keeps later deletions from the expired rows of tables that have been copied.
+    pub(crate) async fn spare_expired(&self, tables: Vec<TableId>) -> Result<()> {
+        for table in tables {
+            let noted = note(&**self.engine.cluster(), table, Missed::Copy, &TimeSet::all()).await;
+            noted.map_err(|error| ErrorKind::OutcomeUnknown.error(error.message))?;
+        }
+        Ok(())
     }
 
     /// Has a deletion of series reach the trash, so that it has `missed` nothing.
