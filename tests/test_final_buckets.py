@@ -255,7 +255,7 @@ def test_an_aggregate_from_a_backup_of_the_previous_release_follows_later_correc
         trefoil("backup", tmp_path / "backups", "--url", old.url)
     upgrade(old)
     if seal_after == "1s":
-        wait_until(lambda: all(it.sealed for it in old.replicas()), "every partition is sealed")
+        wait_until(lambda: old.value("SELECT bool_and(sealed) FROM system.replicas"), "every partition is sealed")
     with old.connect() as db:
         if expires:
             expire(db)

@@ -114,3 +114,11 @@ def test_equal_buckets_between_many_that_differ_take_rows(db, width, buckets):
     db.execute("CALL refresh_continuous_aggregate('daily', NULL, '2026-01-01 02:00Z')")
     assert rows(db) == expected
     assert rows(db, f"SELECT * FROM daily WHERE day >= '{before[-2][0]}'") == expected[-3:]
+
+
+def test_an_aggregate_is_not_restored_onto_a_new_table_whose_columns_have_exchanged_names(db):
+    table = READINGS.replace("kw float8", "kw float8, wind float8")
+    run(db, table, f"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS {RAW}", "DROP TABLE r CASCADE", table)
+    run(db, *(f"ALTER TABLE r RENAME {it}" for it in ("kw TO x", "wind TO kw", "x TO wind")))
+    with pytest.raises(psycopg.errors.InvalidTableDefinition):
+        db.execute("RESTORE TABLE daily")

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use trefoil_model::{Declared, Stamp, Table, TableKind};
+use trefoil_model::{Declared, SqlType, Stamp, Table, TableKind};
 
 use crate::{Catalog, TableEntry};
 
@@ -19,10 +19,13 @@ impl Catalog {
         }
         // Its table's entry will be gone after a purge, and is not in a backup of the aggregate alone.
         let news = |it: &Arc<TableEntry>| {
-            let raw = &self.raw_table_of(&it.table, stamp)?.table;
-            let column = |&at| raw.declared_at(at).map(|it| (at, (it.name, it.ty)));
-            let read =
-                BTreeMap::from_iter(it.table.query()?.sources[0].used.iter().filter_map(column));
+            let TableEntry { id, table: raw, lineage, .. } =
+                &**self.raw_table_of(&it.table, stamp)?;
+            // A table that was made anew has yet to be held against the names.
+            let is_stranger =
+                it.table.continuous()?.source != Some(*id) && lineage.restored.is_none();
+            (!is_stranger || it.table.declaration.notes.read.is_empty()).then_some(())?;
+            let read = columns_at(raw, &it.table.query()?.sources[0].used);
             (read != it.table.declaration.notes.read).then_some((it.id, read))
         };
         let aggregates = self.tables_at(stamp).filter(|it| it.table.continuous().is_some());
@@ -79,6 +82,18 @@ impl Catalog {
             *at = places.get(at).copied().unwrap_or(table.time);
         }
         source.stored.clone_from(&table.columns);
+        let read = columns_at(table, &source.used);
+        Arc::make_mut(&mut matched.declaration).notes.read = read;
         (matched != *aggregate).then_some(matched)
     }
+}
+
+fn columns_at<'a>(
+    table: &Table,
+    places: impl IntoIterator<Item = &'a usize>,
+) -> BTreeMap<usize, (String, SqlType)> {
+    places
+        .into_iter()
+        .filter_map(|&at| table.declared_at(at).map(|it| (at, (it.name, it.ty))))
+        .collect()
 }
