@@ -27,13 +27,13 @@ def test_columns_that_were_rolled_back_leave_their_room(db, undo):
 
 
 def test_a_new_column_comes_last_and_has_no_values_of_another(db):
-    db.execute("BEGIN; ALTER TABLE widened ADD a int, ADD b text; ROLLBACK")
+    db.execute("BEGIN; ALTER TABLE widened ADD b int, ADD a text; ROLLBACK")
     db.execute("BEGIN; ALTER TABLE widened ADD a text; UPDATE widened SET a = 'x'; COMMIT")
     db.execute("ALTER TABLE widened ADD b int")
     assert shown(db) == [("k", 1), ("a", "x"), ("b", None)]
     db.execute("ALTER TABLE widened DROP a, DROP b")
-    db.execute("ALTER TABLE widened ADD b text")
-    assert shown(db) == [("k", 1), ("b", None)]
+    db.execute("ALTER TABLE widened ADD a text")
+    assert shown(db) == [("k", 1), ("a", None)]
 
 
 def test_nor_has_it_those_that_were_saved_before_a_rollback(db):
@@ -42,3 +42,9 @@ def test_nor_has_it_those_that_were_saved_before_a_rollback(db):
         db.execute("ROLLBACK")
     db.execute("ALTER TABLE widened ADD a int")
     assert shown(db) == [("k", 1), ("a", None)]
+
+
+def test_nor_is_it_stored_under_the_name_of_another(db):
+    db.execute("BEGIN; ALTER TABLE widened ADD power int; ROLLBACK")
+    db.execute("ALTER TABLE widened ADD wind int")
+    assert "power" not in str(db.execute("EXPLAIN SELECT sum(wind) FROM widened").fetchall())

@@ -66,12 +66,15 @@ impl Session {
         for alteration in alterations {
             let mut edits = self.edits(&snapshot, &table, alteration).await?;
             if let [Edit::Reserve(stored), Edit::Show(_, column)] = &edits[..] {
-                // A new column comes after all that are shown.
+                // A new column comes after all that are shown. Another stored name would pass for a rename.
                 let after = table.declared().last().map_or(0, |it| it.0);
                 let spare = snapshot.catalog.tables[&id].lineage.spare_columns.range(after + 1..);
-                let spare = spare
-                    .copied()
-                    .find(|&at| table.columns.get(at).is_some_and(|it| it.ty == stored.ty));
+                let spare = spare.copied().find(|&at| {
+                    table
+                        .columns
+                        .get(at)
+                        .is_some_and(|it| it.ty == stored.ty && it.name == column.name)
+                });
                 added.push(spare.map_or(stored, |at| &table.columns[at]).name.clone());
                 if let Some(at) = spare {
                     taken.push(at);
