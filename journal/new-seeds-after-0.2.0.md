@@ -20,3 +20,12 @@ A trace of the planner's reasons showed one cycle in all five seeds. A disk that
 With the sizes left alone, three of the seeds made one, two and three more moves in 150 s, and then none.
 
 Each disk now claims to be 72% full whatever it holds, and its size is fixed once nothing has moved for 5 s. The storm begins from the same state as before, within the same five rounds.
+
+## A second run
+
+Seeds 2702000 to 2702499 ran on f8e28627. None lost a write or gave a wrong answer, and the storms of zones all passed. Two runs failed:
+
+| storm | seed | why |
+| --- | --- | --- |
+| writes in parts | 2702323 | A leader was emptied 5 ms after it had [proposed a demotion](bug-demoted-voter-commits-its-demotion.md). It still fails. |
+| layouts across recoveries | 2702287 | A new assertion did not count a downloaded checkpoint as a copy, once its sender's disk had gone back. It now does. |
