@@ -203,6 +203,7 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [A backup forgot which tables had filled a materialized view](bug-backup-lacked-a-views-origins.md)
 - [A backup's prefix was percent-encoded](bug-backup-prefix-encoded.md)
 - [A second migration asked for `--overwrite` needlessly](bug-migrate-retention-receipt.md)
+- [`migrate` changed values that arrive as texts](bug-migrate-changed-texts.md)
 
 ### Failing disks and damaged files
 
@@ -255,6 +256,8 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [Status said that any node could go while two could not reach each other](bug-status-misses-a-cut-link.md)
 - [A demoted voter can commit its own demotion, and the group then depends on two nodes](bug-demoted-voter-commits-its-demotion.md)
 - [A leader whose links lose many packets stalls the others' writes](bug-lossy-links-stall-writes.md)
+- [One cut link took a running node's votes](bug-cut-link-costs-a-vote.md)
+- [A leader on a slow link failed others' large writes](bug-slow-link-fails-large-writes.md)
 
 ### Memory and overload
 
@@ -299,6 +302,8 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [A large join with long texts ran out of memory, or took minutes](bug-joins-with-long-texts.md)
 - [A row with a long text in a dropped column could not be changed](bug-long-text-in-a-dropped-column.md)
 - [`unnest` over a view copied long texts](bug-unnest-copied-long-texts.md)
+- [`import --create` left a file's series out of the key](bug-create-left-out-the-series.md)
+- [A new series made a running chart panic](bug-new-series-panics-a-chart.md)
 
 ### Old disks and recoveries
 
@@ -356,6 +361,8 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [An aggregate misjudged two kinds of restored table](bug-aggregates-and-older-copies.md)
 - [The last copy of lost writes was deleted with a damaged log](bug-damaged-log-with-last-copy.md)
 - [A restore from copies showed a part of a swapped table, or of a final bucket](bug-filled-between-copies.md)
+- [A reboot beside a full disk stopped three running nodes](bug-reboot-beside-a-full-disk.md)
+- [A retired disk was deleted when its group could not compare it](bug-uncompared-disk-deleted.md)
 
 ### Queries
 
@@ -422,6 +429,12 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [`FINISH UPGRADE` changed the buckets of views and pins](bug-upgrade-changed-buckets.md)
 - [A restored view followed another table's renamed columns](bug-view-followed-a-strangers-renames.md)
 - [An open bucket lost rows while its aggregate was in the trash](bug-windows-expired-behind-an-aggregate.md)
+- [A restored aggregate summed another column](bug-aggregate-took-exchanged-names.md)
+- [Points of two InfluxDB buckets replaced one another](bug-buckets-replaced-one-another.md)
+- [An aggregate could not store a key of over 4 KiB](bug-long-key-of-an-aggregate.md)
+- [One view made every backup impossible to restore](bug-one-view-blocked-every-restore.md)
+- [A subquery failed for keys that no row asked for](bug-subquery-fails-for-other-keys.md)
+- [A new window took a dead node before one that was just cut off](bug-window-on-a-dead-node.md)
 
 ### Security
 
@@ -460,6 +473,10 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [A pin was refused once its policy had changed](bug-pin-refused-after-a-new-policy.md)
 - [`add_retention_policy` refused a parameter](bug-retention-policy-parameter.md)
 - [A view that was dropped before the upgrade lost its grants](bug-upgrade-cost-a-view-its-grants.md)
+- [A plan and a query's work told which tags hidden rows have](bug-estimates-tell-of-hidden-tags.md)
+- [An aggregate could depend on its reader](bug-quoted-user-in-an-aggregate.md)
+- [The log's reserve leaked away on a full disk](bug-reserve-leaked.md)
+- [The lesser limits of security](lesser-limits-of-security.md)
 
 ### Faulty tests
 
@@ -622,3 +639,27 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [An interrupted commit deleted rows before their archive existed](bug-archive-lost-at-its-commit.md)
 - [Two serializable updates can each miss the other's new row](bug-serializable-updates-skew.md)
 - [A first line with a wrong clock got 404, and stopped the documented bridge](bug-wrong-clock-got-404.md)
+- [ASOF JOIN took a tag for the time](bug-asof-join-by-a-tag.md)
+- [A `bpchar` parameter missed a `varchar` that ends in spaces](bug-bpchar-missed-a-varchar.md)
+- [An upgrade hid a table called pg_stat_activity](bug-catalog-hid-a-table.md)
+- [A comment in a regular expression was called malformed](bug-comment-in-a-pattern.md)
+- [`import --create` took `12,345` for a date](bug-create-took-a-number-for-a-date.md)
+- [Flight SQL's JDBC driver rounds a long decimal unseen](bug-flight-jdbc-long-decimals.md)
+- [Flight SQL called a batch of booleans malformed](bug-flight-refused-booleans.md)
+- [GROUP BY ALL took a label for a key](bug-group-by-all-label.md)
+- [A key of two zones put rows in the wrong group](bug-key-of-two-zones.md)
+- [A line that only added a field was refused](bug-line-could-not-add-a-field.md)
+- [Readings that a transaction dated in other ways replaced one another](bug-now-elsewhere-in-the-key.md)
+- [now() moved in a transaction although no reading collided](bug-now-moved-for-nothing.md)
+- [An aggregate cannot store a null in what was a tag of its first table](bug-null-in-an-old-tag.md)
+- [Patterns did not narrow the scan of a granted view](bug-patterns-held-at-a-barrier.md)
+- [CREATE TABLE AS lost precisions if changes waited for its source](bug-precisions-of-a-changed-table.md)
+- [The log ended if a group began again while a purge moved its entries](bug-purge-meets-a-group-made-anew.md)
+- [Refreshes had a dropped table purged](bug-refreshes-purged-a-dropped-table.md)
+- [REPEATABLE READ showed another's later change of its own row](bug-repeatable-read-after-its-writes.md)
+- [A node that is behind at the upgrade from format 12 sets sound replicas aside](bug-set-aside-at-the-upgrade.md)
+- [The upgrade changed what a default gives](bug-upgrade-changed-a-default.md)
+- [VALUES after WITH rounds a number, and pg_views keeps old names](bug-values-after-with.md)
+- [A row that would change a stored value was found only at the commit](bug-waiting-row-collides-at-the-commit.md)
+- [A reading on a whole microsecond replaces a rounded one](bug-whole-microsecond.md)
+- [Failures that 0.2.0 left untraced](untraced-after-0.2.0.md)
