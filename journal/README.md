@@ -663,3 +663,6 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [A row that would change a stored value was found only at the commit](bug-waiting-row-collides-at-the-commit.md)
 - [A reading on a whole microsecond replaces a rounded one](bug-whole-microsecond.md)
 - [Failures that 0.2.0 left untraced](untraced-after-0.2.0.md)
+- [A COMMIT got 40001 after it had saved its rows](bug-retry-after-saved-rows.md)
+- [Statements missed the expired rows that their own transaction brought back](bug-rows-that-a-transaction-brings-back.md)
+- [Does a node's memory level off?](soak-of-two-hours.md)

@@ -169,6 +169,16 @@ def test_rows_that_wait_are_saved_after_a_longer_retention(one, other, first, la
     assert rows(other) == ([] if first else [(0, 0)]) + [(1, 1)]
 
 
+def test_a_commit_that_has_saved_its_rows_and_lost_its_view_asks_for_no_retry(one, other):
+    one.execute(f"CREATE TABLE t {KINDS['keyed']}; INSERT INTO t VALUES (0, 0), (1, 1)")
+    one.execute("CREATE MATERIALIZED VIEW m AS TABLE t")
+    one.execute("BEGIN; DELETE FROM t WHERE k = 0; UPDATE t SET v = v + 1; REFRESH MATERIALIZED VIEW m")
+    other.sql("DROP MATERIALIZED VIEW m")
+    with pytest.raises(errors.UndefinedTable, match="rows are saved"):
+        one.execute("COMMIT")
+    assert rows(other) == [(1, 2)]
+
+
 @pytest.mark.parametrize("last", ["", "REFRESH MATERIALIZED VIEW m"])
 def test_a_refresh_that_has_lost_is_not_run_again_in_another_schema(one, other, last):
     one.execute(f"CREATE TABLE t {KINDS['keyed']}; CREATE SCHEMA IF NOT EXISTS second")

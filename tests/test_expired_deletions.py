@@ -172,6 +172,23 @@ def test_a_deletion_after_a_longer_retention_in_one_transaction_takes_the_expire
     assert left(db) == {row for row in ALL if row[1] != "a"}
 
 
+@pytest.mark.parametrize("retention", ["RESET (retention)", "SET (retention = '30 days')"])
+@pytest.mark.parametrize(
+    "statements",
+    [
+        "CREATE TABLE n AS TABLE t; TRUNCATE t; INSERT INTO t TABLE n",
+        "INSERT INTO t VALUES (now() - interval '10 days', 'z', 10); DELETE FROM t WHERE tag = 'a'",
+    ],
+)
+def test_a_statement_that_would_miss_the_rows_that_its_transaction_brings_back_is_refused(db, retention, statements):
+    fill(db)
+    expire(db)
+    with pytest.raises(psycopg.errors.FeatureNotSupported), db.transaction():
+        db.execute(f"ALTER TABLE t {retention}")
+        db.execute(statements)
+    assert left(db) == ALL
+
+
 def test_final_buckets_follow_a_deletion_only_once_their_rows_are_back(db):
     fill(db)
     db.execute("""CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS

@@ -139,6 +139,9 @@ impl Session {
         let (settings, snapshot) = (self.variables.settings.clone(), self.fresh_snapshot().await?);
         let entry = self.find_as(&snapshot, &statement.table, None)?;
         let before = (entry.id, snapshot.clone());
+        if self.deferred.has(entry.id) {
+            self.check_brings_back_no_rows(entry.id)?;
+        }
         self.engine.cluster().turnstile().until_open(entry.id, self.sender.author).await;
         if statement.assignments.is_empty() && snapshot.catalog.watches_writes(entry.id) {
             self.require_on(&entry.table, privilege_for(statement))?;

@@ -78,7 +78,8 @@ impl Session {
         };
         let now = self.find_as(&self.fresh_snapshot().await?, name, None);
         if !now.is_ok_and(|it| Some(it.first_id()) == view) {
-            return Err(lost);
+            let message = format!("{}; the transaction's rows are saved", lost.message);
+            return Err(ErrorKind::UndefinedTable.error(message));
         }
         self.variables.settings.unsaved.clear();
         let is_in_message = std::mem::take(&mut self.is_in_message);

@@ -57,13 +57,38 @@ impl Session {
         let known = self.latest_known();
         let expires = |it: &(TableId, Option<usize>)| {
             let entry = known.catalog.tables.get(&it.0).filter(|_| it.1.is_none());
-            entry.is_some_and(|it| it.table.retention.is_some())
+            entry.is_some_and(|it| it.table.retention.is_some() || self.brings_back_rows(it.id))
         };
         if !statement.source().is_some_and(|it| named_in(it, &known).iter().any(expires)) {
             return Ok(Vec::new());
         }
         let sources = self.sources_of(statement, &self.fresh_snapshot().await?).await;
-        Ok(sources.into_iter().filter(|it| it.1.is_none()).map(|it| it.0).collect())
+        let whole = sources.into_iter().filter(|it| it.1.is_none());
+        whole.map(|it| self.check_brings_back_no_rows(it.0).map(|()| it.0)).collect()
+    }
+
+    /// Whether the transaction's definitions will bring back expired windows of a table.
+    fn brings_back_rows(&self, table: TableId) -> bool {
+        let (catalog, own) =
+            (self.engine.cluster().catalog(), &self.variables.settings.uncommitted);
+        let trashed = times(&catalog, table);
+        let comes_back = |seen: Catalog| {
+            let mut live = seen.tables.get(&table).into_iter().flat_map(|it| it.windows.values());
+            live.any(|it| trashed.contains(it.time.first))
+        };
+        !own.is_empty()
+            && !trashed.is_empty()
+            && comes_back(catalog.with_uncommitted(own, catalog.changed))
+    }
+
+    /// Until then, a copy can miss their rows, and so can a statement that is shown changes which wait.
+    pub(super) fn check_brings_back_no_rows(&self, table: TableId) -> Result<()> {
+        if !self.brings_back_rows(table) {
+            return Ok(());
+        }
+        Err(ErrorKind::Unsupported
+            .error("the statement would miss expired rows that its transaction brings back")
+            .with_hint("COMMIT the longer retention first."))
     }
 
     /// Keeps later deletions from the expired rows of tables that have been copied.
