@@ -280,7 +280,13 @@ def test_a_new_window_makes_up_three_with_the_node_that_fell_silent_last(up):
     away = next(node for node in voters if node is not leader)
     dead.kill()
     wait_until(lambda: leader.value(f"SELECT state FROM system.nodes WHERE node = {dead.number}") == "down", "it is down")
-    fill(leader, "earlier")
+
+    def has_noticed():
+        leader.sql("DROP TABLE IF EXISTS earlier")
+        fill(leader, "earlier", shards=8)
+        return f"node {dead.number} does not answer" in leader.log()
+
+    wait_until(has_noticed, "the leader's own calls have found it silent")
     away.kill()
     fill(leader, shards=8)
     assert dead.number not in {it.node for it in cluster.replicas("t")}
