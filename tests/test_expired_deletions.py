@@ -189,6 +189,26 @@ def test_a_statement_that_would_miss_the_rows_that_its_transaction_brings_back_i
     assert left(db) == ALL
 
 
+@pytest.mark.parametrize(("retention", "days"), [("RESET (retention)", 20), ("SET (retention = '15 days')", 10)])
+def test_all_queries_see_the_rows_that_their_transaction_brings_back(db, retention, days):
+    def check(expected):
+        for setting in "plan_cache = on", "plan_cache = off", "distribute = on", "distribute = auto":
+            db.execute(f"SET trefoil.{setting}")
+            for _ in range(3):
+                assert set(rows(db, "SELECT days, tag FROM t")) == expected
+                assert rows(db, "SELECT count(*) FROM t") == [(len(expected),)]
+
+    fill(db)
+    expire(db)
+    db.execute(f"BEGIN; ALTER TABLE t {retention}")
+    back = {row for row in ALL if row[0] <= days}
+    check(back)
+    db.execute("INSERT INTO t VALUES (now() - interval '10 days', 'z', 10)")
+    check(back | {(10, "z")})
+    db.execute("ROLLBACK")
+    check({(0, "a"), (0, "b")})
+
+
 def test_final_buckets_follow_a_deletion_only_once_their_rows_are_back(db):
     fill(db)
     db.execute("""CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS

@@ -18,14 +18,13 @@ def one(shared_cluster):
         yield connection
 
 
-@known("a query of a continuous aggregate saves the deletion that waits")
-def test_a_deletion_that_an_aggregate_was_read_after_is_undone_by_a_hang_up(one, shared_cluster):
-    one.execute("DROP TABLE t; CREATE TABLE t (time timestamptz PRIMARY KEY); INSERT INTO t VALUES ('2026-03-01Z')")
-    days = "SELECT time_bucket('1 day', time), count(*) FROM t GROUP BY 1"
-    one.execute(f"CREATE MATERIALIZED VIEW days WITH (timescaledb.continuous) AS {days}")
-    one.execute("BEGIN; DELETE FROM t; TABLE days")
+@known("a query saves the changes that are too large to be shown to it")
+def test_a_large_reload_that_was_read_back_is_undone_by_a_hang_up(one, shared_cluster):
+    one.execute("ALTER TABLE t ADD note text")
+    one.execute("BEGIN; DELETE FROM t; INSERT INTO t SELECT g, 0, repeat('x', 100000) || g FROM generate_series(2, 200) g")
+    one.execute("SELECT count(*) FROM t")
     one.close()
-    assert shared_cluster.value("SELECT count(*) FROM t") == 1
+    assert shared_cluster.sql("SELECT k FROM t") == [(1,)]
 
 
 @known("tables are saved one after another")
@@ -80,13 +79,3 @@ def test_values_after_with_round_no_bigint_beside_a_float(one):
 def test_the_definition_of_a_view_follows_a_rename(one):
     one.execute("CREATE VIEW w AS SELECT v FROM t; ALTER TABLE t RENAME v TO renamed")
     assert "renamed" in one.execute("SELECT definition FROM pg_views WHERE viewname = 'w'").fetchone()[0]
-
-
-@known("a table's name is enough to keep its schema")
-def test_a_commit_brings_back_no_dropped_schema(one, shared_cluster):
-    one.execute("CREATE SCHEMA passing")
-    one.execute("BEGIN; CREATE TABLE passing.u (k int)")
-    shared_cluster.sql("DROP SCHEMA passing")
-    with contextlib.suppress(errors.SerializationFailure):
-        one.execute("COMMIT")
-    assert not shared_cluster.sql("SELECT 1 FROM pg_namespace WHERE nspname = 'passing'")

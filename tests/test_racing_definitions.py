@@ -93,3 +93,24 @@ def test_a_refresh_that_a_power_cut_overtakes_is_not_told_of_a_pin(up):
                 node.forget_mark()
                 node.start()
     assert refresh.exception() is None or refresh.exception().sqlstate in ("57P03", "53000", "40003")
+
+
+@pytest.mark.parametrize(
+    "waiting",
+    [
+        "CREATE TABLE {}.u (k int)",
+        "CREATE VIEW {}.u AS TABLE t",
+        "CREATE MATERIALIZED VIEW {}.u AS TABLE t",
+        "ALTER TABLE t SET SCHEMA {}",
+        "CREATE TABLE {}.u AS TABLE t; DELETE FROM t",
+        "DELETE FROM t; INSERT INTO t VALUES (2); CREATE TABLE {}.u (k int); DROP TABLE spare",
+    ],
+)
+def test_a_commit_brings_back_no_dropped_schema(db, other, waiting):
+    db.execute("CREATE TABLE t AS SELECT 1 AS k; CREATE TABLE spare (k int)")
+    db.execute(f"BEGIN; {waiting.format(db.second)}")
+    other.execute(f"DROP SCHEMA {db.second}")
+    with refused("40001"):
+        db.execute("COMMIT")
+    assert not rows(db, f"SELECT 1 FROM pg_namespace WHERE nspname = '{db.second}'")
+    assert rows(db, "TABLE t") == [(1,)]

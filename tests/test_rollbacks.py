@@ -17,8 +17,9 @@ KINDS = {
     "series": "(k int, v int, time timestamptz DEFAULT '2026-03-01Z', PRIMARY KEY (time, k))",
 }
 FILL = "INSERT INTO t (k, v) VALUES (1, 10), (2, 20), (3, 30)"
-#: No query can be shown this write while it waits.
-SAVE_EARLY = "INSERT INTO t VALUES (9, 0) ON CONFLICT (k) DO UPDATE SET v = coalesce(t.v, excluded.v); TABLE t"
+BULKY = "CREATE TABLE IF NOT EXISTS bulky (note text)"
+#: No query can be shown so large a write while it waits.
+SAVE_EARLY = ["INSERT INTO bulky SELECT repeat('x', 100000) || g FROM generate_series(1, 180) g", "SELECT count(*) FROM bulky"]
 
 
 @pytest.fixture
@@ -134,10 +135,11 @@ def test_a_deletion_does_not_outlive_the_archive_that_could_not_be_made(one, oth
     [
         ("UPDATE t SET v = v + 1", "stay updated"),
         ("INSERT INTO t SELECT max(k) + 1, 0 FROM t", "stay saved"),
-        (f"DELETE FROM t WHERE k = (SELECT min(k) FROM t); {SAVE_EARLY}", "stay deleted"),
+        (f"DELETE FROM t WHERE k = (SELECT min(k) FROM t); {'; '.join(SAVE_EARLY)}", "stay deleted"),
     ],
 )
 def test_every_end_of_a_transaction_owns_up_to_what_stays(one, other, write, note):
+    one.execute(BULKY)
     with pytest.raises(errors.DivisionByZero, match=note):
         one.execute(f"{write}; SELECT 1 / 0")
     one.execute(f"{write}; BEGIN")

@@ -1,5 +1,7 @@
 """`now()` stands still in a transaction, and yet no reading that it dates replaces another."""
 
+import contextlib
+
 import pytest
 from psycopg import errors
 
@@ -82,14 +84,38 @@ def test_a_time_that_comes_back_twice_in_milliseconds_is_refused(one):
     assert values(one) == [1]
 
 
+STAGING = "TABLE staging (time timestamptz DEFAULT now(), s text, v int, loaded timestamptz DEFAULT now())"
+COPY_ON = "INSERT INTO t SELECT time, s, v FROM staging"
+
+
+@pytest.mark.parametrize("between", ["", "COMMIT"])
+@pytest.mark.parametrize("insert", [it for it in STATEMENTS if "clock_" not in it])
+def test_readings_that_a_staging_table_has_dated_alike_are_refused(one, insert, between):
+    one.execute(f"BEGIN; CREATE TEMP {STAGING}")
+    one.cursor().executemany(insert.replace("INTO t", "INTO staging"), [[0], [1], [2]])
+    one.execute(between)
+    with pytest.raises(errors.UniqueViolation, match="now"):
+        one.execute(COPY_ON)
+    one.execute("ROLLBACK")
+    assert values(one) == []
+
+
+def test_staged_rows_that_lose_nothing_to_now_are_copied_on(one):
+    one.execute(f"BEGIN; CREATE TEMP {STAGING}; INSERT INTO staging (s, v) VALUES ('a', 1), ('b', 2)")
+    for _ in range(2):
+        one.execute("INSERT INTO staging VALUES ('2026-03-01Z', 'a', 0); INSERT INTO staging VALUES (clock_timestamp(), 'a', 3)")
+    one.execute(f"{COPY_ON}; {COPY_ON}; INSERT INTO staging (s, v) VALUES ('a', 1); {COPY_ON} ON CONFLICT DO NOTHING; COMMIT")
+    assert values(one) == [0, 1, 2, 3, 3]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a table does not know that its times came from now()")
-def test_readings_that_are_dated_in_a_staging_table_are_kept(one):
+def test_staged_readings_that_another_connection_copies_on_are_kept_or_refused(one, shared_cluster):
     with one.transaction():
-        one.execute("CREATE TEMP TABLE staging (time timestamptz DEFAULT now(), s text, v int)")
-        for v in range(3):
-            one.execute("INSERT INTO staging (s, v) VALUES ('a', %s)", [v])
-        one.execute("INSERT INTO t TABLE staging")
-    assert values(one) == [0, 1, 2]
+        one.execute(f"CREATE {STAGING}")
+        one.cursor().executemany("INSERT INTO staging (s, v) VALUES ('a', %s)", [[0], [1], [2]])
+    with contextlib.suppress(errors.UniqueViolation):
+        shared_cluster.sql(COPY_ON)
+        assert values(one) == [0, 1, 2]
 
 
 @pytest.mark.parametrize("time", ["now()", "now() - interval '1 s'"])

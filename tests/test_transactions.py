@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import time
 
 import pandas
 import pytest
@@ -10,6 +11,7 @@ from psycopg import errors
 
 from harness import eventually, wait_until
 from harness.conversation import assert_goes_as_with
+from test_rollbacks import BULKY, SAVE_EARLY
 
 COLUMNS = "(time timestamptz, k int, PRIMARY KEY (time, k))"
 OTHER_COLUMNS = "(time timestamptz, k int, note text, PRIMARY KEY (time, k))"
@@ -266,9 +268,21 @@ def test_a_pipeline_that_succeeds_truncates_and_drops(node, other, table):
 
 def test_a_pipeline_that_fails_owns_up_to_a_deletion_that_was_saved_early(node, table):
     with node.connect() as connection:
-        days = f"SELECT time_bucket('1 day', time), count(*) FROM {table} GROUP BY 1"
-        connection.execute(f"CREATE MATERIALIZED VIEW {table}_days WITH (timescaledb.continuous) AS {days}")
+        connection.execute(BULKY)
         with pytest.raises(errors.DivisionByZero, match="stay deleted"), connection.pipeline():
             connection.execute(f"TRUNCATE {table}")
-            connection.execute(f"TABLE {table}_days")
+            for statement in SAVE_EARLY:
+                connection.execute(statement)
             connection.execute(f"SELECT 1 / count(*) FROM {table}")
+
+
+@pytest.mark.parametrize("drop", ["DROP TABLE held", "DISCARD TEMP"])
+def test_a_cursor_with_hold_outlives_its_temporary_table(up, drop):
+    with up(1).connect() as connection:
+        connection.execute("CREATE TEMP TABLE held (time timestamptz PRIMARY KEY, note text) WITH (time_window = '1 day', shards = 1)")
+        connection.execute("""INSERT INTO held SELECT timestamptz '2026-01-01Z' + g * interval '1 min', repeat('x', 1000) || g
+            FROM generate_series(1, 60000) g""")
+        connection.execute("DECLARE c CURSOR WITH HOLD FOR TABLE held")
+        connection.execute(drop)
+        time.sleep(3)
+        assert connection.execute("MOVE ALL c").statusmessage == "MOVE 60000"

@@ -343,3 +343,19 @@ def test_a_writer_gets_its_turn_between_transactions_that_delete(one, shared_clu
             one.execute(put((k, 0)))
         has_ended.set()
         assert [it.result() for it in reloads] and len(commits) < 200
+
+
+@pytest.mark.parametrize("kind", ["keyed", "series"])
+def test_serializable_counts_a_row_that_do_nothing_has_passed_over_as_read(one, other, kind):
+    one.execute(f"DROP TABLE t; CREATE TABLE t {KINDS[kind]}; CREATE TABLE u (k int); {FILL}")
+    begin = "BEGIN ISOLATION LEVEL SERIALIZABLE"
+    adopt = f"{begin}; INSERT INTO t VALUES ({{0}}, 0) ON CONFLICT DO NOTHING; INSERT INTO u VALUES ({{0}})".format
+    purge = f"{begin}; DELETE FROM t WHERE k = {{}} AND k NOT IN (TABLE u); COMMIT".format
+    one.execute(adopt(1))
+    other.sql(purge(1))
+    with pytest.raises(errors.SerializationFailure):
+        one.execute("COMMIT")
+    one.execute(adopt(2))
+    other.sql(purge(3))
+    one.execute("COMMIT")
+    assert (rows(other), other.sql("TABLE u")) == ([(2, 20)], [(2,)])

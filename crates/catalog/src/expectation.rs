@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use trefoil_model::{ErrorKind, Result, Stamp, TableId};
 
-use crate::{Catalog, Redefinition};
+use crate::{Catalog, Change, Redefinition};
 
 /// One such thing about a table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +23,21 @@ impl Catalog {
     /// The change that fails unless this is still so, if every node knows such changes.
     pub fn expecting(&self, table: TableId, expected: Expected) -> Option<Redefinition> {
         self.has_format_17().then_some(Redefinition::Expect(table, expected))
+    }
+
+    /// Refuses a definition that has turned `before` into this, if it puts a table into a schema that is gone. Only the
+    /// leader asks, since 0.2.0 has logged such changes.
+    pub fn check_schemas(&self, before: &Self, stamp: Stamp, change: &Change) -> Result<()> {
+        match change {
+            Change::Once(_, change) => return self.check_schemas(before, stamp, change),
+            Change::CreateTable { .. } | Change::Redefine(_) => {}
+            _ => return Ok(()),
+        }
+        let (had, has) = (before.schemas_at(stamp), self.schemas_at(stamp));
+        has.difference(&had).find(|&&it| !self.schemas.contains(it)).map_or(Ok(()), |name| {
+            let message = format!("schema \"{name}\" was dropped meanwhile");
+            Err(ErrorKind::Conflict.error(message).with_hint("Create the schema again."))
+        })
     }
 
     pub(crate) fn check_expected(

@@ -65,9 +65,9 @@ pub struct Settings {
 pub struct Unsaved {
     /// The table.
     pub table: trefoil_model::TableId,
-    /// What is deleted first. It lists no combinations.
+    /// What is deleted first.
     pub series: Option<trefoil_model::Deletion>,
-    /// What follows, in order. No rule among them depends on the value that it finds.
+    /// What follows, in order.
     pub parts: Vec<trefoil_model::EncodedRows>,
 }
 

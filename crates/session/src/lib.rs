@@ -83,6 +83,7 @@ pub struct Session {
     last_cursor_kept: Option<u64>,
     progress: Arc<Mutex<Progress>>,
     deferred: Arc<Deferred>,
+    staged: write::StagedTimes,
     /// Held while the connection allows stale reads.
     stale_reads: Option<StaleReadLease>,
     /// See [`Session::batch_inserts`].
@@ -140,6 +141,7 @@ impl Session {
             client,
             sender,
             deferred,
+            staged: Arc::default(),
             loads,
             variables,
             initial,
@@ -622,9 +624,11 @@ impl Session {
                 let answer =
                     self.query(query, coerce(parameters, types, &self.variables.settings)?).await?;
                 // A cursor `WITH HOLD` may be the first thing that an implicit transaction has to undo.
-                self.current();
+                let tables =
+                    (self.current().definitions.hold_tables(), self.temporary.hold_tables());
                 self.cursors += 1;
-                Outcome::Declared(declaration.clone(), answer)
+                let batches = answer.batches.inspect(move |_| _ = &tables).boxed();
+                Outcome::Declared(declaration.clone(), Answer { batches, ..answer })
             }
             Command::InsertQuery(target, query) => {
                 let load = self.load(&target.table, Some(statement)).await?;

@@ -127,15 +127,13 @@ impl Session {
                         && !self.names_only_others(statement, table),
                 ),
             };
-            let (has_view, has_aggregate) = self.names_a_view_of(statement, table);
+            let has_view = self.names_a_view_of(statement, table);
             if !(needs_all || is_target || is_named || has_view) {
                 continue;
             }
-            let can_show = !needs_all
-                && !has_aggregate
-                && (self.variables.settings.clearance.scope(table).is_none()
-                    || self.deferred.only_deletes_keys(table));
-            match self.deferred.show(table).filter(|_| can_show) {
+            let scope = self.variables.settings.clearance.scope(table);
+            let shown = if needs_all { None } else { self.deferred.show(table, scope)? };
+            match shown {
                 Some(_) if self.variables.settings.snapshot.is_some() => {}
                 Some(unsaved) => self.variables.settings.unsaved.push(unsaved),
                 // It passes over the rows that are deleted already.
@@ -203,27 +201,19 @@ impl Session {
         false
     }
 
-    /// Whether a statement may read a table through views, and whether through a continuous aggregate.
-    fn names_a_view_of(&self, statement: &Statement, table: TableId) -> (bool, bool) {
-        let catalog = self.engine.cluster().catalog();
-        let Snapshot { stamp, catalog } =
-            self.variables.settings.view(Snapshot { stamp: catalog.changed, catalog });
-        let mut next = Vec::from_iter(catalog.tables.get(&table).map(|it| (it, false)));
+    /// Whether a statement may read a table through views of any kind.
+    fn names_a_view_of(&self, statement: &Statement, table: TableId) -> bool {
+        let Snapshot { stamp, catalog } = self.latest_known();
+        let mut next = Vec::from_iter(catalog.tables.get(&table));
         let (mut seen, mut names) = (BTreeSet::new(), BTreeSet::new());
-        while let Some((source, is_stored)) = next.pop() {
+        while let Some(source) = next.pop() {
             for view in catalog.views_of(&source.table.name, stamp) {
-                let is_stored = is_stored || view.table.continuous().is_some();
-                if seen.insert((view.id, is_stored)) {
-                    names.insert((cut_name(view.table.own_name()), is_stored));
-                    next.push((view, is_stored));
+                if seen.insert(view.id) {
+                    names.insert(cut_name(view.table.own_name()));
+                    next.push(view);
                 }
             }
         }
-        let has = |is_stored| {
-            !names.is_empty()
-                && self.reads_name(statement, |name| names.contains(&(name, is_stored)))
-        };
-        let has_aggregate = has(true);
-        (has_aggregate || has(false), has_aggregate)
+        !names.is_empty() && self.reads_name(statement, |name| names.contains(name))
     }
 }

@@ -142,6 +142,13 @@ impl Holdings {
         (held.without(&computed), computed)
     }
 
+    /// The same, for a query that sees changes to the raw rows at these times which are not saved yet.
+    pub fn stored_and_computed_with(&self, changed: &TimeSet) -> (TimeSet, TimeSet) {
+        let ((stored, computed), finals) = (self.stored_and_computed(), self.finals());
+        let changed = self.buckets_of(&changed.coarsened(MAX_COMPUTED, |_| true)).without(&finals);
+        (stored.without(&changed), computed.iter().chain(changed.iter()).collect())
+    }
+
     /// The buckets that are not settled, and have been left alone since this stamp.
     pub fn waiting_since(&self, stamp: Stamp) -> TimeSet {
         self.buckets.times_where(|it| it.1 <= stamp).without(&self.settled())

@@ -484,6 +484,7 @@ impl LeaderTerm {
         let mut trial = Catalog::clone(&before);
         trial.apply(stamp, &change).map_err(LeaderError::Refused)?;
         trial.check_reunions(&before, stamp, &change).map_err(LeaderError::Refused)?;
+        trial.check_schemas(&before, stamp, &change).map_err(LeaderError::Refused)?;
         super::size::check(&change, &before, &trial, stamp).map_err(LeaderError::Refused)?;
         let change = trial.with_fillings(&before, change, |id| self.watermarks.last_write(id));
         self.commit(Command::Change(stamp, change)).await

@@ -11,6 +11,7 @@ use trefoil_model::{AggregatePart, ErrorKind, Materialized, TimeRange, TimeSet};
 use trefoil_sql::failure::into_datafusion;
 
 use super::stored::Stored;
+use super::unsaved::times_of;
 use super::{Binder, Relation, filter};
 
 /// Beyond so many, ranges of time share their scans and their conditions.
@@ -26,7 +27,7 @@ impl Binder<'_> {
     ) -> Result<Stored> {
         self.planner.clearance.check_not_withheld(entry).map_err(into_datafusion)?;
         let snapshot = self.planner.snapshot.expect("the view was found in it");
-        let has_raw_table = snapshot.catalog.raw_table_of(&entry.table, snapshot.stamp).is_some();
+        let raw_table = snapshot.catalog.raw_table_of(&entry.table, snapshot.stamp);
         let part = self.aggregate_part.take_if(|it| it.0 == entry.id).map(|it| it.1);
         let none = TimeSet::default();
         let (stored, computed) =
@@ -43,9 +44,12 @@ impl Binder<'_> {
                 }
                 (Some(AggregatePart::Deletable), Some(holdings)) => (holdings.deletable(), none),
                 (part, Some(holdings)) => {
-                    let (stored, computed) = match has_raw_table {
-                        true => holdings.stored_and_computed(),
-                        false => (holdings.last_stored(), none),
+                    let (stored, computed) = match raw_table.map(|it| self.planner.unsaved(it.id)) {
+                        Some(Some(unsaved)) => {
+                            holdings.stored_and_computed_with(&times_of(unsaved)?)
+                        }
+                        Some(None) => holdings.stored_and_computed(),
+                        None => (holdings.last_stored(), none),
                     };
                     (
                         stored.without(&part.map(|_| holdings.deletable()).unwrap_or_default()),

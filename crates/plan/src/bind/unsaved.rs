@@ -4,6 +4,7 @@
 //! their place, completed from them in the columns that no change has set.
 
 use std::collections::BTreeMap;
+use std::mem::take;
 use std::ops::Bound;
 use std::sync::Arc;
 
@@ -15,17 +16,38 @@ use datafusion::common::{Column, JoinType, Result, ScalarValue};
 use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, TableSource, lit, when};
 use trefoil_cluster::Unsaved;
-use trefoil_model::{ColumnRole, Deletion, EncodedRows, OnConflict, Rows, Table, Tag};
+use trefoil_model::{
+    ColumnRole, Deletion, EncodedRows, OnConflict, Rows, Table, Tag, TimeRange, TimeSet,
+};
 use trefoil_sql::failure::into_datafusion;
 
 use super::{Binder, Relation, filter, project};
 use crate::provenance::CHANGED;
 
+/// A condition compares a tag with up to so many values.
+const FEW_TAGS: usize = 32;
+
 /// The part and the row that a value comes from. Without one it is null.
 type Origin = Option<(usize, usize)>;
 
-/// For each of a row's values, its origin, and whether it replaces a stored one. A deleted row has none.
-type Net = Option<Vec<(Origin, bool)>>;
+/// What becomes of one of a row's values.
+#[derive(Clone, Copy)]
+struct Cell {
+    /// Its value if it is set, or if no row is stored.
+    origin: Origin,
+    is_set: bool,
+    /// Otherwise, what takes the place of a stored null.
+    filler: Origin,
+}
+
+impl Cell {
+    fn set(origin: Origin) -> Self {
+        Self { origin, is_set: true, filler: None }
+    }
+}
+
+/// A deleted row has no cells.
+type Net = Option<Vec<Cell>>;
 
 impl Binder<'_> {
     /// Like [`Self::scan`].
@@ -44,7 +66,7 @@ impl Binder<'_> {
         let stored = |this: &mut Self| {
             let plan = this.scan(&format!("{name}#stored"), source.clone())?.plan;
             match &unsaved.series {
-                Some(series) => only(!covers(series, table, &plan)?, table, plan),
+                Some(series) => this.without(name, series, table, plan),
                 None => Ok(plan),
             }
         };
@@ -58,9 +80,8 @@ impl Binder<'_> {
         };
         let mut plan = stored(self)?;
         if !unsaved.parts.is_empty() {
-            let (batch, is_whole) = net_rows(table, &schema, &unsaved.parts)?;
-            let rows =
-                provider_as_source(Arc::new(MemTable::try_new(batch.schema(), vec![vec![batch]])?));
+            let NetRows { batch, is_whole, fillers } = net_rows(table, &schema, &unsaved.parts)?;
+            let rows = source_of(batch)?;
             let own = |this: &mut Self| {
                 this.scan(&format!("{name}#unsaved"), rows.clone()).map(|it| it.plan)
             };
@@ -74,14 +95,19 @@ impl Binder<'_> {
             let mut columns =
                 Vec::from_iter(changed.schema().columns().into_iter().map(Expr::from));
             let mut changed = filter(changed, columns.pop())?;
-            let are_set = columns.split_off(width);
+            let further = columns.split_off(width);
             if !is_whole {
                 let stored = stored(self)?;
                 let old = Vec::from_iter(stored.schema().columns().into_iter().map(Expr::from));
                 changed = by_key(changed, stored, JoinType::Left)?;
-                for (&at, is_set) in table.values.iter().zip(are_set) {
-                    let is_new = is_set.or(old[table.time].clone().is_null());
-                    columns[at] = when(is_new, columns[at].clone()).otherwise(old[at].clone())?;
+                for (&at, is_set) in table.values.iter().zip(&further) {
+                    let is_new = is_set.clone().or(old[table.time].clone().is_null());
+                    let mut value = when(is_new, columns[at].clone());
+                    if let Some(filler) = fillers.get(&at) {
+                        value =
+                            value.when(old[at].clone().is_null(), further[filler - width].clone());
+                    }
+                    columns[at] = value.otherwise(old[at].clone())?;
                 }
             }
             plan = LogicalPlanBuilder::from(untouched)
@@ -92,6 +118,65 @@ impl Binder<'_> {
         let plan = LogicalPlanBuilder::from(plan).alias(qualifier)?.build()?;
         Ok(Relation { columns: self.declare_all(&plan), plan, order: Vec::new() })
     }
+
+    /// The rows of a scan that a deletion leaves. Its long lists of tags are joined to them.
+    fn without(
+        &mut self,
+        name: &str,
+        deletion: &Deletion,
+        table: &Table,
+        mut plan: LogicalPlan,
+    ) -> Result<LogicalPlan> {
+        let (mut rest, mut lists) = (deletion.clone(), Vec::new());
+        if !rest.listed.is_empty() {
+            lists.push((take(&mut rest.listed), Vec::from_iter(take(&mut rest.combinations))));
+        }
+        for (&at, set) in deletion.tags.iter().filter(|it| it.1.0.len() > FEW_TAGS) {
+            if let Some(points) = set.points() {
+                lists.push((vec![at], points.into_iter().map(|it| vec![it.clone()]).collect()));
+                rest.tags.remove(&at);
+            }
+        }
+        if lists.iter().any(|it| it.1.is_empty()) {
+            return Ok(plan);
+        }
+        let (mut is_covered, scan) = (covers(&rest, table, &plan)?, plan.schema().clone());
+        for (tags, combinations) in lists {
+            let mut columns = Vec::<ArrayRef>::new();
+            for (place, &at) in tags.iter().enumerate() {
+                let array =
+                    ScalarValue::iter_to_array(combinations.iter().map(|it| scalar(&it[place])))?;
+                columns.push(cast(&array, scan.field(at).data_type())?);
+            }
+            let list = self.scan(&format!("{name}#deleted"), source_of(batch_of(columns)?)?)?.plan;
+            let own = Vec::from_iter(tags.iter().map(|&at| Column::from(scan.qualified_field(at))));
+            let listed = list.schema().columns();
+            is_covered = is_covered.and(Expr::from(listed[0].clone()).is_not_null());
+            plan = LogicalPlanBuilder::from(plan)
+                .join(list, JoinType::Left, (own, listed), None)?
+                .build()?;
+        }
+        only(!is_covered, table, plan)
+    }
+}
+
+/// Times among which all the changes lie.
+pub(super) fn times_of(unsaved: &Unsaved) -> Result<TimeSet> {
+    let mut all = Vec::from_iter(unsaved.series.iter().map(|it| it.time));
+    for part in &unsaved.parts {
+        let rows = part.decode().map_err(into_datafusion)?;
+        all.extend(rows.keys.times.iter().map(|&time| TimeRange { first: time, last: time }));
+    }
+    Ok(all.into_iter().collect())
+}
+
+fn batch_of(columns: Vec<ArrayRef>) -> Result<RecordBatch> {
+    let fields = columns.into_iter().enumerate().map(|(at, array)| (at.to_string(), array));
+    Ok(RecordBatch::try_from_iter(fields)?)
+}
+
+fn source_of(batch: RecordBatch) -> Result<Arc<dyn TableSource>> {
+    Ok(provider_as_source(Arc::new(MemTable::try_new(batch.schema(), vec![vec![batch]])?)))
 }
 
 /// The table's columns, with which a plan begins, of the rows that meet a condition. The optimiser may test the others
@@ -158,10 +243,15 @@ fn net(table: &Table, parts: &[Rows]) -> BTreeMap<(i64, Vec<Tag>), Net> {
             let cell = |value: usize| {
                 let origin =
                     rows.values.get(value).filter(|it| it.is_valid(row)).map(|_| (part, row));
-                match (before, rows.on_conflict.of(value).keeps(false, origin.is_none())) {
-                    (Some(Some(earlier)), true) => earlier[value],
-                    (None, true) => (origin, false),
-                    (Some(None), _) | (_, false) => (origin, true),
+                let rule = rows.on_conflict.of(value);
+                let filler = origin.filter(|_| !rule.keeps(true, false));
+                match (before, rule.keeps(false, origin.is_none())) {
+                    (Some(Some(earlier)), true) => {
+                        let it = earlier[value];
+                        Cell { origin: it.origin.or(filler), filler: it.filler.or(filler), ..it }
+                    }
+                    (None, true) => Cell { origin, is_set: false, filler },
+                    (Some(None), _) | (_, false) => Cell::set(origin),
                 }
             };
             let deletes = matches!(rows.on_conflict, OnConflict::DeleteAsRead(_));
@@ -172,14 +262,32 @@ fn net(table: &Table, parts: &[Rows]) -> BTreeMap<(i64, Vec<Tag>), Net> {
     all
 }
 
-/// The same as a batch. It has the table's columns, then whether each value is set, and last whether the row exists.
-/// Also says whether all values are set.
-fn net_rows(table: &Table, schema: &Schema, parts: &[EncodedRows]) -> Result<(RecordBatch, bool)> {
+/// The same as a batch.
+struct NetRows {
+    /// It has the table's columns, then whether each value is set, any fillers, and last whether the row exists.
+    batch: RecordBatch,
+    /// Whether all values are set.
+    is_whole: bool,
+    /// Where the batch has the fillers for some of the table's columns.
+    fillers: BTreeMap<usize, usize>,
+}
+
+fn net_rows(table: &Table, schema: &Schema, parts: &[EncodedRows]) -> Result<NetRows> {
     let parts: trefoil_model::Result<Vec<_>> = parts.iter().map(EncodedRows::decode).collect();
     let parts = parts.map_err(into_datafusion)?;
     let net = net(table, &parts);
-    let cells =
-        |value: usize| net.values().map(move |it| it.as_ref().map_or((None, true), |it| it[value]));
+    let cells = |value: usize| {
+        net.values().map(move |it| it.as_ref().map_or(Cell::set(None), |it| it[value]))
+    };
+    let gather = |value: usize, pick: fn(Cell) -> Origin| {
+        let null = new_null_array(&table.columns[table.values[value]].ty.arrow(), 1);
+        let arrays = parts.iter().map(|it| it.values.get(value).unwrap_or(&null));
+        let arrays = Vec::from_iter(arrays.chain([&null]).map(|it| &**it));
+        interleave(
+            &arrays,
+            &Vec::from_iter(cells(value).map(|it| pick(it).unwrap_or((parts.len(), 0)))),
+        )
+    };
     let mut columns = Vec::<ArrayRef>::new();
     for (at, field) in schema.fields().iter().enumerate() {
         let array = match table.role(at) {
@@ -187,24 +295,22 @@ fn net_rows(table: &Table, schema: &Schema, parts: &[EncodedRows]) -> Result<(Re
             ColumnRole::Tag(tag) => {
                 ScalarValue::iter_to_array(net.keys().map(|it| scalar(&it.1[tag])))?
             }
-            ColumnRole::Value(value) => {
-                let null = new_null_array(&table.columns[at].ty.arrow(), 1);
-                let arrays = parts.iter().map(|it| it.values.get(value).unwrap_or(&null));
-                let arrays = Vec::from_iter(arrays.chain([&null]).map(|it| &**it));
-                interleave(
-                    &arrays,
-                    &Vec::from_iter(cells(value).map(|it| it.0.unwrap_or((parts.len(), 0)))),
-                )?
-            }
+            ColumnRole::Value(value) => gather(value, |it| it.origin)?,
         };
         columns.push(cast(&array, field.data_type())?);
     }
     let mut is_whole = true;
     for value in 0..table.values.len() {
-        is_whole &= cells(value).all(|it| it.1);
-        columns.push(Arc::new(BooleanArray::from_iter(cells(value).map(|it| Some(it.1)))));
+        is_whole &= cells(value).all(|it| it.is_set);
+        columns.push(Arc::new(BooleanArray::from_iter(cells(value).map(|it| Some(it.is_set)))));
+    }
+    let mut fillers = BTreeMap::new();
+    for (value, &at) in table.values.iter().enumerate() {
+        if cells(value).any(|it| it.filler.is_some()) {
+            fillers.insert(at, columns.len());
+            columns.push(cast(&gather(value, |it| it.filler)?, schema.field(at).data_type())?);
+        }
     }
     columns.push(Arc::new(BooleanArray::from_iter(net.values().map(|it| Some(it.is_some())))));
-    let fields = columns.into_iter().enumerate().map(|(at, array)| (at.to_string(), array));
-    Ok((RecordBatch::try_from_iter(fields)?, is_whole))
+    Ok(NetRows { batch: batch_of(columns)?, is_whole, fillers })
 }

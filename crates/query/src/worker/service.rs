@@ -226,10 +226,19 @@ impl Service for NodeService {
 
 impl Served {
     fn entry(&self, table: trefoil_model::TableId, stamp: Stamp) -> Result<Arc<TableEntry>> {
-        let snapshot = self.snapshot.lock();
-        let entry = snapshot.as_ref().and_then(|snapshot| snapshot.catalog.tables.get(&table));
         let unknown = || ErrorKind::Internal.error("a worker scans a table that it was not shown");
-        Ok(entry.ok_or_else(unknown)?.as_of(stamp))
+        let entry_in = |it: &Snapshot| it.catalog.tables.get(&table).map(|it| it.as_of(stamp));
+        let snapshot = self.snapshot.lock().clone().ok_or_else(unknown)?;
+        let mut entry = entry_in(&snapshot).ok_or_else(unknown)?;
+        // The transaction's longer retention may bring windows back.
+        let settings = &self.statement.settings;
+        if settings.uncommitted.iter().any(|it| it.table() == Some(table))
+            && !entry.trashed_times().is_empty()
+            && let Some(seen) = entry_in(&settings.view(snapshot))
+        {
+            Arc::make_mut(&mut entry).windows = seen.windows.clone();
+        }
+        Ok(entry)
     }
 
     fn route(&self, id: StatsId) -> Result<Arc<Route>> {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
@@ -22,14 +23,14 @@ struct Unseen {
     cluster: Arc<dyn Cluster>,
     request: u64,
     renewing: AbortHandle,
-    is_shown: bool,
+    is_shown: AtomicBool,
 }
 
 impl Drop for Unseen {
     fn drop(&mut self) {
         self.renewing.abort();
         // If this fails, the lease runs out. If a commit whose outcome is open comes first, this does nothing.
-        if let (false, Ok(runtime)) = (self.is_shown, Handle::try_current()) {
+        if let (false, Ok(runtime)) = (*self.is_shown.get_mut(), Handle::try_current()) {
             let (cluster, abandon) =
                 (self.cluster.clone(), Change::Restore(self.request, RestoreStep::Abandon));
             runtime.spawn(async move { cluster.change(abandon).await });
@@ -40,7 +41,7 @@ impl Drop for Unseen {
 /// Oldest first. When they are given up, in whichever way, so are the tables that they would have shown,
 /// and the columns, each of which is kept with the place of its statement's first change.
 #[derive(Default)]
-pub(crate) struct Uncommitted(Vec<(Redefinition, Option<Unseen>)>, Vec<(usize, Reserved)>);
+pub(crate) struct Uncommitted(Vec<(Redefinition, Option<Arc<Unseen>>)>, Vec<(usize, Reserved)>);
 
 impl From<Vec<Redefinition>> for Uncommitted {
     fn from(changes: Vec<Redefinition>) -> Self {
@@ -59,7 +60,12 @@ impl Uncommitted {
             }
         });
         let renewing = renewing.abort_handle();
-        let unseen = Unseen { cluster: cluster.clone(), request, renewing, is_shown: false };
+        let unseen = Arc::new(Unseen {
+            cluster: cluster.clone(),
+            request,
+            renewing,
+            is_shown: false.into(),
+        });
         let stand_in = table.moved(TEMPORARY, &format!("{}_{request:016x}", table.own_name()));
         let begin = Change::Restore(request, RestoreStep::Begin(vec![stand_in.into()]));
         cluster.change(begin).await.map_err(never_seen)?;
@@ -107,7 +113,15 @@ impl Uncommitted {
 
     /// Takes note that they have been made.
     pub fn keep(self) {
-        self.0.into_iter().filter_map(|it| it.1).for_each(|mut table| table.is_shown = true);
+        self.0
+            .into_iter()
+            .filter_map(|it| it.1)
+            .for_each(|it| it.is_shown.store(true, Ordering::Relaxed));
+    }
+
+    /// Keeps the rows of their tables for as long as it lasts, although those are dropped.
+    pub fn hold_tables(&self) -> impl Send + Sync + use<> {
+        Vec::from_iter(self.0.iter().filter_map(|it| it.1.clone()))
     }
 
     /// The tables that they show, each with its schema.

@@ -9,7 +9,7 @@ use std::cmp::Ordering;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use trefoil_catalog::{Catalog, Expected, Redefinition};
+use trefoil_catalog::{Catalog, Change, Expected, Redefinition};
 use trefoil_cluster::Snapshot;
 use trefoil_model::{ColumnEdit, Edit, Result, TEMPORARY, TableId, cut_name};
 
@@ -49,8 +49,11 @@ impl Session {
         // What would fail the definitions is found while nothing is saved.
         let Snapshot { stamp, catalog } = cluster.snapshot(None).await?;
         let temporary = self.temporary.list();
-        let rehearse =
-            |changes: &[_]| catalog.with_uncommitted(&temporary, stamp).redefine(stamp, changes);
+        let rehearse = |changes: &[Redefinition]| {
+            let mut after = catalog.with_uncommitted(&temporary, stamp);
+            after.redefine(stamp, changes)?;
+            after.check_schemas(&catalog, stamp, &Change::Redefine(changes.into()))
+        };
         rehearse(&changes)?;
         cluster.check_unwritten(author, &replacements.of(&changes, &catalog)).await?;
         let mut filled = filled_tables(&changes, &catalog);

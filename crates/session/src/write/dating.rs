@@ -74,7 +74,7 @@ pub(crate) fn time_is_taken() -> Error {
     ErrorKind::Internal.error("an earlier statement has given a reading the same time")
 }
 
-fn may_read_clock(text: &str) -> bool {
+pub(super) fn may_read_clock(text: &str) -> bool {
     ["now", "_timestamp", "localtime", "current_time"].iter().any(|word| mentions(text, word))
 }
 
@@ -84,6 +84,11 @@ fn about(time: i64) -> RangeInclusive<i64> {
 }
 
 impl Session {
+    /// Whether its statements share their `now()`.
+    pub(super) fn has_one_time(&self) -> bool {
+        self.transaction.is_some() || self.is_isolated()
+    }
+
     /// Says what the next statement's parameters were computed from.
     pub fn note_arguments(&self, texts: &[String]) {
         if let Some(open) = self.open() {
@@ -99,7 +104,7 @@ impl Load {
 
     /// The same, for a statement of this session's, or else for rows that come without one.
     pub fn dating_in(mut self, session: &Session, statement: Option<&Statement>) -> Self {
-        let stands_still = session.transaction.is_some() || session.is_isolated();
+        let stands_still = session.has_one_time();
         let is_timed = self.table.declaration.kind == TableKind::Readings;
         let Some(open) = session.open().filter(|_| stands_still && is_timed) else { return self };
         let command = statement.map(|it| &*it.0);
@@ -218,7 +223,7 @@ impl Load {
         let (id, stamp) = (self.id, self.snapshot.stamp);
         let are_taken = match &self.deferred {
             _ if !self.snapshot.catalog.has_format_17() => return Ok(true),
-            Some(deferred) => deferred.are_taken((id, stamp), keys).await?,
+            Some(deferred) => deferred.are_taken((id, stamp), keys, false).await?,
             None => self.cluster.find_stored(stamp, id, keys).await?,
         };
         Ok(are_taken.contains(&true))

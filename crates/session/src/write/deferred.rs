@@ -18,12 +18,12 @@ use trefoil_catalog::{Catalog, table_was_dropped};
 use trefoil_cluster::{Cluster, Counted, Recency, Snapshot, Unsaved};
 use trefoil_model::{
     Assignment, Deletion, EncodedRows, ErrorKind, Expectation, Gathered, OnConflict, Result, Rows,
-    Sender, Stamp, TableId,
+    Scope, Sender, Stamp, TableId,
 };
 use trefoil_sql::off_the_reactor;
 
 use super::waiting::{Waiting, only};
-use super::{Budget, Progress, collisions};
+use super::{Budget, Progress, collisions, passed_over};
 use crate::effects::{Effect, Moment};
 use crate::modification::expired;
 
@@ -103,8 +103,9 @@ impl Deferred {
     }
 
     /// A table's changes for a statement to read, unless they are too many.
-    pub fn show(&self, table: TableId) -> Option<Unsaved> {
-        self.tables.lock().get(&table)?.shown(table)
+    pub fn show(&self, table: TableId, scope: Option<&Scope>) -> Result<Option<Unsaved>> {
+        let show = |it: &mut Waiting| off_the_reactor(it.bytes, || it.shown(table, scope));
+        self.tables.lock().get_mut(&table).map_or(Ok(None), show)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -219,12 +220,18 @@ impl Deferred {
     }
 
     /// Keeps a batch of a statement whose snapshot is `seen`.
-    pub(super) async fn add(&self, effect: Effect, seen: Stamp, rows: Gathered) -> Result<Added> {
+    pub(super) async fn add(
+        &self,
+        effect: Effect,
+        seen: Stamp,
+        rows: Gathered,
+        is_serializable: bool,
+    ) -> Result<Added> {
         let table = (effect.table().expect("rows have a table"), seen);
         let mut added = Added { gone: rows.rows(), has_room: true };
         let decode = |part: EncodedRows| off_the_reactor(part.size(), || part.decode());
         for part in rows.earlier.into_iter().map(decode).chain(rows.last.map(Ok)) {
-            let part = self.sift(table, effect, part?).await?;
+            let part = self.sift(table, effect, part?, is_serializable).await?;
             self.check_stored_values(table, &part).await?;
             added.gone -= part.len();
             added.has_room &= self.change(table, |waiting, at| {
@@ -253,11 +260,12 @@ impl Deferred {
         Ok(())
     }
 
-    /// For each of these rows, whether the transaction sees one with its key.
+    /// For each of these rows, whether the transaction sees one with its key. The stored ones may have to stay until its commit.
     pub(super) async fn are_taken(
         &self,
         table: (TableId, Stamp),
         rows: &Rows,
+        must_stay: bool,
     ) -> Result<Vec<bool>> {
         let known = self.change(table, |it, _| {
             Ok(off_the_reactor(rows.len() + it.bytes, || it.are_taken(rows)))
@@ -268,19 +276,30 @@ impl Deferred {
             true => Vec::new(),
             false => self.cluster.find_stored(table.1, table.0, &unknown).await?,
         };
+        if must_stay && stored.contains(&true) {
+            let found = only(&unknown, |(_, row)| stored[row]);
+            self.change(table, |it, _| it.passed_over.add(&found, &self.memory))?;
+        }
         let mut stored = stored.into_iter();
         Ok(known.into_iter().map(|it| it.or_else(|| stored.next()) == Some(true)).collect())
     }
 
     /// The rows that their statement does not pass over. Fails if one must be new, and is not.
-    async fn sift(&self, table: (TableId, Stamp), effect: Effect, rows: Rows) -> Result<Rows> {
+    async fn sift(
+        &self,
+        table: (TableId, Stamp),
+        effect: Effect,
+        rows: Rows,
+        is_serializable: bool,
+    ) -> Result<Rows> {
         if matches!(effect, Effect::Deleted(_) | Effect::Updated(_)) {
             return self
                 .change(table, |it, _| Ok(off_the_reactor(rows.len(), || it.not_deleted(&rows))));
         } else if !matches!(rows.on_conflict, OnConflict::Fail | OnConflict::Nothing) {
             return Ok(rows);
         }
-        let are_taken = self.are_taken(table, &rows).await?;
+        let must_stay = is_serializable && rows.on_conflict == OnConflict::Nothing;
+        let are_taken = self.are_taken(table, &rows, must_stay).await?;
         let new = only(&rows, |(_, row)| !are_taken[row]);
         match rows.on_conflict {
             OnConflict::Fail if new.len() < rows.len() => Err(Expectation::Absent.error()),
@@ -309,6 +328,9 @@ impl Deferred {
                 let of = |it: &Waiting| off_the_reactor(it.bytes, || it.expectations());
                 let keys = of(&self.tables.lock()[&table])?;
                 self.cluster.check_ahead(snapshot.stamp, table, keys).await?;
+                let keys = self.tables.lock()[&table].passed_over.keys()?;
+                passed_over::check_still_stored(&*self.cluster, (table, snapshot.stamp), keys)
+                    .await?;
             }
             let note = |it: &mut Waiting| (it.verified, it.series) = (snapshot.stamp, series);
             self.tables.lock().entry(table).and_modify(note);

@@ -171,6 +171,7 @@ pub(super) async fn build(
         let message = format!("there is no parameter ${}", values.parameters);
         return Err(ErrorKind::InvalidQuery.error(message));
     }
+    load.staging.note_values(values, columns);
     let table = &load.table.clone();
     let expressions =
         off_the_reactor(values.bytes(), || Expressions::find(values, table, columns))?;
@@ -333,7 +334,7 @@ pub(crate) async fn query(
 ) -> Result<usize> {
     let settings = at_snapshot_of(&load, settings);
     let mut described = None;
-    if load.may_be_dated() {
+    if load.may_be_dated() || load.staging.may_be_dated_by(&query.text) {
         let types = Vec::from_iter(parameters.iter().map(|it| Some(it.data_type())));
         described = Some(Box::pin(engine.prepare(query, &types, &settings)).await?.schema);
     }
@@ -341,8 +342,12 @@ pub(crate) async fn query(
     let mut ingest = Ingest::new(load, &target.columns, answer.schema.fields().len())?;
     ingest.load.obey(target)?;
     if let Some(schema) = described {
-        ingest.load.dates_by(&ingest.columns, &schema, settings.transaction_time);
+        ingest.load.staging.note_answer(&schema, &ingest.columns);
+        if ingest.load.may_be_dated() {
+            ingest.load.dates_by(&ingest.columns, &schema, settings.transaction_time);
+        }
     }
+    ingest.load.copies_to(target);
     ingest.keeps_whole = !ingest.load.is_unseen;
     save(ingest, answer, || Box::pin(engine.run(query, parameters.clone(), &settings))).await
 }

@@ -29,6 +29,7 @@ pub(super) mod insert;
 mod keyless;
 mod line_protocol;
 mod memory;
+mod passed_over;
 mod points;
 mod refusals;
 mod repeat;
@@ -36,6 +37,7 @@ mod rights;
 mod rounding;
 mod rounds;
 mod slices;
+mod staging;
 mod waiting;
 
 use std::borrow::Cow;
@@ -59,6 +61,7 @@ use parking_lot::Mutex;
 pub use refusals::Refusals;
 pub use repeat::{Argument, Repeat};
 pub use rounding::{RoundedOff, nanoseconds_in};
+pub(super) use staging::StagedTimes;
 use trefoil_catalog::Redefinition;
 use trefoil_cluster::turnstile::{DRAIN_PATIENCE, Pass};
 use trefoil_cluster::{Cluster, Recency, Settings, Snapshot, require_on};
@@ -217,6 +220,7 @@ pub(super) struct Load {
     guarded_keys: Vec<u64>,
     dating: Option<dating::Dating>,
     dated_keys: Vec<(TableId, u64)>,
+    staging: staging::Staging,
     /// Whether its `now()` is the time of its own snapshot, although it is in a transaction.
     has_own_time: bool,
     memory: Reservation,
@@ -240,6 +244,7 @@ pub(super) struct Load {
     deferred: Option<Arc<Deferred>>,
     waiting: usize,
     is_batch: bool,
+    is_serializable: bool,
     /// Whether its rows are given up if it fails.
     is_unseen: bool,
     progress: Arc<Mutex<Progress>>,
@@ -273,6 +278,7 @@ impl Load {
             id,
             rules: Rules::of(&table, session.time_style()).map(Arc::new),
             columns: shown_columns(&table).collect(),
+            staging: staging::Staging::new(session, &table),
             table,
             style: session.time_style(),
             numbering,
@@ -298,6 +304,7 @@ impl Load {
             deferred: session.defers_rows(id).then(|| session.deferred.clone()),
             waiting: 0,
             is_batch: false,
+            is_serializable: session.is_serializable(),
             is_unseen: false,
             progress,
             recency: session.variables.settings.recency.clone(),
@@ -551,6 +558,7 @@ impl Load {
         if self.dating.is_some() {
             Box::pin(self.check_dates(rows)).await?;
         }
+        self.check_staged(rows)?;
         self.trace(rows)?;
         if self.collisions.is_none() {
             let first = self.held.rows();
@@ -704,7 +712,8 @@ impl Load {
             return self.write(rows).await;
         }
         let (count, effect) = (rows.rows(), self.effect());
-        let added = deferred.add(effect, self.snapshot.stamp, rows).await.map_err(|error| {
+        let added = deferred.add(effect, self.snapshot.stamp, rows, self.is_serializable);
+        let added = added.await.map_err(|error| {
             if error == collisions::collision_with_stored() { self.collision() } else { error }
         })?;
         self.saved += count;

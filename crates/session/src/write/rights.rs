@@ -1,18 +1,25 @@
 //! Holds a write's rows against what its user may do with each.
 
 use trefoil_cluster::require_on;
-use trefoil_model::{Error, ErrorKind, OnConflict, Privilege, Rows, Scope, TableKind};
+use trefoil_model::{Error, ErrorKind, OnConflict, Privilege, Rows, Scope, Table, TableKind};
 
 use super::{Load, collisions};
+
+pub(super) fn is_in_scope(
+    table: &Table,
+    scope: &Scope,
+    rows: &Rows,
+    place: (usize, usize),
+) -> bool {
+    let tag = |column| table.tags.iter().position(|&it| it == column).expect("it is a tag");
+    scope.contains(|column| rows.keys.tag(tag(column), place))
+}
 
 impl Load {
     /// The rows that one of these scopes lacks.
     pub(super) fn outside(&self, rows: &Rows, scopes: &[Scope]) -> impl Iterator<Item = usize> {
-        let tag =
-            |column| self.table.tags.iter().position(|&it| it == column).expect("it is a tag");
-        let is_outside = move |&place: &_| {
-            !scopes.iter().all(|it| it.contains(|column| rows.keys.tag(tag(column), place)))
-        };
+        let is_outside =
+            move |&place: &_| !scopes.iter().all(|it| is_in_scope(&self.table, it, rows, place));
         rows.keys.rows().take_while(|_| !scopes.is_empty()).filter(is_outside).map(|it| it.1)
     }
 

@@ -11,10 +11,12 @@ use tokio::sync::OwnedSemaphorePermit;
 use trefoil_catalog::table_was_dropped;
 use trefoil_cluster::{Counted, Snapshot, Unsaved, recency};
 use trefoil_model::{
-    Assignment, Deletion, EncodedRows, ErrorKind, Expectation, Gathered, OnConflict, PART_BYTES,
-    Result, Rows, Stamp, Table, TableId, TableKind,
+    Deletion, EncodedRows, ErrorKind, Expectation, Gathered, OnConflict, PART_BYTES, Result, Rows,
+    Scope, Stamp, Table, TableId, TableKind,
 };
 
+use super::passed_over::PassedOver;
+use super::rights::is_in_scope;
 use super::{Budget, collisions};
 use crate::effects::{Effect, Moment};
 
@@ -24,8 +26,11 @@ const KEY_BYTES: usize = 2 * size_of::<(KeyHash, Fate)>();
 const STEP_BYTES: usize = 256;
 /// Each query that is shown them must decode them all, and hold them in its worker.
 const MOST_SHOWN_BYTES: usize = 16 << 20;
-const MOST_SHOWN_STEPS: usize = 2000;
+const MOST_SHOWN_PARTS: usize = 50_000;
 const MOST_SHOWN_RANGES: usize = 100;
+/// To show so many before each of as many statements would take quadratic time.
+const MANY_STEPS: usize = 2000;
+const MOST_SLOW_SHOWINGS: usize = 100;
 
 pub(super) type KeyHash = [u64; 2];
 
@@ -57,6 +62,9 @@ pub(super) struct Waiting {
     /// The deletions that have yet to reach its expired windows.
     pub trash: Vec<(Moment, crate::modification::expired::Reach)>,
     pub bytes: usize,
+    pub passed_over: PassedOver,
+    /// How often it has been shown with [`MANY_STEPS`].
+    slow_showings: usize,
     /// Those that the steps have deleted. The others are listed only once a statement has needed them.
     keys: HashMap<KeyHash, Fate>,
     lists_all_keys: bool,
@@ -89,8 +97,6 @@ struct Step {
     at: Moment,
     effect: Effect,
     rows: EncodedRows,
-    /// Whether what it does to a value depends on that value.
-    fills_nulls: bool,
     _room: Option<OwnedSemaphorePermit>,
 }
 
@@ -116,6 +122,8 @@ impl Waiting {
             steps,
             trash,
             bytes,
+            passed_over: PassedOver::default(),
+            slow_showings: 0,
             keys,
             lists_all_keys,
             paid_keys,
@@ -149,20 +157,33 @@ impl Waiting {
         self.lists_all_keys && self.seen.1.declaration.kind == TableKind::Keyed
     }
 
-    /// What a query needs to see them, unless they are too many.
-    pub fn shown(&self, table: TableId) -> Option<Unsaved> {
+    /// What a query needs to see those that lie in its scope, unless they are too many.
+    pub fn shown(&mut self, table: TableId, scope: Option<&Scope>) -> Result<Option<Unsaved>> {
         let series = self.series.as_ref().map(|it| &*it.1.rows);
         let is_plain = |it: &Deletion| {
-            it.listed.is_empty()
-                && it.tags.values().map(|it| it.0.len()).sum::<usize>() <= MOST_SHOWN_RANGES
+            let ranges = it.tags.values().filter(|it| it.points().is_none());
+            ranges.map(|it| it.0.len()).sum::<usize>() <= MOST_SHOWN_RANGES
         };
-        let fits = self.steps.len() <= MOST_SHOWN_STEPS
-            && self.steps.iter().map(|it| it.rows.decoded_bytes()).sum::<usize>()
-                <= MOST_SHOWN_BYTES
-            && !self.steps.iter().any(|it| it.fills_nulls)
-            && series.is_none_or(is_plain);
-        let parts = self.steps.iter().map(|it| it.rows.clone());
-        fits.then(|| Unsaved { table, series: series.cloned(), parts: parts.collect() })
+        let is_slow = self.steps.len() > MANY_STEPS;
+        self.slow_showings += usize::from(is_slow);
+        if is_slow && self.slow_showings > MOST_SLOW_SHOWINGS
+            || self.steps.iter().map(|it| it.rows.decoded_bytes()).sum::<usize>() > MOST_SHOWN_BYTES
+            || !series.is_none_or(is_plain)
+        {
+            return Ok(None);
+        }
+        let mut parts = Vec::from_iter(self.steps.iter().map(|it| it.rows.clone()));
+        if is_slow || scope.is_some() {
+            let visible = |rows: Rows| {
+                only(&rows, |place| {
+                    scope.is_none_or(|it| is_in_scope(&self.seen.1, it, &rows, place))
+                })
+            };
+            let all = joined(parts.iter().map(|it| it.decode().map(visible)))?;
+            parts = all.earlier.into_iter().collect();
+        }
+        let fits = parts.len() <= MOST_SHOWN_PARTS;
+        Ok(fits.then(|| Unsaved { table, series: series.cloned(), parts }))
     }
 
     /// Gives up all from this moment on.
@@ -261,13 +282,11 @@ impl Waiting {
         }
         for rows in [others, heirs].iter().filter(|it| !it.is_empty()) {
             let keys = self.keys.len() - std::mem::replace(&mut self.paid_keys, self.keys.len());
-            let fills_nulls = (0..rows.values.len())
-                .any(|it| rows.on_conflict.of(it) == Assignment::OldUnlessNull);
             let rows = rows.encode()?;
             let room = memory.try_keep(STEP_BYTES + rows.size() + keys * KEY_BYTES);
             self.bytes += rows.size();
             has_room &= room.is_some() && self.bytes <= MOST_BYTES;
-            self.steps.push(Step { at, effect, rows, fills_nulls, _room: room });
+            self.steps.push(Step { at, effect, rows, _room: room });
         }
         Ok(has_room)
     }
