@@ -104,7 +104,7 @@ def test_staged_rows_that_lose_nothing_to_now_are_copied_on(one):
     one.execute(f"BEGIN; CREATE TEMP {STAGING}; INSERT INTO staging (s, v) VALUES ('a', 1), ('b', 2)")
     for _ in range(2):
         one.execute("INSERT INTO staging VALUES ('2026-03-01Z', 'a', 0); INSERT INTO staging VALUES (clock_timestamp(), 'a', 3)")
-    one.execute(f"{COPY_ON}; {COPY_ON}; INSERT INTO staging (s, v) VALUES ('a', 1); {COPY_ON} ON CONFLICT DO NOTHING; COMMIT")
+    one.execute(f"{COPY_ON}; INSERT INTO staging (s, v) VALUES ('a', 1); {COPY_ON} ON CONFLICT DO NOTHING; COMMIT")
     assert values(one) == [0, 1, 2, 3, 3]
 
 

@@ -284,5 +284,6 @@ def test_a_cursor_with_hold_outlives_its_temporary_table(up, drop):
             FROM generate_series(1, 60000) g""")
         connection.execute("DECLARE c CURSOR WITH HOLD FOR TABLE held")
         connection.execute(drop)
-        time.sleep(3)
+        # A table that nothing holds is gone by then.
+        time.sleep(5)
         assert connection.execute("MOVE ALL c").statusmessage == "MOVE 60000"

@@ -77,6 +77,8 @@ pub struct Counted {
     pub mends: Vec<PartitionId>,
     /// The connection that deletes them, unless the cluster does so by itself.
     pub sender: Option<Sender>,
+    /// Whether its statement was answered before it is saved. A partition then refuses it if its rows have changed.
+    pub has_waited: bool,
 }
 
 impl Counted {
@@ -209,6 +211,16 @@ pub trait Cluster: Send + Sync + 'static {
     /// Gives a hold to the turnstile of every node that answers.
     fn hold_back(&self, _: Hold) -> BoxFuture<'_, ()> {
         Box::pin(async {})
+    }
+
+    /// Fails unless the cluster agrees that only this author holds the [serial order](crate::turnstile::SERIAL_ORDER).
+    /// Says whether another may have held it since a moment. It needs format 17.
+    fn confirm_serial_turn(
+        &self,
+        _: Author,
+        _: tokio::time::Instant,
+    ) -> BoxFuture<'_, Result<bool>> {
+        Box::pin(async { Ok(true) })
     }
 
     /// Waits until every node that answers has all that this node's copy of the catalog has.

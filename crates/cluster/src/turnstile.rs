@@ -35,10 +35,17 @@ pub struct Hold {
 }
 
 /// The holds that one node knows of, and its writes that are under way.
-#[derive(Default)]
 pub struct Turnstile {
     state: Mutex<State>,
     released: Notify,
+    /// It knows of no earlier hold.
+    started: Instant,
+}
+
+impl Default for Turnstile {
+    fn default() -> Self {
+        Self { state: Mutex::default(), released: Notify::new(), started: Instant::now() }
+    }
 }
 
 #[derive(Default)]
@@ -151,9 +158,14 @@ impl Turnstile {
         }
     }
 
-    /// Whether another connection has held [`SERIAL_ORDER`] since some moment.
-    pub fn has_serialized_another(&self, author: Author, since: Instant) -> bool {
-        self.state.lock().serialized.iter().flatten().any(|it| it.0 != author && it.1 >= since)
+    /// If only this connection holds [`SERIAL_ORDER`], for how long no other has.
+    pub fn alone_in_serial_order(&self, author: Author) -> Option<Duration> {
+        let state = self.state.lock();
+        let is_own = |it: &Hold| it.author == author && it.tables.contains(&SERIAL_ORDER);
+        let is_alone = state.holds.iter().any(|it| is_own(&it.0) && it.1 > Instant::now())
+            && state.rivals(SERIAL_ORDER, author).next().is_none();
+        let others = state.serialized.iter().flatten().filter(|it| it.0 != author);
+        is_alone.then(|| others.map(|it| it.1).fold(self.started, Instant::max).elapsed())
     }
 
     fn note_serialized(&self, hold: &Hold) {

@@ -183,6 +183,14 @@ impl Cluster for ClusterHandle {
         Box::pin(self.spread_hold(hold))
     }
 
+    fn confirm_serial_turn(
+        &self,
+        author: Author,
+        since: tokio::time::Instant,
+    ) -> BoxFuture<'_, Result<bool>> {
+        Box::pin(self.ask_for_serial_turn(author, since))
+    }
+
     fn spread_catalog(&self) -> BoxFuture<'_, ()> {
         Box::pin(async move {
             self.catalog.spread().await;

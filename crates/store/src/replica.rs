@@ -38,6 +38,7 @@ use crate::segment::Segment;
 use crate::version::{SeriesFile, Version};
 use crate::write::apply::{Applier, Change, check_order};
 use crate::write::delete::{Delete, Removal};
+use crate::write::recount::is_as_counted;
 use crate::write::writers::{Verdict, Writers};
 use crate::{Options, View, Write};
 
@@ -358,7 +359,7 @@ impl Replica {
         }
         let mut may_keep_text = !texts.is_empty();
         for part in parts {
-            if !may_keep_text && !part.may_be_refused_for_keys() {
+            if !may_keep_text && !part.may_be_refused_for_keys() && part.counted_at().is_none() {
                 continue;
             }
             // Applying it will tell what is wrong.
@@ -367,18 +368,36 @@ impl Replica {
             may_keep_text = rows.on_conflict != OnConflict::Nothing
                 && texts.iter().any(|&value| rows.on_conflict.of(value) != Assignment::New);
             self.prepare_for(&rows, &mut version, &mut applier)?;
-            if let Some(refusal) = applier.refusal_of_part(&version, &rows, last)? {
-                check_order(version.applied.stamp, last)?;
-                let mut current = self.current.write();
-                let version = Arc::make_mut(&mut current);
-                Change::default().commit(version, last);
-                version.applied.position = position;
-                applier.writers.note(id, refusal);
-                applier.writers.record(id);
-                return Ok(false);
+            let refusal = match &rows.on_conflict {
+                OnConflict::Clear(rows, counted, _)
+                    if !is_as_counted(&version, (rows, *counted), &parts[1..], last)? =>
+                {
+                    Some(Verdict::Unexpected)
+                }
+                _ => applier.refusal_of_part(&version, &rows, last)?,
+            };
+            if let Some(refusal) = refusal {
+                return self.refuse(&mut applier, position, (id, last), refusal).map(|()| false);
             }
         }
         Ok(true)
+    }
+
+    /// Applies a write's entry as one that changes nothing.
+    fn refuse(
+        &self,
+        applier: &mut Applier,
+        position: LogPosition,
+        (id, stamp): (WriteId, Stamp),
+        why: Verdict,
+    ) -> Result<()> {
+        let mut current = self.current.write();
+        check_order(current.applied.stamp, stamp)?;
+        let version = Arc::make_mut(&mut current);
+        Change::default().commit(version, stamp);
+        version.applied.position = position;
+        applier.writers.note_part(id, Some(why), true);
+        Ok(())
     }
 
     /// Applies a part of the next entry's write. Its last part, whose stamp is `last`, is left to
@@ -525,6 +544,32 @@ impl Replica {
     /// Applies an entry that deletes rows, at `stamp`.
     pub fn apply_delete(&self, position: LogPosition, stamp: Stamp, delete: &Delete) -> Result<()> {
         self.delete(position, stamp, delete, None)
+    }
+
+    /// The same, unless those rows have changed since they were counted. Its verdict is then [`Verdict::Unexpected`].
+    pub fn apply_delete_as_counted(
+        &self,
+        position: LogPosition,
+        stamp: Stamp,
+        delete: &Delete,
+    ) -> Result<()> {
+        self.directory.check_healthy()?;
+        {
+            let (_applying, mut applier) = (self.applying.lock(), self.applier.lock());
+            let mut version = self.version();
+            if position.index > version.applied.position.index && applier.writers.admit(delete.id) {
+                self.wake(&mut version, &mut applier)?;
+                if !is_as_counted(&version, (&delete.rows, delete.counted.0), &[], stamp)? {
+                    return self.refuse(
+                        &mut applier,
+                        position,
+                        (delete.id, stamp),
+                        Verdict::Unexpected,
+                    );
+                }
+            }
+        }
+        self.apply_delete(position, stamp, delete)
     }
 
     fn delete(

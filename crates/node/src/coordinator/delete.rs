@@ -54,7 +54,7 @@ impl ClusterHandle {
         let mut mends = entry.short_partitions();
         mends.retain(|&id| partitions.iter().any(|(it, _)| it.id == id && is_emptied(it)));
         partitions.retain(|(it, content)| content.rows > 0 || mends.contains(&it.id));
-        Ok(Counted { rows, stamp: *stamp, partitions, mends, sender: None })
+        Ok(Counted { rows, stamp: *stamp, partitions, mends, sender: None, has_waited: false })
     }
 
     /// A partition that a recovery has left short of rows lacks none once it has been emptied.
@@ -114,15 +114,21 @@ impl ClusterHandle {
 pub(crate) async fn delete_rows(writer: Arc<Writer>, counted: Counted) -> Result<()> {
     let (total, abandoned) = (counted.total() as usize, CancellationToken::new());
     let _waiting = abandoned.clone().drop_guard();
-    let Counted { rows, stamp, partitions, sender: client, .. } = counted;
+    let Counted { rows, stamp, partitions, sender: client, has_waited, .. } = counted;
     // No leader logs it after a later one, since its rows were counted before.
     let (recovered, sender) = (writer.last_recovery(), writer.clone());
     let log = move |(partition, content): (Arc<Partition>, Content)| {
         let (writer, rows, abandoned) = (sender.clone(), Deletion::clone(&rows), abandoned.clone());
         let client = client.clone();
         async move {
-            let logged =
-                writer.log_delete(&partition, rows, (stamp, content), client, Some(&abandoned));
+            let logged = writer.log_delete_as(
+                has_waited,
+                &partition,
+                rows,
+                (stamp, content),
+                client,
+                Some(&abandoned),
+            );
             logged.await.map(|()| (content.rows as usize, recovered))
         }
     };

@@ -4,6 +4,7 @@ pub(crate) mod delete;
 pub(crate) mod fence;
 mod losses;
 pub(crate) mod replace;
+mod serial_order;
 pub(crate) mod stale_snapshots;
 pub(crate) mod verify;
 mod windows;

@@ -31,6 +31,7 @@ impl Call for Hold {
 pub(crate) fn serve(handlers: &mut Handlers) -> Arc<Turnstile> {
     let turnstile = Arc::<Turnstile>::default();
     handlers.serve(&turnstile, |turnstile, hold: Hold| async move { turnstile.hold(hold).await });
+    super::serial_order::serve(&turnstile, handlers);
     turnstile
 }
 

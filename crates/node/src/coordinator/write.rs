@@ -18,7 +18,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use trefoil_catalog::{Partition, TableEntry};
 use trefoil_model::{
-    Attempt, EncodedRows, Error, ErrorKind, Expectation, Gathered, MAX_ENCODED_BYTES,
+    Attempt, EncodedRows, Error, ErrorKind, Expectation, Gathered, LogIndex, MAX_ENCODED_BYTES,
     MAX_KEPT_TEXT_BYTES, OnConflict, PART_BYTES, Parts, Result, Rows, Saved, Sender, Stamp,
     TableId, WriteId, too_large_for_the_log,
 };
@@ -31,7 +31,7 @@ use crate::catalog::client::CatalogClient;
 use crate::net::leaders::{GroupMembers, Leaders, Unconfirmed, log_is_overloaded};
 use crate::replica::backpressure::stores_are_catching_up;
 use crate::replica::deduplication::may_be_duplicates;
-use crate::replica::delete::{LogDelete, LogDeleteIf};
+use crate::replica::delete::{LogDelete, LogDeleteAsCounted, LogDeleteIf};
 use crate::replica::lead::{AwaitApplying, LARGE_WRITE, Logged, Save, SaveIf, into_message};
 use crate::replica::premise::Premise;
 use crate::replica::verdict::{GetVerdict, attempt_is_stale};
@@ -83,6 +83,7 @@ impl Writer {
         // Only a connection keeps its snapshot fresh.
         let origin = Origin {
             attempt: rows.attempt,
+            stamped: rows.stamped.take(),
             sender: rows.sender.take(),
             premise,
             seen_at: author.map(|_| Instant::now()),
@@ -216,6 +217,13 @@ impl Writer {
                 }
             }
         };
+        if let Some(stamped) = &origin.stamped {
+            let stamp = match write.stamp {
+                None => self.catalog.stamp().await.ok(),
+                known => known,
+            };
+            stamp.into_iter().for_each(|it| _ = stamped.send((it, write.rows.clone())));
+        }
         if is_long(&std::mem::take(&mut write.rows)) {
             while let Ok(true) = self.leaders.ask(&group_members, &AwaitApplying(partition)).await {
             }
@@ -246,10 +254,7 @@ impl Writer {
             return Ok((Verdict::Applied { added: 0 }, recovered));
         }
 
-        let catalog = self.catalog.copy.get();
-        let nodes = Vec::from_iter(catalog.partition(partition.key()).unwrap_or(partition).nodes());
-        let call = GetVerdict(partition.id, id, logged.index);
-        let asking = Box::pin(call.ask(&self.leaders.peers, &nodes));
+        let asking = Box::pin(self.verdict_on(partition, id, logged.index));
         let verdict = abandoned.run_until_cancelled(asking).await;
         match verdict.unwrap_or_else(|| Err(statement_has_ended())) {
             Ok(verdict) => Ok((verdict, recovered)),
@@ -313,7 +318,10 @@ impl Writer {
         let mut save = SaveIf(premise, save);
         save.1.message = (size >= LARGE_WRITE).then(|| into_message(&mut save));
         write.rows = save.1.rows.clone();
-        self.leaders.ask_unless(Some(abandoned), group_members, &save).await
+        let (logged, stamp) =
+            self.leaders.ask_unless(Some(abandoned), group_members, &save).await?;
+        write.stamp = Some(stamp);
+        Ok(logged)
     }
 
     /// The premise of a write of so many bytes that is sent now, if every leader knows of premises.
@@ -350,6 +358,19 @@ impl Writer {
         sender: Option<Sender>,
         abandoned: Option<&CancellationToken>,
     ) -> Result<(), Unconfirmed> {
+        self.log_delete_as(false, partition, rows, counted, sender, abandoned).await
+    }
+
+    /// The same. If it is to delete them only `as_counted`, it fails if they have changed.
+    pub async fn log_delete_as(
+        &self,
+        as_counted: bool,
+        partition: &Partition,
+        rows: trefoil_model::Deletion,
+        counted: (Stamp, trefoil_model::Content),
+        sender: Option<Sender>,
+        abandoned: Option<&CancellationToken>,
+    ) -> Result<(), Unconfirmed> {
         let author = sender.as_ref().map(|it| it.author);
         let premise = Premise { author, seen: counted.0, ..Premise::default() };
         let origin = &Origin { premise, sender, ..Origin::default() };
@@ -359,10 +380,17 @@ impl Writer {
             let call =
                 LogDelete(partition.id, trefoil_store::Delete { id, rows: rows.clone(), counted });
             let outcome = match self.premise_now(origin, 0, &mut deadlines).await {
-                Ok(Some(it)) => {
-                    self.leaders.ask_unless(abandoned, members, &LogDeleteIf(it, call)).await
-                }
-                Ok(None) => self.leaders.ask_unless(abandoned, members, &call).await,
+                Ok(Some(it)) if as_counted => self
+                    .leaders
+                    .ask_unless(abandoned, members, &LogDeleteAsCounted(it, call))
+                    .await
+                    .map(Some),
+                Ok(Some(it)) => self
+                    .leaders
+                    .ask_unless(abandoned, members, &LogDeleteIf(it, call))
+                    .await
+                    .map(|()| None),
+                Ok(None) => self.leaders.ask_unless(abandoned, members, &call).await.map(|()| None),
                 Err(failure) => Err(failure),
             };
             let Err(failure) = outcome else { break outcome };
@@ -370,8 +398,34 @@ impl Writer {
                 break Err(deadlines.give_up(failure).await);
             }
         };
+        let verdict = match outcome {
+            Ok(Some(index)) => self
+                .verdict_on(partition, id, index)
+                .await
+                .map_err(|error| Unconfirmed { maybe_done: true, error }),
+            outcome => outcome.map(|_| Verdict::Applied { added: 0 }),
+        };
         self.in_flight.lock().settle(id);
-        outcome
+        match verdict? {
+            Verdict::Applied { .. } => Ok(()),
+            other => Err(Unconfirmed {
+                maybe_done: other != Verdict::Unexpected,
+                error: Expectation::AsRead(counted.0).error(),
+            }),
+        }
+    }
+
+    /// Asks a partition's replicas what came of a write that is committed.
+    async fn verdict_on(
+        &self,
+        partition: &Partition,
+        id: WriteId,
+        index: LogIndex,
+    ) -> Result<Verdict> {
+        let catalog = self.catalog.copy.get();
+        let nodes =
+            Vec::from_iter(catalog.partition(partition.key()).map_or(partition, |it| it).nodes());
+        GetVerdict(partition.id, id, index).ask(&self.leaders.peers, &nodes).await
     }
 }
 
@@ -407,6 +461,7 @@ fn is_long(rows: &Parts) -> bool {
 struct Origin {
     sender: Option<Sender>,
     attempt: Option<Attempt>,
+    stamped: Option<std::sync::mpsc::Sender<(Stamp, Parts)>>,
     premise: Premise,
     /// When the premise's snapshot was fresh, if that is known.
     seen_at: Option<Instant>,
@@ -432,6 +487,8 @@ struct Write {
     may_be_refused: bool,
     skips_collisions: bool,
     expectation: Option<Expectation>,
+    /// Once it is logged, unless that was before format 17.
+    stamp: Option<Stamp>,
 }
 
 impl Write {
@@ -475,6 +532,7 @@ impl Write {
             may_be_refused,
             skips_collisions,
             expectation: None,
+            stamp: None,
         }
     }
 }
@@ -505,6 +563,9 @@ fn encode(entry: &TableEntry, rows: Gathered, now: i64) -> Result<Vec<Write>> {
             write.may_be_refused |= rows.may_keep_text() || !rows.rounded.is_empty();
             write.skips_collisions |= rows.rounded.skips_collisions;
             write.expectation = write.expectation.or(rows.on_conflict.expectation());
+            if let OnConflict::Clear(_, counted, _) = rows.on_conflict {
+                write.expectation = Some(Expectation::AsRead(counted));
+            }
             write.needs_new_keys |= rows.on_conflict == OnConflict::Fail;
             let deletes = matches!(rows.on_conflict, OnConflict::DeleteAsRead(_));
             write.has_values |= !deletes;
@@ -742,6 +803,7 @@ mod tests {
             partitions: partitions.collect(),
             mends: Vec::new(),
             sender: None,
+            has_waited: false,
         };
         tokio::select! {
             _ = crate::coordinator::delete::delete_rows(writer.clone(), counted) => unreachable!("none is answered"),
@@ -805,8 +867,14 @@ mod tests {
             };
             let one_row = |shard| (partition(shard), Content { rows: 1, ..Content::default() });
             let (rows, partitions) = (Deletion::of_nothing().into(), (0..2).map(one_row).collect());
-            let counted =
-                Counted { rows, stamp: Stamp(0), partitions, mends: Vec::new(), sender: None };
+            let counted = Counted {
+                rows,
+                stamp: Stamp(0),
+                partitions,
+                mends: Vec::new(),
+                sender: None,
+                has_waited: false,
+            };
             let deleting = crate::coordinator::delete::delete_rows(writer.clone(), counted);
             let (outcome, ()) = tokio::join!(deleting, recover);
             assert_eq!(outcome.err().map(|error| error.kind), expected);

@@ -206,8 +206,14 @@ impl Replica {
             {
                 return Ok(Some(Obstacle::Installation(Installation { position, stamp, content })));
             }
-            if let (Some(Command::Write { .. } | Command::Delete { .. }), false) =
-                (&command, may_wake)
+            if let (
+                Some(
+                    Command::Write { .. }
+                    | Command::Delete { .. }
+                    | Command::DeleteAsCounted { .. },
+                ),
+                false,
+            ) = (&command, may_wake)
                 && let view = self.store.view()
                 && view.is_dormant()
             {
@@ -295,6 +301,9 @@ impl Replica {
             Some(Command::Write { .. }) => unreachable!("a write is applied in parts"),
             Some(Command::Delete { stamp, delete }) => {
                 self.store.apply_delete(position, stamp, &delete).map(|()| Some(stamp))
+            }
+            Some(Command::DeleteAsCounted { stamp, delete }) => {
+                self.store.apply_delete_as_counted(position, stamp, &delete).map(|()| Some(stamp))
             }
             // It has been sent again, and only the first counts.
             Some(Command::Install { stamp, .. }) => {

@@ -4,9 +4,10 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::TryFutureExt;
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
-use trefoil_model::{Content, Deletion, Filter, PartitionId, Result, Stamp, Threshold};
+use trefoil_model::{Content, Deletion, Filter, LogIndex, PartitionId, Result, Stamp, Threshold};
 use trefoil_store::Delete;
 
 use super::lead::Payload;
@@ -72,6 +73,17 @@ impl Call for LogDeleteIf {
     const TIMEOUT: Duration = LogDelete::TIMEOUT;
 }
 
+/// The same, for one that must find its rows as it counted them. The reply says where it is logged. Since format 17.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LogDeleteAsCounted(pub Premise, pub LogDelete);
+
+impl Call for LogDeleteAsCounted {
+    type Reply = Result<LogIndex, LeaderError>;
+    const NAME: &'static str = "delete-as-counted";
+    const TRAFFIC_CLASS: TrafficClass = LogDelete::TRAFFIC_CLASS;
+    const TIMEOUT: Duration = LogDelete::TIMEOUT;
+}
+
 pub(crate) fn serve(local: &Arc<LocalReplicas>, leaders: &Arc<Leaders>, handlers: &mut Handlers) {
     let both = Arc::new((local.clone(), leaders.clone()));
     handlers.serve(&both, |both, Count { partition, rows, stamp, threshold }| async move {
@@ -92,15 +104,23 @@ pub(crate) fn serve(local: &Arc<LocalReplicas>, leaders: &Arc<Leaders>, handlers
         let view = replica.view_at(threshold, leaders, CATCH_UP_TIMEOUT).await?;
         local.context.counts.run(move || view.may_lose(&filter, stamps)).await
     });
-    handlers.serve(local, |local, delete| log(local, delete, None));
-    handlers.serve(local, |local, LogDeleteIf(premise, delete)| log(local, delete, Some(premise)));
+    handlers.serve(local, |local, LogDelete(partition, delete)| {
+        log(local, partition, Payload::Delete(delete), None).map_ok(drop)
+    });
+    handlers.serve(local, |local, LogDeleteIf(premise, LogDelete(partition, delete))| {
+        log(local, partition, Payload::Delete(delete), Some(premise)).map_ok(drop)
+    });
+    handlers.serve(local, |local, LogDeleteAsCounted(premise, LogDelete(partition, delete))| {
+        log(local, partition, Payload::DeleteAsCounted(delete), Some(premise))
+    });
 }
 
 async fn log(
     local: Arc<LocalReplicas>,
-    LogDelete(partition, delete): LogDelete,
+    partition: PartitionId,
+    delete: Payload,
     premise: Option<Premise>,
-) -> Result<(), LeaderError> {
+) -> Result<LogIndex, LeaderError> {
     let (replica, arrived) = (local.member_of(partition)?, Instant::now());
     leading_term(&replica.group)?;
     replica
@@ -108,5 +128,5 @@ async fn log(
         .await
         .map_err(LeaderError::Refused)?;
     let premise = premise.map(|it| it.held_for(arrived.elapsed()));
-    replica.append(Payload::Delete(delete), premise).await.map(drop)
+    replica.append(delete, premise).await.map(|it| it.0)
 }

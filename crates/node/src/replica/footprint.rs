@@ -21,7 +21,7 @@ impl Payload {
         };
         let found = match self {
             Self::Install(_) => Some(Footprint::default()),
-            Self::Delete(delete) => Some(Footprint {
+            Self::Delete(delete) | Self::DeleteAsCounted(delete) => Some(Footprint {
                 times: delete.rows.time.intersect(partition.time).into(),
                 read: Some(delete.counted.0),
                 deletes: true,

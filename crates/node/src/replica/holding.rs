@@ -70,7 +70,7 @@ impl Stored {
                 self.reach.values.extend(added.map_while(|it| Column::unnamed(it.data_type())));
                 stamp
             }
-            Command::Delete { stamp, delete: _ } => stamp,
+            Command::Delete { stamp, .. } | Command::DeleteAsCounted { stamp, .. } => stamp,
             Command::Install { stamp, content: _ } => {
                 if self.reach.last_write.is_none() && !self.has_staged {
                     self.fitness = Fitness::Hollow;
@@ -152,7 +152,13 @@ impl Replica {
 pub(crate) fn needs_files(entry: &Entry) -> bool {
     match postcard::from_bytes(&entry.data) {
         Ok(Command::Install { .. }) => true,
-        Ok(Command::Write { .. } | Command::Delete { .. } | Command::Verify) | Err(_) => false,
+        Ok(
+            Command::Write { .. }
+            | Command::Delete { .. }
+            | Command::DeleteAsCounted { .. }
+            | Command::Verify,
+        )
+        | Err(_) => false,
     }
 }
 

@@ -109,7 +109,8 @@ impl Call for Save {
 }
 
 impl Call for SaveIf {
-    type Reply = <Save as Call>::Reply;
+    /// With the write's last stamp.
+    type Reply = Result<(Logged, Stamp), LeaderError>;
     const NAME: &'static str = "save-if";
     const TRAFFIC_CLASS: TrafficClass = Save::TRAFFIC_CLASS;
     const TIMEOUT: Duration = Save::TIMEOUT;
@@ -186,7 +187,7 @@ pub(super) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
         let fence = |id| fence(local.clone(), PlaceFence(id, firmness)).map(Result::ok);
         join_all(partitions.into_iter().map(fence))
     });
-    handlers.serve(local, |local, write| save(local, write, None));
+    handlers.serve(local, |local, write| save(local, write, None).map_ok(|it| it.0));
     handlers.serve(local, |local, SaveIf(premise, write)| save(local, write, Some(premise)));
     handlers.serve(local, |local, AwaitApplying(partition)| async move {
         let replica = local.member_of(partition)?;
@@ -209,7 +210,7 @@ async fn save(
     local: Arc<LocalReplicas>,
     save: Save,
     premise: Option<Premise>,
-) -> Result<Logged, LeaderError> {
+) -> Result<(Logged, Stamp), LeaderError> {
     let arrived = Instant::now();
     let replica = local.member_of(save.partition)?;
     leading_term(&replica.group)?;
@@ -222,13 +223,14 @@ async fn save(
         false => save.rows,
     };
     let table = replica.partition.lock().table;
-    let index = replica.clone().save(save.id, rows, (premise, arrived), &local.context).await?;
+    let (index, stamp) =
+        replica.clone().save(save.id, rows, (premise, arrived), &local.context).await?;
     let verdict = match save.wants_verdict {
         true => verdict::if_prompt(&replica, save.id, index).await,
         false => None,
     };
     let values = local.catalog.copy.get().tables.get(&table).map_or(0, |it| it.table.values.len());
-    Ok(Logged { index, values, verdict })
+    Ok((Logged { index, values, verdict }, stamp))
 }
 
 /// Receives a request's future once the log has it, so that the task need not wait for the outcome.
@@ -251,6 +253,7 @@ pub(super) enum Payload {
     Rows(WriteId, Parts),
     Install(trefoil_model::Content),
     Delete(trefoil_store::Delete),
+    DeleteAsCounted(trefoil_store::Delete),
 }
 
 impl Payload {
@@ -258,7 +261,7 @@ impl Payload {
     /// that the copy of the catalog has every recovery before that.
     fn check(&self, catalog: &CatalogClient) -> Result<(), LeaderError> {
         let counted = match self {
-            Self::Delete(delete) => delete.counted.0,
+            Self::Delete(delete) | Self::DeleteAsCounted(delete) => delete.counted.0,
             Self::Rows(_, parts) if let Some(at) = parts.first().and_then(|it| it.counted_at()) => {
                 at
             }
@@ -277,7 +280,7 @@ impl Payload {
     fn only_deletes(&self) -> bool {
         match self {
             Self::Rows(_, parts) => !parts.is_empty() && parts.deletions().all(|it| it),
-            Self::Delete(_) => true,
+            Self::Delete(_) | Self::DeleteAsCounted(_) => true,
             Self::Install(_) => false,
         }
     }
@@ -285,7 +288,7 @@ impl Payload {
     fn stamps(&self) -> u32 {
         match self {
             Self::Rows(_, parts) => parts.len().max(1) as u32,
-            Self::Delete(_) | Self::Install(_) => 1,
+            Self::Delete(_) | Self::DeleteAsCounted(_) | Self::Install(_) => 1,
         }
     }
 
@@ -294,6 +297,7 @@ impl Payload {
         match self {
             Self::Rows(id, rows) => Command::Write { id, stamp, rows },
             Self::Delete(delete) => Command::Delete { stamp, delete },
+            Self::DeleteAsCounted(delete) => Command::DeleteAsCounted { stamp, delete },
             Self::Install(content) => Command::Install { stamp, content },
         }
     }
@@ -350,7 +354,7 @@ impl Replica {
         rows: Parts,
         (premise, arrived): (Option<Premise>, Instant),
         context: &ReplicaContext,
-    ) -> Result<LogIndex, LeaderError> {
+    ) -> Result<(LogIndex, Stamp), LeaderError> {
         // Damaged rows would stop every replica that tried to apply them.
         rows.iter().try_for_each(|part| part.check()).map_err(LeaderError::Refused)?;
         let size = rows.size().max(rows.decoded_bytes() / DECODED_SHARE);
@@ -374,7 +378,7 @@ impl Replica {
         self.backlogs.lock().note(stamp, &sizes);
         self.inbox.shares.lock().push((index, share, claim));
         self.readmit();
-        Ok(index)
+        Ok((index, stamp))
     }
 
     /// Stamps a change and logs it. Returns its index and its last stamp once a majority holds it durably.
@@ -386,7 +390,7 @@ impl Replica {
         let may_add_tags = match &payload {
             Payload::Rows(_, parts) => !self.store.view().lists_tags_of(parts),
             Payload::Install(_) => true,
-            Payload::Delete(_) => false,
+            Payload::Delete(_) | Payload::DeleteAsCounted(_) => false,
         };
         let premise = premise.map(Box::new);
         self.request(|ticket| {

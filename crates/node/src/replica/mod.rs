@@ -108,6 +108,11 @@ enum Command {
         stamp: Stamp,
         delete: trefoil_store::Delete,
     },
+    /// The same, unless its rows have changed since they were counted. Since format 17.
+    DeleteAsCounted {
+        stamp: Stamp,
+        delete: trefoil_store::Delete,
+    },
 }
 
 impl Command {

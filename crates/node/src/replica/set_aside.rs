@@ -50,7 +50,9 @@ impl GivenUp {
         }
         Ok(match apply::decode(entry)? {
             Some(Command::Write { rows, .. }) => Some(Self::Rows(rows)),
-            Some(Command::Delete { delete, .. }) => Some(Self::Other(format!("{:?}", delete.rows))),
+            Some(Command::Delete { delete, .. } | Command::DeleteAsCounted { delete, .. }) => {
+                Some(Self::Other(format!("{:?}", delete.rows)))
+            }
             Some(Command::Verify | Command::Install { .. }) | None => None,
         })
     }

@@ -98,7 +98,9 @@ impl Session {
         }
         self.take_turn(SERIAL_ORDER).await;
         let Reads { began, tables, conditions } = &self.open().expect("it has its turn").held.reads;
-        if !began.is_some_and(|it| cluster.turnstile().has_serialized_another(author, it)) {
+        let follows_another =
+            cluster.confirm_serial_turn(author, began.unwrap_or_else(Instant::now)).await?;
+        if !follows_another || began.is_none() {
             return Ok(());
         }
         let mut has_missed = self.was_written(Vec::from_iter(tables.clone())).await?;

@@ -320,6 +320,7 @@ impl Deferred {
             let (verified, mut series) = of(&self.tables.lock()[&table]);
             if let Some((_, counted)) = &mut series {
                 *counted = self.count_again(table, counted.clone(), &snapshot).await?;
+                counted.has_waited = true;
             }
             if self.is_written_since(table, verified, &snapshot) {
                 if !snapshot.catalog.has_format_17() {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
-use trefoil_model::{OnConflict, Rows, Stamp, TableId};
+use trefoil_model::{OnConflict, Parts, Result, Rows, Stamp, TableId};
 
 use super::waiting::key_hash;
 
@@ -13,13 +13,8 @@ const MAX_OWN_KEYS: usize = 100_000;
 /// A transaction's snapshot, and the keys that it has written since.
 pub(crate) struct Guard {
     pub read_at: Stamp,
-    /// Each with a stamp from the end of its last write.
+    /// Each with the stamp of its last write.
     own_keys: Mutex<foldhash::HashMap<(TableId, u64), Stamp>>,
-}
-
-/// Adds the keys of some rows to those of a write.
-pub(super) fn list_keys(keys: &mut Vec<u64>, rows: &Rows) {
-    keys.extend(rows.keys.rows().map(|at| key_hash(rows, at)[0]).take(MAX_OWN_KEYS - keys.len()));
 }
 
 impl Guard {
@@ -42,13 +37,17 @@ impl Guard {
         by_stamp.into_iter().map(as_read).collect()
     }
 
-    /// Takes note of keys that the transaction has written by this stamp.
-    pub(super) fn note(&self, table: TableId, keys: Vec<u64>, stamp: Stamp) {
+    /// Takes note of rows that the transaction has written at this stamp.
+    pub(super) fn note(&self, table: TableId, parts: &Parts, stamp: Stamp) -> Result<()> {
         let mut own_keys = self.own_keys.lock();
-        for key in keys {
-            if own_keys.len() < MAX_OWN_KEYS || own_keys.contains_key(&(table, key)) {
-                own_keys.insert((table, key), stamp);
+        for part in parts.iter() {
+            let rows = part.decode()?;
+            for key in rows.keys.rows().map(|place| (table, key_hash(&rows, place)[0])) {
+                if own_keys.len() < MAX_OWN_KEYS || own_keys.contains_key(&key) {
+                    own_keys.insert(key, stamp);
+                }
             }
         }
+        Ok(())
     }
 }

@@ -216,8 +216,6 @@ pub(super) struct Load {
     on_conflict: OnConflict,
     first_writes: Option<Arc<FirstWrites>>,
     guard: Option<Arc<Guard>>,
-    /// If it has one, the keys of the rows that are held.
-    guarded_keys: Vec<u64>,
     dating: Option<dating::Dating>,
     dated_keys: Vec<(TableId, u64)>,
     staging: staging::Staging,
@@ -287,7 +285,6 @@ impl Load {
             on_conflict: OnConflict::Replace,
             first_writes: session.first_writes(),
             guard: session.guard(),
-            guarded_keys: Vec::new(),
             dating: None,
             dated_keys: Vec::new(),
             has_own_time: false,
@@ -636,9 +633,6 @@ impl Load {
 
     fn keep(&mut self, rows: Rows) -> Result<()> {
         let guard = self.guard.as_ref().filter(|_| !self.is_keyless());
-        if guard.is_some() && self.deferred.is_none() {
-            guard::list_keys(&mut self.guarded_keys, &rows);
-        }
         match (&mut self.rounds, guard) {
             (Some(rounds), _) => return rounds.push(rows),
             (None, Some(guard)) => {
@@ -741,8 +735,11 @@ impl Load {
         Ok(())
     }
 
-    async fn write(&mut self, rows: Gathered) -> Result<()> {
+    async fn write(&mut self, mut rows: Gathered) -> Result<()> {
         let count = rows.rows();
+        let guard = self.guard.clone().filter(|_| !self.is_keyless());
+        let shares;
+        (rows.stamped, shares) = guard.as_ref().map(|_| std::sync::mpsc::channel()).unzip();
         self.record(count);
         let first_writes = self.first_writes.clone();
         let noting =
@@ -763,12 +760,11 @@ impl Load {
         self.skipped += count - collisions.count - rows;
         self.collisions.iter_mut().for_each(|all| all.merge(collisions.clone()));
         self.record(0);
-        let keys = std::mem::take(&mut self.guarded_keys);
         // A row that `DO NOTHING` has passed over may be another's.
-        if let Some(guard) = self.guard.as_ref().filter(|_| rows == count && !keys.is_empty())
-            && let Ok(after) = self.cluster.snapshot(None).await
-        {
-            guard.note(self.id, keys, after.stamp);
+        if let Some((guard, shares)) = guard.zip(shares).filter(|_| rows == count) {
+            for (stamp, parts) in shares.try_iter() {
+                off_the_reactor(parts.decoded_bytes(), || guard.note(self.id, &parts, stamp))?;
+            }
         }
         Ok(())
     }

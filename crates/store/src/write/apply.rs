@@ -388,7 +388,7 @@ impl View {
 }
 
 /// The positions of the rows whose series the replica has, and those series.
-fn of_known_series(version: &Version, rows: &Rows) -> (Vec<u32>, Vec<u32>) {
+pub(super) fn of_known_series(version: &Version, rows: &Rows) -> (Vec<u32>, Vec<u32>) {
     let known = (0..).zip(version.dictionary.find_each(rows));
     known.filter_map(|(row, id)| Some((row, id?))).unzip()
 }
@@ -412,7 +412,7 @@ fn is_as_expected(
 }
 
 /// Looks up rows that are not going to be applied.
-fn look_up_all(
+pub(super) fn look_up_all(
     version: &Version,
     rows: &Rows,
     series: Vec<u32>,

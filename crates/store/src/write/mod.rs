@@ -4,6 +4,7 @@ pub(crate) mod apply;
 pub(crate) mod conflict;
 pub(crate) mod delete;
 pub(crate) mod lookup;
+pub(crate) mod recount;
 pub(crate) mod repeats;
 mod slices;
 pub(crate) mod writers;
