@@ -8,6 +8,8 @@ Found by independent tests of transactions and of the clients. `DELETE a; INSERT
 
 A plain materialized view is filled like a query. A continuous aggregate's refresh, a backup and the trash need nothing that waits.
 
-**Still open.** Changes that are too large, or that a query cannot be shown, still save early. A refusal would end ordinary large reloads. They would need rows on replicas that only one transaction sees. Having writes wait in `REPEATABLE READ` too was tried and undone: it held whole tables for each `UPDATE`, and refused reads that had worked.
+Later, the other small cases were shown too. A continuous aggregate computes the buckets that the changes touch. A policy filters them before the query gets them. A rule that fills nulls is a column more, and a deletion's long lists of tags are joined. Thousands of statements are joined into a few parts, but only a hundred times, since that is quadratic.
 
-**Test.** `tests/test_waiting_writes.py`, and the expected failure `test_a_deletion_that_an_aggregate_was_read_after_is_undone_by_a_hang_up`.
+**Still open.** Changes that are too large still save early, and so does a deletion of buckets. A refusal would end ordinary large reloads. They would need rows on replicas that only one transaction sees. Having writes wait in `REPEATABLE READ` too was tried and undone: it held whole tables for each `UPDATE`, and refused reads that had worked.
+
+**Test.** `tests/test_waiting_writes.py`, `tests/test_shown_changes.py`, and the expected failure `test_a_large_reload_that_was_read_back_is_undone_by_a_hang_up`.

@@ -10,4 +10,4 @@ Found by an independent test of the clients.
 
 **Tests.** `test_so_is_each_that_has_the_time_elsewhere_in_its_key` and its neighbours.
 
-**Still open.** Rows that get `now()` in a staging table, and are copied on by one statement. They look just like a source that has a key twice, whose last row wins by the manual. To refuse both would refuse ordinary loads.
+Rows that get `now()` in a staging table are [another bug](bug-readings-dated-in-a-staging-table.md).

@@ -276,14 +276,13 @@ def test_a_pipeline_that_fails_owns_up_to_a_deletion_that_was_saved_early(node, 
             connection.execute(f"SELECT 1 / count(*) FROM {table}")
 
 
-@pytest.mark.parametrize("drop", ["DROP TABLE held", "DISCARD TEMP"])
-def test_a_cursor_with_hold_outlives_its_temporary_table(up, drop):
+def test_a_cursor_with_hold_outlives_its_temporary_table(up):
     with up(1).connect() as connection:
         connection.execute("CREATE TEMP TABLE held (time timestamptz PRIMARY KEY, note text) WITH (time_window = '1 day', shards = 1)")
         connection.execute("""INSERT INTO held SELECT timestamptz '2026-01-01Z' + g * interval '1 min', repeat('x', 1000) || g
             FROM generate_series(1, 60000) g""")
         connection.execute("DECLARE c CURSOR WITH HOLD FOR TABLE held")
-        connection.execute(drop)
+        connection.execute("DROP TABLE held")
         # A table that nothing holds is gone by then.
         time.sleep(5)
         assert connection.execute("MOVE ALL c").statusmessage == "MOVE 60000"

@@ -55,6 +55,8 @@ struct State {
     passes: BTreeMap<TableId, Weak<()>>,
     /// The last two connections that have held [`SERIAL_ORDER`], each with the end of that.
     serialized: [Option<(Author, Instant)>; 2],
+    /// The id of the last such hold that got this node's vote.
+    voted_for: Option<u64>,
     places: Vec<Weak<Place>>,
 }
 
@@ -158,14 +160,18 @@ impl Turnstile {
         }
     }
 
-    /// If only this connection holds [`SERIAL_ORDER`], for how long no other has.
-    pub fn alone_in_serial_order(&self, author: Author) -> Option<Duration> {
-        let state = self.state.lock();
-        let is_own = |it: &Hold| it.author == author && it.tables.contains(&SERIAL_ORDER);
-        let is_alone = state.holds.iter().any(|it| is_own(&it.0) && it.1 > Instant::now())
-            && state.rivals(SERIAL_ORDER, author).next().is_none();
-        let others = state.serialized.iter().flatten().filter(|it| it.0 != author);
-        is_alone.then(|| others.map(|it| it.1).fold(self.started, Instant::max).elapsed())
+    /// Gives this node's vote to a connection for as long as it holds [`SERIAL_ORDER`], unless another has it.
+    /// Says for how long no other has held that.
+    pub fn vote_for(&self, author: Author) -> Option<Duration> {
+        let State { holds, serialized, voted_for, .. } = &mut *self.state.lock();
+        let live =
+            holds.iter().filter(|it| it.0.tables.contains(&SERIAL_ORDER) && it.1 > Instant::now());
+        if live.clone().any(|it| Some(it.0.id) == *voted_for && it.0.author != author) {
+            return None;
+        }
+        *voted_for = Some(live.filter(|it| it.0.author == author).max_by_key(|it| it.1)?.0.id);
+        let others = serialized.iter().flatten().filter(|it| it.0 != author);
+        Some(others.map(|it| it.1).fold(self.started, Instant::max).elapsed())
     }
 
     fn note_serialized(&self, hold: &Hold) {

@@ -81,13 +81,13 @@ impl Session {
             && comes_back(catalog.with_uncommitted(own, catalog.changed))
     }
 
-    /// Until then, a copy can miss their rows, and so can a statement that is shown changes which wait.
+    /// Until then they are in the trash, where they count as having missed any copy, and take no changes.
     pub(super) fn check_brings_back_no_rows(&self, table: TableId) -> Result<()> {
         if !self.brings_back_rows(table) {
             return Ok(());
         }
         Err(ErrorKind::Unsupported
-            .error("the statement would miss expired rows that its transaction brings back")
+            .error("the statement is not supported while its transaction brings back expired rows")
             .with_hint("COMMIT the longer retention first."))
     }
 
