@@ -2,7 +2,7 @@
 
 Found by an independent check of a record of requests. Two bookings each counted only itself, and both committed, if one's node had been paused or cut off from the other's.
 
-**Cause.** A commit checked its reads only if its own node had heard of another's hold, and holds can be missed.
+**Cause.** A commit checked its reads only if its own node had heard of another's hold, and holds can be missed. One that held a table also went on after waiting for 2 s, as if it had its turn.
 
 **Fix.** It needs the votes of most of the catalog's voters, who say when they last heard of another. To check always would fail every copy from a table with steady ingest. A first version asked whether it was the only holder. Among 24 clients it fell from 66 commits to 11 in one run, since holders waited for one another. So each voter now chooses one.
 

@@ -58,6 +58,14 @@ def test_repeatable_read_reads_its_own_large_update_and_not_a_later_one(one, sha
         assert one.execute("SELECT DISTINCT v FROM t").fetchall() == [(1,)]
 
 
+@known("each statement before the first read has its own snapshot")
+def test_two_updates_in_repeatable_read_meet_the_same_rows(one, shared_cluster):
+    one.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; UPDATE t SET v = v + 1")
+    shared_cluster.sql("INSERT INTO t VALUES (2, 0)")
+    one.execute("UPDATE t SET v = v + 10; COMMIT")
+    assert shared_cluster.value("SELECT v FROM t WHERE k = 2") == 0
+
+
 @known("its first batches are saved before a partition sees the last")
 def test_a_long_insert_with_too_many_series_at_its_end_saves_nothing(up):
     one = up(1, memory="1GiB").connect()

@@ -54,3 +54,68 @@ def test_a_row_that_its_own_write_hides_makes_up_for_none_that_it_has_missed(bot
     both[1].execute(f"{BEGIN}; DELETE FROM t WHERE k = 1; INSERT INTO t VALUES (3, 1); UPDATE t SET v = 0 WHERE v = 9; COMMIT")
     with pytest.raises(errors.SerializationFailure):
         both[0].execute("COMMIT")
+
+
+@pytest.mark.parametrize(
+    ("lone", "parameters"),
+    [
+        ("INSERT INTO u SELECT 7, count(*) FROM t", None),
+        ("INSERT INTO u SELECT 7, count(*) FROM t; SELECT 1", None),
+        ("INSERT INTO u VALUES (%s, (SELECT count(*) FROM t))", [7]),
+        ("UPDATE u SET v = v + %s + (SELECT count(*) FROM t) WHERE k = 1", [0]),
+    ],
+)
+def test_a_statement_outside_begin_counts_as_a_serializable_transaction(both, shared_cluster, lone, parameters):
+    both[0].execute(f"{BEGIN}; INSERT INTO t SELECT 7, sum(v) FROM u")
+    both[1].execute("SET default_transaction_isolation = serializable")
+    assert both[1].execute(lone, parameters).rowcount == 1
+    assert shared_cluster.value("SELECT sum(v) FROM u") == 5
+    with pytest.raises(errors.SerializationFailure):
+        both[0].execute("COMMIT")
+
+
+def test_such_statements_are_saved_by_the_time_that_they_are_answered(both):
+    both[0].execute("SET default_transaction_isolation = serializable")
+    for statement, total in [
+        ("UPDATE t SET v = v + %s", 9),
+        ("INSERT INTO t VALUES (%s + 2, 1)", 11),
+        ("DELETE FROM t WHERE k = %s", 2),
+    ]:
+        both[0].cursor().executemany(statement, [[1], [2]])
+        assert both[1].execute("SELECT sum(v) FROM t").fetchone() == (total,)
+    both[0].execute("TRUNCATE t")
+    assert both[1].execute("TABLE t").fetchall() == []
+
+
+@pytest.fixture(params=["REPEATABLE READ", "SERIALIZABLE"])
+def refreshing(both, request):
+    """The same, once the first has begun a transaction."""
+    for view, table in ("m", "t"), ("n", "of_t"), ("of_m", "m"):
+        both[0].execute(f"CREATE MATERIALIZED VIEW {view} AS SELECT sum(v) AS v FROM {table}")
+    both[0].execute("INSERT INTO t VALUES (3, 3)")
+    both[0].execute(f"BEGIN ISOLATION LEVEL {request.param}")
+    return both
+
+
+def test_a_deletion_takes_no_row_that_its_transactions_refresh_has_missed(refreshing):
+    one, other = refreshing
+    one.execute("REFRESH MATERIALIZED VIEW n")
+    other.execute("INSERT INTO t VALUES (7, 7)")
+    with pytest.raises(errors.SerializationFailure), one.transaction():
+        one.execute("DELETE FROM t")
+    one.execute("REFRESH MATERIALIZED VIEW n; DELETE FROM t; COMMIT")
+    assert other.execute("SELECT v FROM t UNION ALL TABLE n").fetchall() == [(13,)]
+
+
+def test_refreshes_that_follow_one_another_read_one_snapshot(refreshing):
+    one, other = refreshing
+    one.execute("REFRESH MATERIALIZED VIEW m")
+    other.execute("INSERT INTO t VALUES (7, 7)")
+    one.execute("REFRESH MATERIALIZED VIEW n; REFRESH MATERIALIZED VIEW of_m")
+    assert one.execute("SELECT * FROM m, n, of_m").fetchall() == [(6, 6, 6)]
+
+
+def test_a_refresh_does_not_read_a_view_that_is_newer_than_its_snapshot(refreshing):
+    refreshing[0].execute("TABLE t; REFRESH MATERIALIZED VIEW m; REFRESH MATERIALIZED VIEW n")
+    with pytest.raises(errors.FeatureNotSupported):
+        refreshing[0].execute("REFRESH MATERIALIZED VIEW of_m")

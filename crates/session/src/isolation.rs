@@ -4,6 +4,7 @@
 //! Whatever would have to is refused. Writes that come before any table has been read are no trouble,
 //! since the snapshot is taken after them and [checked](FirstWrites), or they [wait](super::message) and queries see them on top of it.
 
+mod refreshes;
 mod serial;
 
 use std::borrow::Cow;
@@ -30,6 +31,7 @@ pub(super) struct HeldSnapshot {
     has_read: bool,
     written: BTreeSet<String>,
     reads: serial::Reads,
+    refreshed: refreshes::Refreshed,
     first_writes: Option<Arc<FirstWrites>>,
     /// The tables for which changes waited when it was taken.
     unsaved: Vec<(TableId, String)>,
@@ -46,6 +48,7 @@ impl HeldSnapshot {
     /// Lets a later snapshot take its place, if any can.
     pub fn give_up_unless_read(&mut self) {
         self.id.take_if(|_| !self.has_read);
+        self.refreshed.snapshot = None;
     }
 
     /// Takes note of a statement that is about to run, or refuses it. It `copies` if it writes what it reads of other rows.
@@ -119,6 +122,7 @@ impl Session {
             self.current().held.lacks_more = true;
         }
         let transaction = self.current();
+        let lacks_definitions = transaction.held.lacks_more;
         transaction.held.admit(statement, transaction.modes.isolation, copies)?;
         let is_query = copies || statement.is_query() && statement.query().is_some();
         if transaction.held.id.is_none() && is_query {
@@ -130,6 +134,7 @@ impl Session {
             (held.id, held.guard) = (Some(snapshot.id()), Some(Guard::new(snapshot.stamp).into()));
         }
         Box::pin(self.check_first_writes(statement)).await?;
+        Box::pin(self.isolate_refresh(statement, lacks_definitions)).await?;
         // Once it has read, it can write no more.
         let writes = copies || !self.deferred.is_empty();
         if let Some(guard) = self.guard().filter(|_| writes && self.is_serializable()) {
@@ -176,6 +181,12 @@ impl Session {
         self.open().is_some_and(|it| it.modes.isolation == Isolation::Serializable)
     }
 
+    /// Whether its writes wait for their turn among serializable commits.
+    pub(super) fn commits_in_turn(&self) -> bool {
+        let has_asked = self.open().is_some_and(|it| it.held.reads.decide_writes);
+        self.is_serializable() && (self.transaction.is_some() || has_asked)
+    }
+
     /// What protects others' rows from the transaction's writes, once it has read a table.
     pub(super) fn guard(&self) -> Option<Arc<Guard>> {
         self.open().filter(|it| it.held.has_read)?.held.guard.clone()
@@ -204,7 +215,7 @@ impl Session {
         &self,
         mut settings: Cow<'a, Settings>,
     ) -> Cow<'a, Settings> {
-        let held = self.open().and_then(|it| it.held.id);
+        let held = self.open().and_then(|it| it.held.id.or(it.held.refreshed.snapshot));
         if held.is_some() && settings.snapshot.is_none() {
             settings.to_mut().snapshot = held;
         }

@@ -435,7 +435,9 @@ impl Session {
         if !self.deferred.is_empty() {
             Box::pin(self.save_deferred_before(statement)).await?;
         }
+        let mut is_alone = false;
         if self.is_isolated() {
+            is_alone = Box::pin(self.enlist(statement)).await?;
             Box::pin(self.isolate(statement)).await?;
         }
         let copied = match modification::expired::stores_its_query(statement) {
@@ -446,7 +448,7 @@ impl Session {
         if self.note_copy(statement) {
             Box::pin(self.note_sources(statement)).await?;
         }
-        let outcome = loop {
+        let mut outcome = loop {
             let outcome = match &*statement.0 {
                 Command::Query(query) => {
                     let parameters = coerce(parameters, types, &self.variables.settings)?;
@@ -464,6 +466,17 @@ impl Session {
                 break outcome?;
             }
         };
+        if self.is_isolated() {
+            Box::pin(self.check_refreshed(statement)).await?;
+        }
+        if is_alone {
+            if let Outcome::Batched(_) = outcome {
+                outcome = Outcome::Inserted(Box::pin(self.save_batch()).await?);
+            }
+            if let Some(commit) = self.end_message() {
+                Box::pin(commit).await?;
+            }
+        }
         if !copied.is_empty() {
             Box::pin(self.spare_expired(copied)).await?;
         }

@@ -59,7 +59,7 @@ impl Session {
     /// Whether every other write should too. One that came before the snapshot of a [serializable](super::isolation)
     /// transaction would let others change its rows unseen.
     pub(super) fn defers_all(&self) -> bool {
-        !self.deferred.is_empty() || self.transaction.is_some() && self.is_serializable()
+        !self.deferred.is_empty() || self.commits_in_turn()
     }
 
     /// Whether any new rows for a table should.

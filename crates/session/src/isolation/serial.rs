@@ -12,7 +12,8 @@ use trefoil_cluster::turnstile::SERIAL_ORDER;
 use trefoil_cluster::{Settings, Snapshot};
 use trefoil_model::{ErrorKind, Privilege, Result, SnapshotId, Stamp, TableId};
 use trefoil_sql::Query;
-use trefoil_sql::statement::Modification;
+use trefoil_sql::modes::Isolation;
+use trefoil_sql::statement::{Command, Modification, Statement};
 
 use crate::Session;
 use crate::upkeep::rows_of;
@@ -29,6 +30,8 @@ pub(crate) struct Reads {
     /// Each with the first stamp at which it was read whole.
     tables: BTreeMap<TableId, Stamp>,
     conditions: Vec<Condition>,
+    /// Whether a statement outside `BEGIN` writes by what it reads.
+    pub decide_writes: bool,
 }
 
 struct Condition {
@@ -51,6 +54,24 @@ impl Reads {
 }
 
 impl Session {
+    /// Has a statement outside `BEGIN` commit like any serializable transaction, if it writes by what it reads.
+    /// Says whether it comes alone, and so must be [committed](Self::end_message) once it has run.
+    pub(crate) async fn enlist(&mut self, statement: &Statement) -> Result<bool> {
+        let level = self.open().map_or(self.variables.defaults, |it| it.modes).isolation;
+        if level != Isolation::Serializable || self.transaction.is_some() || self.batch.is_some() {
+            return Ok(false);
+        }
+        let reads = match &*statement.0 {
+            Command::Modify(_) => true,
+            Command::InsertValues(..) | Command::InsertQuery(..) => {
+                self.inserts_from_table(statement).await?
+            }
+            _ => false,
+        };
+        self.current().held.reads.decide_writes |= reads;
+        Ok(reads && !std::mem::replace(&mut self.is_in_message, true))
+    }
+
     /// Takes note of an `UPDATE` or a `DELETE` that is about to run.
     pub(crate) async fn note_condition(
         &mut self,
@@ -97,7 +118,8 @@ impl Session {
             return Ok(());
         }
         self.take_turn(SERIAL_ORDER).await;
-        let Reads { began, tables, conditions } = &self.open().expect("it has its turn").held.reads;
+        let Reads { began, tables, conditions, .. } =
+            &self.open().expect("it has its turn").held.reads;
         let follows_another =
             cluster.confirm_serial_turn(author, began.unwrap_or_else(Instant::now)).await?;
         if !follows_another || began.is_none() {
