@@ -8,8 +8,10 @@ use std::collections::BTreeMap;
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
-use crate::history::{Call, Snapshot};
+use crate::history::{Call, Outcome, Snapshot};
 
+pub const CONFLICT: &str = "40001";
+pub const DUPLICATE_KEY: &str = "23505";
 /// The rows of each generation of a swapped table.
 pub const SWAPPED_ROWS: u64 = 20;
 /// The keys of `tickets`, which are there from the start.
@@ -160,6 +162,17 @@ impl Act {
             },
         }
     }
+}
+
+impl Done {
+    pub fn may_have_landed(&self) -> bool {
+        self.call.outcome() != Outcome::Refused
+            && !matches!(code_of(&self.call), Some(CONFLICT | DUPLICATE_KEY))
+    }
+}
+
+pub fn code_of(call: &Call) -> Option<&str> {
+    call.failure.as_ref()?.code.as_deref()
 }
 
 impl Subject {

@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 
 use super::{Report, Violation, finals};
-use crate::derived::{Act, Done, Race, SWAPPED_ROWS, Sight, Subject, Tally};
-use crate::history::{Call, Event, Outcome, Recovery, Snapshot};
+use crate::derived::{
+    Act, CONFLICT, DUPLICATE_KEY, Done, Race, SWAPPED_ROWS, Sight, Subject, Tally, code_of,
+};
+use crate::history::{Event, Outcome, Recovery, Snapshot};
 
 const READ_ERRORS: &[&str] = &["57P03", "53000"];
 /// A row may pass out of the retention while its statement waits, and an update may keep meeting others.
 const WRITE_ERRORS: &[&str] = &["57P03", "53000", "53100", "40003", "22008", CONFLICT];
-const CONFLICT: &str = "40001";
-const DUPLICATE_KEY: &str = "23505";
 const NEEDED: [&str; 6] = [
     "derived: Raise saved",
     "derived: Race saved",
@@ -52,10 +52,7 @@ pub fn check(history: &[Event], report: &mut Report) {
     let is_kept = |it: &Done| {
         it.call.outcome() == Outcome::Saved && !recoveries.iter().any(|by| may_lose(by, it))
     };
-    acts.retain(|it| {
-        it.call.outcome() != Outcome::Refused
-            && !matches!(code_of(&it.call), Some(CONFLICT | DUPLICATE_KEY))
-    });
+    acts.retain(|it| it.may_have_landed());
 
     let mut winners = BTreeMap::new();
     for done in acts.iter().filter(|it| is_kept(it)) {
@@ -135,13 +132,10 @@ fn count(report: &mut Report, what: &str, more: usize) {
     *report.counts.entry(format!("derived: {what}")).or_default() += more;
 }
 
-fn code_of(call: &Call) -> Option<&str> {
-    call.failure.as_ref()?.code.as_deref()
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::history::Call;
 
     #[test]
     fn each_wrong_sight_is_found() {

@@ -33,10 +33,28 @@ struct Deriver {
     shared: Arc<Shared>,
     node: usize,
     connection: Option<Connection>,
-    /// By when all its swaps were over.
-    swapped: Micros,
+    swaps: Swaps,
     /// The first restore since its tables were last seen to be whole.
     first_unseen: Option<Micros>,
+}
+
+/// Those that may have taken effect: after which restore each began, and when its call ended.
+///
+/// A commit of unknown outcome may land later, but its rows were saved before it was sent.
+#[derive(Default)]
+struct Swaps(Vec<(Micros, Micros)>);
+
+impl Swaps {
+    fn note(&mut self, after_restore: Micros, done: &Done) {
+        if matches!(done.act, Act::Swap(..)) && done.may_have_landed() {
+            self.0.push((after_restore, done.call.end));
+        }
+    }
+
+    /// Whether the restores from the `first` to the `last` may lack the rows of one.
+    fn were_at_risk(&self, first: Micros, last: Micros) -> bool {
+        self.0.iter().any(|&(after_restore, end)| after_restore < last && first <= end)
+    }
 }
 
 impl Workload {
@@ -71,7 +89,7 @@ impl Workload {
                     shared: shared.clone(),
                     node,
                     connection: None,
-                    swapped: 0,
+                    swaps: Swaps::default(),
                     first_unseen: None,
                 }
                 .run(rng, patience),
@@ -122,23 +140,20 @@ impl Deriver {
 
     async fn act(&mut self, act: Act, sql: &str) -> Result<()> {
         let Some((connection, start)) = self.begin(Snapshot::Fresh).await else { return Ok(()) };
+        let after_restore = self.shared.workload.restored_to.load(Relaxed);
         let reply = connection.execute(sql).await;
         let call = self.end(connection, start, reply.as_ref().err());
-        if matches!(act, Act::Swap(..)) {
-            self.swapped = if reply.is_ok() { call.end } else { Micros::MAX };
-        }
-        self.shared.workload.recorder.record(&Event::Did(Done {
-            act,
-            rows: reply.unwrap_or(0),
-            call,
-        }))
+        let done = Done { act, rows: reply.unwrap_or(0), call };
+        self.swaps.note(after_restore, &done);
+        self.shared.workload.recorder.record(&Event::Did(done))
     }
 
     /// Does what an operator does after a restore, before readers are let back: makes its tables anew if `status` says that they lack rows.
     async fn mend(&mut self, rng: &SmallRng) -> Result<()> {
         let (shared, node) = (self.shared.clone(), self.node);
         let Some(restore) = shared.unseen_restore(node) else { return Ok(()) };
-        let was_at_risk = *self.first_unseen.get_or_insert(restore) <= self.swapped;
+        let was_at_risk =
+            self.swaps.were_at_risk(*self.first_unseen.get_or_insert(restore), restore);
         let Some((connection, start)) = self.begin(Snapshot::Fresh).await else { return Ok(()) };
         let reply = incomplete_tables(&connection, node).await;
         let at = self.end(connection, start, reply.as_ref().err()).end;
@@ -225,4 +240,28 @@ async fn incomplete_tables(
         }
     }
     Ok(found)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_swap_between_the_first_copy_and_the_restore_may_lack_rows() {
+        let copied = 10;
+        for (case, after_restore, end, failure, is_at_risk) in [
+            ("saved before", 0, 9, None, false),
+            ("saved between", 0, 11, None, true),
+            ("unknown before", 0, 9, Some("40003"), false),
+            ("unknown between", 0, 11, Some("40003"), true),
+            ("unknown afterwards", copied, 20, Some("40003"), false),
+            ("refused between", 0, 11, Some("57P03"), false),
+            ("in conflict between", 0, 11, Some("40001"), false),
+        ] {
+            let failure = failure.map(|it| Failure { code: Some(it.into()), message: case.into() });
+            let (call, mut swaps) = (Call { end, failure, ..Call::default() }, Swaps::default());
+            swaps.note(after_restore, &Done { act: Act::Swap(1, 7), rows: 0, call });
+            assert_eq!(swaps.were_at_risk(copied, copied), is_at_risk, "{case}");
+        }
+    }
 }
