@@ -45,6 +45,13 @@ impl SimulatedDisk {
         self.0.lock().groups.get(&group).map_or((0, 0), |(record, _)| (record.commit, record.last))
     }
 
+    /// The term of a group's entry, if that is synced here and is not before the base.
+    pub fn term_at(&self, group: PartitionId, index: u64) -> Option<u64> {
+        let disk = self.0.lock();
+        let (Record { base, .. }, entries) = disk.groups.get(&group)?;
+        if index == base.index.0 { Some(base.term.0) } else { Some(entries.get(&index)?.term) }
+    }
+
     /// A copy of all that is synced.
     pub fn copy(&self) -> Self {
         Self(self.0.lock().clone().into())

@@ -26,7 +26,7 @@ use super::clients::{self, Clients};
 use super::machine::RunningNode;
 use super::weather::{any, ms, up_to};
 use super::world::World;
-use super::{ambient, endure_all, seeds_to_run};
+use super::{ambient, endure_all, seeds_to_run, times_of};
 
 /// Set in a process whose seed is to be such a storm.
 const WANTED: &str = "TREFOIL_SIMULATED_CLOCKS";
@@ -247,11 +247,8 @@ fn seen_at(catalog: &Catalog, stamp: Stamp) -> (i64, Vec<i64>) {
 #[test]
 fn nothing_is_lost_to_clocks_that_are_wrong_together() {
     let outcomes = endure_all(seeds_to_run(), |command: &mut Command| _ = command.env(WANTED, "1"));
-    let failures: Vec<_> = outcomes.iter().filter_map(|outcome| outcome.as_ref().err()).collect();
-    failures.iter().for_each(|failure| println!("{failure}"));
-    assert_eq!(failures.len(), 0, "seeds that failed");
     for what in COVERAGE {
-        let times: u64 = outcomes.iter().flatten().filter_map(|tally| tally.get(what)).sum();
+        let times = times_of(what, &outcomes);
         println!("{times:>9} {what}");
         assert!(times * 2 >= outcomes.len() as u64 || outcomes.len() < 60, "too few {what}");
     }

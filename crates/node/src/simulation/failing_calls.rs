@@ -15,7 +15,7 @@ use tokio::time::sleep;
 use super::machine::Machine;
 use super::weather::{any, ms, up_to};
 use super::world::{World, world};
-use super::{endure_all, seeds_to_run};
+use super::{endure_all, seeds_to_run, times_of};
 
 /// Set in a process whose seed is to be such a storm.
 const WANTED: &str = "TREFOIL_SIMULATED_FAILING_CALLS";
@@ -114,10 +114,7 @@ unsafe extern "C" fn write(file: c_int, bytes: *const c_void, length: usize) -> 
 #[test]
 fn no_error_that_passes_ends_a_node_or_outlasts_itself() {
     let outcomes = endure_all(seeds_to_run(), |command| _ = command.env(WANTED, "1"));
-    let failures: Vec<_> = outcomes.iter().filter_map(|outcome| outcome.as_ref().err()).collect();
-    failures.iter().for_each(|failure| println!("{failure}"));
-    assert_eq!(failures.len(), 0, "seeds that failed");
-    let times: u64 = outcomes.iter().flatten().filter_map(|tally| tally.get(COUNTED)).sum();
+    let times = times_of(COUNTED, &outcomes);
     println!("{times:>9} {COUNTED}");
     assert!(times >= outcomes.len() as u64 || outcomes.len() < 60, "too few {COUNTED}");
 }

@@ -204,12 +204,14 @@ impl Machine {
         let _ = std::fs::remove_file(self.dir.join("lock"));
     }
 
-    /// Panics unless another machine has as much of a partition as is committed here, or this one has set that aside.
+    /// Panics unless another machine has the entries of a partition that are committed here, or this one has set that aside.
     pub(super) fn check_holds_no_last_copy(&self, id: PartitionId) {
         let ends = |machine: &Self| machine.log_disk.lock().ends_of(id);
         let (committed, _) = ends(self);
-        let is_elsewhere =
-            world().machines.iter().any(|it| it.id != self.id && ends(it).1 >= committed);
+        let term = |machine: &Self| machine.log_disk.lock().term_at(id, committed);
+        let agrees = |it: &Self| term(it).zip(term(self)).is_none_or(|(theirs, own)| theirs == own);
+        let mut others = world().machines.iter().filter(|it| it.id != self.id);
+        let is_elsewhere = others.any(|it| ends(it).1 >= committed && agrees(it));
         let kept = || entries_named(&self.dir.join(SET_ASIDE), &format!("{id}-"));
         assert!(
             is_elsewhere || !kept().is_empty(),

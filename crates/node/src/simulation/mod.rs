@@ -128,7 +128,8 @@ fn endure_here(seed: u64, disks: String) {
     tally.iter().for_each(|(what, times)| println!("\ncounted: {times} {what}"));
 }
 
-fn endure_all(seeds: Range<u64>, prepare: fn(&mut Command)) -> Vec<Result<Tally, String>> {
+/// Panics if any seed fails, once all have run.
+fn endure_all(seeds: Range<u64>, prepare: fn(&mut Command)) -> Vec<Tally> {
     let next = AtomicU64::new(seeds.start);
     let share = || {
         let mine = std::iter::repeat_with(|| next.fetch_add(1, Ordering::Relaxed));
@@ -137,10 +138,17 @@ fn endure_all(seeds: Range<u64>, prepare: fn(&mut Command)) -> Vec<Result<Tally,
             .collect::<Vec<_>>()
     };
     let cores = thread::available_parallelism().map_or(1, usize::from);
-    thread::scope(|scope| {
+    let outcomes: Vec<_> = thread::scope(|scope| {
         let threads: Vec<_> = (0..cores).map(|_| scope.spawn(share)).collect();
         threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
-    })
+    });
+    let failures = Vec::from_iter(outcomes.iter().filter_map(|outcome| outcome.clone().err()));
+    assert_eq!(failures.len(), 0, "seeds that failed:\n{}", failures.join("\n"));
+    outcomes.into_iter().flatten().collect()
+}
+
+fn times_of(what: &str, outcomes: &[Tally]) -> u64 {
+    outcomes.iter().filter_map(|tally| tally.get(what)).sum()
 }
 
 /// Runs storms of one kind, by default with the `usual` seeds. Those must bring about all that is `wanted`.
@@ -148,11 +156,8 @@ fn endure_some(usual: Range<u64>, prepare: fn(&mut Command), wanted: &[&str]) {
     let seeds =
         if std::env::var_os("TREFOIL_SEEDS").is_some() { seeds_to_run() } else { usual.clone() };
     let outcomes = endure_all(seeds, prepare);
-    let failures = Vec::from_iter(outcomes.iter().filter_map(|outcome| outcome.as_ref().err()));
-    failures.iter().for_each(|failure| println!("{failure}"));
-    assert_eq!(failures.len(), 0, "seeds that failed");
     for &what in wanted {
-        let times: u64 = outcomes.iter().flatten().filter_map(|tally| tally.get(what)).sum();
+        let times = times_of(what, &outcomes);
         println!("{times:>9} {what}");
         assert!(times > 0 || outcomes.len() < usual.clone().count(), "the storms had no {what}");
     }
@@ -172,13 +177,8 @@ fn the_promises_hold_in_every_storm() {
     }
     let seeds = seeds_to_run();
     let outcomes = endure_all(seeds, |_| {});
-    let failures: Vec<_> = outcomes.iter().filter_map(|outcome| outcome.as_ref().err()).collect();
-    failures.iter().for_each(|failure| println!("{failure}"));
-    assert_eq!(failures.len(), 0, "seeds that failed");
-
     let storms = outcomes.len() as u64;
-    let total =
-        |what: &str| outcomes.iter().flatten().filter_map(|tally| tally.get(what)).sum::<u64>();
+    let total = |what: &str| times_of(what, &outcomes);
     for (what, in_ten) in COVERAGE {
         let times = total(what);
         println!("{times:>9} {what}");
@@ -193,6 +193,6 @@ fn a_seed_replays_exactly_also_with_its_log_turned_on() {
     let logged = |command: &mut Command| _ = command.env("RUST_LOG", "debug").stderr(Stdio::null());
     let again = BTreeSet::from_iter(endure_all(0..8, logged));
     assert_eq!(once, again);
-    let checksums = once.iter().flatten().map(|tally| tally["checksum"]);
+    let checksums = once.iter().map(|tally| tally["checksum"]);
     assert_eq!(BTreeSet::from_iter(checksums).len(), 8, "each seed is another storm");
 }

@@ -147,27 +147,22 @@ pub async fn tell(world: &'static World, clients: Clients) {
 
 #[test]
 fn an_entry_that_no_replica_can_apply_fails_only_its_partition() {
-    let misfits = endure_all(0..3, |command| _ = command.env(WANTED, "misfit"));
-    let panics = endure_all(3..6, |command| _ = command.env(WANTED, "panic"));
-    let failures = Vec::from_iter(misfits.into_iter().chain(panics).filter_map(Result::err));
-    assert_eq!(failures, [""; 0]);
+    endure_all(0..3, |command| _ = command.env(WANTED, "misfit"));
+    endure_all(3..6, |command| _ = command.env(WANTED, "panic"));
 }
 
 #[test]
 fn rows_that_do_not_decode_fail_their_partition_like_any_other_such_entry() {
-    let outcomes = endure_all(0..2, |command| _ = command.env(WANTED, "garbled"));
-    assert_eq!(Vec::from_iter(outcomes.into_iter().filter_map(Result::err)), [""; 0]);
+    endure_all(0..2, |command| _ = command.env(WANTED, "garbled"));
 }
 
 #[test]
 fn a_restart_on_mended_code_applies_the_entry_that_had_failed() {
-    let outcomes = endure_all(0..2, |command| _ = command.env(WANTED, "mended"));
-    assert_eq!(Vec::from_iter(outcomes.into_iter().filter_map(Result::err)), [""; 0]);
+    endure_all(0..2, |command| _ = command.env(WANTED, "mended"));
 }
 
 #[test]
 #[should_panic(expected = "waited for the partition to get past the entry")]
 fn a_partition_gets_past_an_entry_that_no_replica_can_apply() {
-    let outcomes = endure_all(0..1, |command| _ = command.env(WANTED, "passed"));
-    outcomes.into_iter().for_each(|outcome| drop(outcome.unwrap()));
+    endure_all(0..1, |command| _ = command.env(WANTED, "passed"));
 }

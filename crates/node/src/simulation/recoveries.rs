@@ -34,7 +34,7 @@ use super::machine::{Machine, RunningNode};
 use super::network::Traffic;
 use super::weather::{Weather, any, ms, up_to};
 use super::world::{World, world};
-use super::{alterations, endure_all, restores, seeds_to_run};
+use super::{alterations, endure_all, restores, seeds_to_run, times_of};
 use crate::disk::Disk;
 
 /// Set in a process whose seed is to be such a story.
@@ -642,11 +642,8 @@ fn nothing_from_before_a_recovery_is_taken_for_something_after_it() {
     if is_whole_run {
         outcomes.extend(endure_all(AIMED_SEEDS, |command| _ = command.env(WANTED, AIMED)));
     }
-    let failures: Vec<_> = outcomes.iter().filter_map(|outcome| outcome.as_ref().err()).collect();
-    failures.iter().for_each(|failure| println!("{failure}"));
-    assert_eq!(failures.len(), 0, "seeds that failed");
     for what in COVERAGE {
-        let times: u64 = outcomes.iter().flatten().filter_map(|tally| tally.get(what)).sum();
+        let times = times_of(what, &outcomes);
         println!("{times:>9} {what}");
         assert!(times > 0 || outcomes.len() < SEEDS.count(), "the stories had no {what}");
     }

@@ -15,7 +15,7 @@ use super::machine::Machine;
 use super::recoveries::copy_dir;
 use super::weather::{any, ms, up_to};
 use super::world::World;
-use super::{endure_all, seeds_to_run};
+use super::{endure_all, seeds_to_run, times_of};
 use crate::disk::Disk;
 
 /// Set in a process whose seed is to be such a storm.
@@ -242,33 +242,28 @@ impl World {
 fn the_promises_hold_when_one_disk_after_another_goes_back_in_time() {
     let seeds = if std::env::var_os("TREFOIL_SEEDS").is_some() { seeds_to_run() } else { 0..12 };
     let outcomes = endure_all(seeds, |command| _ = command.env(WANTED, OLD_DISKS));
-    let tallies = outcomes.into_iter().map(Result::unwrap);
-    assert!(tallies.filter(|tally| tally.contains_key("old disks found out")).count() > 0);
+    assert!(outcomes.iter().any(|tally| tally.contains_key("old disks found out")));
 }
 
 #[test]
 fn the_cluster_does_not_say_that_it_is_safe_while_an_empty_disk_may_yet_displace_a_running_one() {
     let outcomes = endure_all(0..8, |command| _ = command.env(WANTED, SLOW_JOIN));
-    let tallies = outcomes.into_iter().map(Result::unwrap);
     let needed = ["verdicts that the join decides", "running disks displaced"];
-    assert!(tallies.filter(|tally| needed.iter().all(|it| tally.contains_key(*it))).count() > 0);
+    assert!(outcomes.iter().any(|tally| needed.iter().all(|it| tally.contains_key(*it))));
 }
 
 #[test]
 fn an_empty_disk_joins_although_it_was_displaced_before_it_heard_of_its_admission() {
     for outcome in endure_all(0..3, |command| _ = command.env(WANTED, LATE_JOIN)) {
-        assert_eq!(outcome.unwrap()["disk ids given up"], 1);
+        assert_eq!(outcome["disk ids given up"], 1);
     }
 }
 
 #[test]
 fn nothing_waits_for_an_operator_who_acts_as_soon_as_the_cluster_says_that_it_is_safe() {
     let outcomes = endure_all(seeds_to_run(), |command| _ = command.env(WANTED, "1"));
-    let failures: Vec<_> = outcomes.iter().filter_map(|outcome| outcome.as_ref().err()).collect();
-    failures.iter().for_each(|failure| println!("{failure}"));
-    assert_eq!(failures.len(), 0, "seeds that failed");
     for what in COVERAGE {
-        let times: u64 = outcomes.iter().flatten().filter_map(|tally| tally.get(what)).sum();
+        let times = times_of(what, &outcomes);
         println!("{times:>9} {what}");
         assert!(times * 5 >= outcomes.len() as u64 || outcomes.len() < 60, "too few {what}");
     }

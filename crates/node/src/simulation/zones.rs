@@ -21,7 +21,7 @@ use super::machine::{Machine, RunningNode};
 use super::network::Traffic;
 use super::weather::{Setup, any, ms, up_to};
 use super::world::{World, world};
-use super::{endure_all, endure_some, seeds_to_run};
+use super::{endure_all, endure_some, seeds_to_run, times_of};
 
 /// Set in a process whose seed is to be such a storm.
 const WANTED: &str = "TREFOIL_SIMULATED_ZONES";
@@ -268,13 +268,9 @@ impl World {
 #[test]
 fn each_zone_can_be_lost_in_turn_also_with_nearly_full_disks() {
     let outcomes = endure_all(seeds_to_run(), |command| _ = command.env(WANTED, "1"));
-    let failures: Vec<_> = outcomes.iter().filter_map(|outcome| outcome.as_ref().err()).collect();
-    failures.iter().for_each(|failure| println!("{failure}"));
-    assert_eq!(failures.len(), 0, "seeds that failed");
-
     let storms = outcomes.len() as u64;
     let total = |what: &str| {
-        let times = outcomes.iter().flatten().filter_map(|tally| tally.get(what)).sum::<u64>();
+        let times = times_of(what, &outcomes);
         println!("{times:>9} {what}");
         times
     };
