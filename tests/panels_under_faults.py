@@ -13,7 +13,6 @@ its rows then keep their values for a minute. Races between a resend and a corre
 their own, which no panel reads.
 """
 
-import argparse
 import bisect
 import collections
 import itertools
@@ -25,12 +24,11 @@ import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import numpy as np
 import psycopg
 
-from harness import Cluster, eventually, ports, wait_until
+from harness import Cluster, eventually, fault_runs, ports, wait_until
 
 SITES, TURBINES, SENSORS = 4, 6, 4
 SERIES = TURBINES * SENSORS
@@ -421,11 +419,7 @@ def play(run, seed, meanwhile):
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
-    parser.add_argument("--dir", type=Path, required=True, help="a new folder for the record and the nodes")
-    parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--seconds", type=int, default=300)
-    parser.add_argument("--nodes", type=int, default=3)
+    parser = fault_runs.parser(__doc__)
     parser.add_argument("--url", help="the nodes of a cluster that someone else breaks, with commas between")
     options = parser.parse_args()
     options.dir.mkdir(parents=True)
@@ -444,10 +438,7 @@ def main():
             for name, log in cluster.logs().items():
                 if "panicked at" in log:
                     run.violation("NodeDied", node=name)
-    for what, count in sorted(run.counts.items()):
-        print(f"{count:8} {what}")
-    print("FAILED" if run.violations else "passed")
-    return bool(run.violations)
+    return fault_runs.report(run.counts, bool(run.violations))
 
 
 if __name__ == "__main__":

@@ -7,7 +7,6 @@ Flight SQL, line protocol and SQL by HTTP, and kills worker processes as well as
 says what is written and what is checked. `--plant` makes the clients lie, to show that the check can fail.
 """
 
-import argparse
 import collections
 import itertools
 import json
@@ -18,11 +17,10 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
-from pathlib import Path
 
 import psycopg
 
-from harness import Cluster, ports, readings, wait_until
+from harness import Cluster, fault_runs, ports, readings, wait_until
 from protocols import faults, history
 from protocols.clients import BROKEN, PROTOCOLS, UNSENT, Failure, Postgres
 from protocols.history import SEQUENCE, SITES, TABLE, Read, Write
@@ -289,11 +287,7 @@ def play_on_own_cluster(options, record, base_port):
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
-    parser.add_argument("--dir", type=Path, required=True, help="a new folder for the record and the nodes")
-    parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--seconds", type=int, default=300)
-    parser.add_argument("--nodes", type=int, default=3)
+    parser = fault_runs.parser(__doc__)
     parser.add_argument("--url", help="the nodes of a cluster that someone else breaks, with commas between")
     parser.add_argument("--plant", choices=PLANTS, help="have the clients lie in this way, and inject no fault")
     options = parser.parse_args()
@@ -308,10 +302,7 @@ def main():
             play(run, run.urls[0], options.seed, lambda _: time.sleep(options.seconds))
         else:
             run = play_on_own_cluster(options, record, base_port)
-    for what, count in sorted(run.counts.items()):
-        print(f"{count:8} {what}")
-    print("FAILED" if run.violations else "passed")
-    return bool(run.violations)
+    return fault_runs.report(run.counts, bool(run.violations))
 
 
 if __name__ == "__main__":

@@ -11,7 +11,6 @@ Backups are taken all the while into one place, and restored beside the live tab
 into a cluster of another size. Each restored table must have the rows that its source had at the backup's snapshot.
 """
 
-import argparse
 import hashlib
 import itertools
 import json
@@ -20,11 +19,10 @@ import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timezone
-from pathlib import Path
 
 import psycopg
 
-from harness import Cluster, eventually, ports, trefoil
+from harness import Cluster, eventually, fault_runs, ports, trefoil
 from panels_under_faults import LAYOUTS, REFUSED, Client, Run, keep_breaking, now
 
 #: The turbines of each site. The first is too large for one shard, so new windows split it.
@@ -325,11 +323,7 @@ def play_on_own_clusters(options, record):
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
-    parser.add_argument("--dir", type=Path, required=True, help="a new folder for the record and the nodes")
-    parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--seconds", type=int, default=300)
-    parser.add_argument("--nodes", type=int, default=3)
+    parser = fault_runs.parser(__doc__)
     parser.add_argument("--url", help="the nodes of a cluster that someone else breaks; no backups are taken")
     parser.add_argument("--plant", action="store_true", help="compare with an earlier snapshot, to show that it can fail")
     options = parser.parse_args()
@@ -340,10 +334,7 @@ def main():
             play(run, options, None, lambda _: time.sleep(options.seconds))
         else:
             run = play_on_own_clusters(options, record)
-    for what, count in sorted(run.counts.items()):
-        print(f"{count:8} {what}")
-    print("FAILED" if run.violations else "passed")
-    return bool(run.violations)
+    return fault_runs.report(run.counts, bool(run.violations))
 
 
 if __name__ == "__main__":
