@@ -20,7 +20,7 @@ A `SET` stayed in force when a later statement of its message failed.
 (`test_a_transaction_is_read_only_when_it_is_in_postgresql`, `test_a_transaction_that_is_under_way_stays_read_only`).
 
 **Review.** An independent review held 1,500 random sequences of modes, defaults, savepoints and writes against PostgreSQL, as messages and as pipelines. By reading, it found that a query outside `BEGIN` was not always noted, so that `SELECT 1; SET TRANSACTION READ WRITE` let a read-only connection write. The session now notes it (`test_a_message_that_has_run_a_query_stays_read_only`).
-`DISCARD ALL` is taken within a transaction, where PostgreSQL refuses it, and `READ ONLY` outlives the `RELEASE` of its savepoint. Both were left.
+`DISCARD ALL` is taken within a transaction, where PostgreSQL refuses it, and `READ ONLY` outlives the `RELEASE` of its savepoint. The first was left, and the second [mended](bug-read-only-outlived-its-savepoint.md).
 
 **Review.** Another independent review tried that last change with 1,500 random sequences, each up to its first difference from PostgreSQL that is a `25001`, a rollback after a write or `AND CHAIN`. It also set read-only and read-write in turn on one connection
 of JDBC, psycopg, psycopg2 and a pool of asyncpg. No write was refused or allowed otherwise than in PostgreSQL.

@@ -290,6 +290,9 @@ def test_a_connection_that_is_read_only_writes_only_when_told_that_it_may(both, 
         "SET default_transaction_read_only = on; BEGIN; SET default_transaction_read_only = off",
         "SET default_transaction_read_only = on; BEGIN; SET TRANSACTION READ WRITE",
         "BEGIN; SELECT 1; SAVEPOINT s; SET TRANSACTION READ ONLY; ROLLBACK TO s",
+        "BEGIN; SAVEPOINT s; SET TRANSACTION READ ONLY; RELEASE s",
+        "BEGIN; SAVEPOINT s; SET TRANSACTION READ ONLY; SAVEPOINT t; RELEASE t",
+        "BEGIN READ ONLY; SAVEPOINT s; RELEASE s",
     ],
 )
 def test_a_transaction_is_read_only_when_it_is_in_postgresql(shared_cluster, postgres, steps):

@@ -273,6 +273,7 @@ impl Session {
     pub(super) fn release(&mut self, name: &str) -> Result<&'static str> {
         let transaction = self.transaction.as_mut().ok_or_else(|| outside("RELEASE SAVEPOINT"))?;
         let place = transaction.find(name)?;
+        transaction.modes.read_only = transaction.savepoints[place].read_only;
         transaction.savepoints.truncate(place);
         Ok("RELEASE")
     }
