@@ -13,22 +13,43 @@ import pytest
 
 from harness import eventually, flight, trefoil, wait_until
 from harness.container import MEMORY, MIB, check_peaks, status_bytes
+from test_known_issues_disks import StillBroken, known_issue
 from test_large_writes import NOTES, copy
 
 FAULT = Path(__file__).parents[1] / "scripts/fault.sh"
 
 
-def largest_write(second):
-    """Rows that come to 125 MiB in the log, since hardly a text comes twice in one part."""
-    rows = np.arange(1400, dtype="int32")
+def largest_write(second, count=1400):
+    """Rows that come to 125 MiB in the log, since hardly a text comes twice in one part. The smallest node takes 950."""
+    rows = np.arange(count, dtype="int32")
     notes = pa.DictionaryArray.from_arrays(rows % 170, [base64.b64encode(os.urandom(70_000)).decode() for _ in range(170)])
     times = pa.array(np.full(len(rows), 1_780_272_000 + second), pa.timestamp("s", "UTC"))
     return pa.table({"time": times, "k": rows, "note": notes})
 
 
 @pytest.mark.peak_memory
-def test_the_largest_writes_fit_three_of_the_smallest_nodes(up):
-    """The node that receives a write holds its call, its entry and the log's batch, and the last entry if it lags."""
+@known_issue("the copies of a log entry are outside the budget")
+def test_the_largest_writes_fit_three_of_the_smallest_nodes(unstarted, fsyncs):
+    """A node holds a write's call, its entry and the log's batch, and earlier entries if a replica lags.
+
+    A busy host adds another copy one time and not the next, so there must be room for it.
+    """
+    cluster = unstarted(memory=MEMORY).start(fsyncs.env)
+    cluster.sql(f"{NOTES} WITH (shards = 1)")
+    flight.ingest(cluster.node(1), "t", largest_write(0, 1))
+    with fsyncs.hanging("*/node-3/*.raftlog"):
+        for second in range(30):
+            try:
+                flight.ingest(cluster.nodes[second % 3], "t", largest_write(second, 950))
+            except adbc_driver_manager.Error as error:
+                # A busy host may have it refused for now, which takes the memory all the same.
+                assert "a sixth of --memory" not in str(error)
+            if (peak := max(status_bytes(node, "VmHWM") for node in cluster.nodes)) > 416 * MIB:
+                raise StillBroken(f"{peak // MIB} MiB after {second + 1} writes")
+
+
+@pytest.mark.peak_memory
+def test_larger_writes_are_refused_with_room_to_spare(up):
     cluster = up(memory=MEMORY)
     cluster.sql(f"{NOTES} WITH (shards = 1)")
     for second in range(9):

@@ -118,12 +118,12 @@ def test_a_node_keeps_its_votes_while_another_cannot_save(unstarted, fsyncs, tro
         assert eventually(lambda: readings.read(sound)) == sorted(grid(15))
 
 
-def give_node_3_a_small_disk(cluster):
+def give_node_3_a_small_disk(cluster, env=None):
     small = cluster.node(3)
     small.kill()
     mount = 'mount -t tmpfs -o size=200m,mode=700 tmpfs "$0" && exec "$@"'
     command = ["unshare", "--map-root-user", "--mount", "sh", "-c", mount, small.data, BINARY, "node"]
-    cluster.processes.append(subprocess.Popen([*command, "--config", small.dir / "config.toml"], env=environment(None)))
+    cluster.processes.append(subprocess.Popen([*command, "--config", small.dir / "config.toml"], env=environment(env)))
     wait_until(lambda: cluster.value("SELECT max(incarnation) FROM system.nodes"), "it has joined on a small disk")
     trefoil("status", "--wait", "--url", cluster.url)
     return small
