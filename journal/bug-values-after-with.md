@@ -1,9 +1,11 @@
-# VALUES after WITH rounds a number, and pg_views keeps old names
+# VALUES after WITH rounded a number
 
-An independent test of the tables saw both.
+**Found by** an independent test of the tables.
 
-**Cause.** After `WITH`, the rows of an `INSERT` are a query, in which each column has one type. And a view keeps its text as it was written, beside what its names mean now.
+**How it showed.** `WITH ... INSERT ... VALUES` rounded a `bigint` if another row had a float in its column. So did `VALUES` in brackets. A time beside a date lost its hours.
 
-**Open.** No fix was tried. To give each cell its own copy of the `WITH` would draw its random values anew. The text of a view needs the places of its names from the binder.
+**Cause.** Those rows were a query, in which each column has one type.
 
-**Test.** `test_values_after_with_round_no_bigint_beside_a_float` and `test_the_definition_of_a_view_follows_a_rename` are expected to fail.
+**Fix.** They are read as those of a plain `INSERT`, and the `WITH` goes before the query that evaluates their expressions. Casting each cell to its column's type would have refused texts that a write accepts. One row after `WITH` stays a query, since it has no neighbour.
+
+**Test.** `tests/test_inserted_values.py`, beside PostgreSQL.

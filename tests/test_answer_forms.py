@@ -153,19 +153,27 @@ def test_so_may_that_of_a_timestamp_without_a_zone(both, type, prepare):
         assert both[0].execute(sql.format("%s"), [third], prepare=prepare, binary=True).fetchall() == expected
 
 
-def test_so_may_one_of_execute(both):
-    sql = "SELECT time_bucket('1 day', timestamptz '2026-03-01 23:30Z', {})"
-    both[0].execute(f"PREPARE bucket AS {sql.format('$1')}")
-    for third in "'Europe/Berlin'", "'2026-01-01 06:00Z'":
-        assert both[0].execute(f"EXECUTE bucket ({third})").fetchall() == both[0].execute(sql.format(third)).fetchall()
+@pytest.mark.parametrize("type", ["timestamptz", "timestamp", "date"])
+def test_so_may_one_of_execute(both, type):
+    sql = f"SELECT time_bucket('1 day', {type} '2026-03-01 23:30Z', {{}})"
+    both[0].execute(f"PREPARE of_{type} AS {sql.format('$1')}")
+    for third in "'Europe/Berlin'", "'2026-01-01'" if type == "date" else "'2026-01-01 06:00Z'":
+        assert both[0].execute(f"EXECUTE of_{type} ({third})").fetchall() == both[0].execute(sql.format(third)).fetchall()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the answer was described without a zone")
-def test_so_may_one_of_a_statement_that_has_been_described(both):
-    connection = both[0].pgconn
-    connection.prepare(b"described", b"SELECT time_bucket('1 day', timestamp '2026-03-01', $1)")
-    connection.describe_prepared(b"described")
-    assert connection.exec_prepared(b"described", [b"Europe/Berlin"]).ntuples == 1
+@pytest.mark.parametrize(
+    "type",
+    ["timestamp", pytest.param("date", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no date holds it"))],
+)
+def test_so_may_one_of_a_statement_that_has_been_described(both, type):
+    connection, name = both[0].pgconn, f"described_{type}".encode()
+    sql = f"SELECT n, time_bucket('1 day', {type} '2026-03-01', $1), n FROM scada WHERE n < $2 ORDER BY n DESC -- two"
+    connection.prepare(name, sql.encode())
+    described = connection.describe_prepared(name)
+    answer = connection.exec_prepared(name, [b"Europe/Berlin", b"3"])
+    rows = [[answer.get_value(row, at) for at in range(3)] for row in range(answer.ntuples)]
+    assert rows == [[n, b"2026-02-28 23:00:00", n] for n in (b"2", b"1")]
+    assert answer.ftype(1) == described.ftype(1)
 
 
 @pytest.mark.parametrize(

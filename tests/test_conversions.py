@@ -333,7 +333,7 @@ def test_a_flight_batch_with_a_bad_row_and_a_computed_default_saves_nothing(node
     assert node.sql(f"SELECT code FROM {table} ORDER BY 1") == [(1,), (2,), (3,)]
 
 
-@pytest.mark.parametrize("values", ["(code) VALUES (?)", "VALUES (?, now())"])
+@pytest.mark.parametrize("values", ["(code) VALUES (?)", "VALUES (?, now())", "VALUES (?, (SELECT now() FROM unnest('{1}'::int[])))"])
 @pytest.mark.parametrize("bad, code", [(70000, "22003"), (1, "23505"), (9, "23505")])
 def test_nor_does_one_with_a_duplicate_key_or_a_bad_row_in_a_later_message(node, values, bad, code):
     node.sql(f"CREATE TABLE {(table := next(_names))} (code smallint PRIMARY KEY, at timestamptz DEFAULT now())")
@@ -349,6 +349,19 @@ def test_nor_does_one_with_a_duplicate_key_or_a_bad_row_in_a_later_message(node,
         assert node.sql(f"SELECT code FROM {table}") == [(9,)]
         send(4)
     assert node.sql(f"SELECT code FROM {table} ORDER BY at, code DESC") == [(9,), (1,), (2,), (3,), (4,)]
+
+
+def test_a_flight_batch_that_looks_values_up_is_one_write_unless_it_reads_its_own_rows(node):
+    node.sql("CREATE TABLE looked_up AS SELECT 7 AS n; CREATE TABLE looking (code smallint, n bigint)")
+    node.sql("CREATE VIEW looked_at AS TABLE looking")
+    insert = "INSERT INTO looking VALUES (?, (SELECT count(*) FROM {}))".format
+    with flight.connect(node) as connection, connection.cursor() as cursor:
+        with pytest.raises(adbc.Error, match="22003"):
+            cursor.executemany(insert("looked_up"), [(1,), (2,), (70000,)])
+        assert node.sql("TABLE looking") == []
+        for code, source in enumerate(["looked_up", "looking", "looked_at"]):
+            cursor.executemany(insert(source), [(code,), (code,)])
+    assert node.sql("TABLE looking ORDER BY 1, 2") == [(0, 1), (0, 1), (1, 2), (1, 3), (2, 4), (2, 5)]
 
 
 class Unfit(Exception):

@@ -74,16 +74,3 @@ def test_a_long_insert_with_too_many_series_at_its_end_saves_nothing(up):
     with pytest.raises(errors.OperationalError, match="series"):
         one.execute(f"INSERT INTO t {rows}")
     assert one.execute("SELECT count(*) FROM t").fetchone() == (0,)
-
-
-@known("after WITH, a column of VALUES has one type")
-def test_values_after_with_round_no_bigint_beside_a_float(one):
-    one.execute("ALTER TABLE t ADD n bigint")
-    one.execute("WITH x AS (SELECT 1) INSERT INTO t (k, n) VALUES (2, 9007199254740993), (3, 1::float8)")
-    assert one.execute("SELECT max(n) FROM t").fetchone() == (9007199254740993,)
-
-
-@known("a view keeps its text as it was written")
-def test_the_definition_of_a_view_follows_a_rename(one):
-    one.execute("CREATE VIEW w AS SELECT v FROM t; ALTER TABLE t RENAME v TO renamed")
-    assert "renamed" in one.execute("SELECT definition FROM pg_views WHERE viewname = 'w'").fetchone()[0]

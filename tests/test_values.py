@@ -260,11 +260,46 @@ def test_a_bpchar_parameter_finds_a_varchar_that_ends_in_spaces(both, key, sql, 
     assert ours == theirs
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a column of varchar is held as a text")
-@pytest.mark.parametrize("test", ["coalesce(code, '') = $1", "code IN (SELECT $1)", "free = $1"])
+VARCHARS = [
+    "coalesce(code, '')",
+    "coalesce(NULL, code, note)",
+    "coalesce(note, code)",
+    "coalesce(code, '')::text",
+    "coalesce(nullif($1, 'E1'), code)",
+    "coalesce(nullif($1, 'E1'), code)::text",
+    "CASE WHEN note > '' THEN code END",
+    "CASE WHEN note > '' THEN code ELSE note END",
+    "greatest(code, 'A')",
+    "nullif(code, '')",
+    "upper(code)",
+    "code || ''",
+    '(code COLLATE "C")',
+    "(SELECT code)",
+    "(SELECT code FROM padded)",
+    "(SELECT max(code) FROM padded)",
+    "(SELECT first_value(code) OVER () FROM padded)",
+    "(SELECT coalesce(code, '') FROM padded GROUP BY 1)",
+    "(SELECT code FROM padded UNION SELECT note FROM padded)",
+    "(SELECT note FROM padded UNION SELECT code FROM padded)",
+    "(SELECT 'x' UNION ALL SELECT code FROM padded ORDER BY 1 LIMIT 1)",
+    "(SELECT code FROM padded EXCEPT SELECT 'x')",
+    "(WITH RECURSIVE r AS (SELECT code FROM padded UNION SELECT code FROM r) TABLE r)",
+]
+BPCHARS = ["coalesce($1, '')", "coalesce($1, code)", "nullif($1, '')", "CASE WHEN note > '' THEN $1 END", "(SELECT $1)"]
+BPCHARS += ["ANY (SELECT $1)", "ANY (SELECT $1 UNION SELECT 'x')", "ANY (VALUES ($1), ('x'))", "ANY (ARRAY[$1, 'x'])"]
+
+
+@pytest.mark.parametrize(
+    "test",
+    [
+        *(f"{it} = $1" for it in VARCHARS),
+        *(f"{column} = {it}" for column in ["code", "note"] for it in BPCHARS),
+        pytest.param("free = $1", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is stored as a text")),
+    ],
+)
 def test_a_bpchar_parameter_finds_such_a_varchar_through_an_expression(both, test):
     def found(it):
-        run(it, "CREATE TEMP TABLE padded AS SELECT 'E1 '::varchar(4) AS code, 'E1 '::varchar AS free")
+        run(it, "CREATE TEMP TABLE padded AS SELECT 'E1 '::varchar(4) AS code, 'E1 '::varchar AS free, 'E1 ' AS note")
         answer = outcome(it, f"SELECT count(*) FROM padded WHERE {test}", [b"E1"], [1042])
         run(it, "DROP TABLE padded")
         return answer

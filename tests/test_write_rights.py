@@ -1,6 +1,7 @@
 """A write changes only the rows and the values that its user may, and its refusals are on record."""
 
 import pytest
+from psycopg.errors import InsufficientPrivilege
 
 from harness import wait_until
 from harness.clients import TABLE, WAYS_TO_WRITE, Refused
@@ -32,6 +33,17 @@ def test_insert_alone_repeats_a_reading_but_changes_none(secure, user, way):
     secure.sql(f"GRANT UPDATE ON {name} TO {name}")
     user.write(way, name, "a")
     assert secure.sql(f"SELECT value FROM {name}") == [(1,)]
+
+
+def test_nor_does_its_commit_change_one_that_has_come_meanwhile(secure, user):
+    insert = f"INSERT INTO {user.name} VALUES ('2026-01-01', '{{}}', {{}})".format
+    secure.sql(f"GRANT SELECT, DELETE ON {user.name} TO {user.name}")
+    with user.postgres() as connection:
+        connection.execute(f"BEGIN; DELETE FROM {user.name} WHERE time < '2020-01-01'; {insert('a', 1)}")
+        secure.sql(insert("a", 7))
+        with pytest.raises(InsufficientPrivilege):
+            connection.execute("COMMIT")
+    assert secure.sql(f"SELECT value FROM {user.name}") == [(7,)]
 
 
 def test_a_reading_is_overwritten_only_within_the_policies_for_update(secure, user):

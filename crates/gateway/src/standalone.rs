@@ -102,24 +102,18 @@ pub(crate) struct Repeated<'a> {
     statement: &'a Statement,
     /// Those of the first row. Arrow's columns have one type each.
     types: Option<Vec<DataType>>,
-    /// With one, a row may have to see those before it, and so is a write of its own.
-    has_subquery: bool,
     saved: usize,
     /// The node's memory for loads, while its rows are counted elsewhere.
     loads: Option<Budget>,
 }
 
 impl<'a> Repeated<'a> {
-    pub fn new(
-        session: &'a mut Session,
-        statement: &'a Statement,
-        has_subquery: bool,
-    ) -> Result<Self> {
+    pub fn new(session: &'a mut Session, statement: &'a Statement) -> Result<Self> {
         if statement.is_query() {
             return Err(ErrorKind::Unsupported.error("a query cannot be sent as an update"));
         }
         session.batch_inserts();
-        Ok(Self { session, statement, types: None, has_subquery, saved: 0, loads: None })
+        Ok(Self { session, statement, types: None, saved: 0, loads: None })
     }
 
     /// From now on the caller has the memory for its rows, so it neither holds nor waits for that of loads.
@@ -141,7 +135,7 @@ impl<'a> Repeated<'a> {
 
     pub async fn push(&mut self, parameters: Vec<ScalarValue>) -> Result<()> {
         if !self.session.joins_batch(self.statement)
-            && (self.has_subquery || !self.session.renew_batch(self.statement).await?)
+            && !self.session.renew_batch(self.statement).await?
         {
             self.saved += self.session.save_batch().await?;
         }

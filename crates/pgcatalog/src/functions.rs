@@ -169,7 +169,7 @@ static OF_THE_CATALOG: &[Function] = functions! {
     // Expressions and views are kept as they were written.
     "pg_get_expr" ("text oid bool?") -> "text" = |given, _| give(given[0].text());
     "pg_get_viewdef" ("regclass bool?") -> "text" =
-        |given, catalog| give(catalog.relation(given[0].int()).and_then(|it| Some(&*it.view()?.text)));
+        |given, catalog| give(catalog.relation(given[0].int()).and_then(|it| catalog.definition(it)));
     // There are no sequences, triggers or partitions to describe, and the built-in functions have no text.
     "shobj_description" ("oid name?") -> "text" = nothing;
     "pg_get_serial_sequence" ("text text") -> "text" = nothing;

@@ -12,6 +12,7 @@
 mod catalog;
 mod contents;
 mod database;
+mod definition;
 mod eval;
 mod functions;
 mod reach;

@@ -15,7 +15,7 @@ use trefoil_sql::statement::{ASSIGN, ASSIGN_TO_COLUMN};
 
 use super::conditions::first_of;
 use super::type_names::Target;
-use super::{Label, Names, Typed, Typer, error, folded, refusal};
+use super::{Label, Names, Padding, Typed, Typer, error, folded, refusal};
 
 /// The table's functions that stand for syntax, and have no name in SQL.
 const UNNAMED: [&str; 15] = [
@@ -157,7 +157,8 @@ impl Typer<'_> {
             }
             ("coalesce", 1..) => {
                 let label = self.label_among(&arguments)?;
-                self.marked(self.coalesce(arguments)?, label)
+                let padding = Padding::among(&arguments);
+                self.marked(Typed { padding, ..self.coalesce(arguments)? }, label)
             }
             // PostgreSQL compares types by their numbers, and would give one.
             ("nullif" | "greatest" | "least", 1..)
@@ -170,14 +171,21 @@ impl Typer<'_> {
                 let (value, other) = (arguments.remove(0), arguments.remove(0));
                 let value = self.beside(value, other.label)?;
                 let label = value.label;
-                self.marked(self.null_if(value, other)?, label)
+                // It has the type in which the two are compared.
+                let padding = match (value.padding(), other.padding()) {
+                    (Padding::Padded, Padding::Text) if other.ty != Type::Unknown => Padding::Text,
+                    (Padding::Padded, _) | (Padding::Varchar, Padding::Padded) => Padding::Padded,
+                    _ => Padding::Text,
+                };
+                self.marked(Typed { padding, ..self.null_if(value, other)? }, label)
             }
             ("greatest" | "least", 1..) => {
                 let label = self.label_among(&arguments)?;
+                let padding = Padding::among(&arguments);
                 let arguments = self.unified(&name.to_uppercase(), arguments)?.into_iter();
                 let arguments =
                     arguments.map(|it| self.marked(it, label)).collect::<Result<_>>()?;
-                self.marked(self.call(name, arguments)?, label)
+                self.marked(Typed { padding, ..self.call(name, arguments)? }, label)
             }
             ("date_bin", 2 | 3) | ("time_bucket", 2..=5) => self.bucket(name, arguments),
             ("between symmetric", 3) => {

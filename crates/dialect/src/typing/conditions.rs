@@ -13,7 +13,7 @@ use trefoil_model::ErrorKind;
 use trefoil_scalar::Type;
 use trefoil_sql::failure::into_datafusion;
 
-use super::{Label, Names, Typed, Typer, builtin, error, refusal, types_of};
+use super::{Label, Names, Padding, Typed, Typer, builtin, error, refusal, types_of};
 
 /// The comparison that an operator is, if it is one.
 pub(super) fn comparison(name: &str) -> Option<Operator> {
@@ -102,7 +102,7 @@ impl Typer<'_> {
             Operator::NotEq => "<>".into(),
             other => other.to_string(),
         };
-        let padded = (left.is_padded(), right.is_padded());
+        let padded = (left.padding(), right.padding());
         let (left, right) = (self.unpadded(left, padded.1)?, self.unpadded(right, padded.0)?);
         let labels = (left.label, right.label);
         let (left, right) = (self.beside(left, labels.1)?, self.beside(right, labels.0)?);
@@ -237,7 +237,7 @@ impl Typer<'_> {
     ) -> Result<Expr> {
         value.check_is_text()?;
         let is_comparison = comparison(operator).is_some();
-        let value = self.unpadded(value, is_comparison && array.is_padded())?;
+        let value = if is_comparison { self.unpadded(value, array.padding())? } else { value };
         let is_unread = array.ty == Type::Unknown || array.inferred_text().is_some();
         match value.label.filter(|_| is_comparison && is_unread) {
             Some(Label::Name) => array = self.cast_to_label(array, Label::Names)?,
@@ -376,11 +376,11 @@ impl Typer<'_> {
         let (bind, hazards) = (|syntax| self.bind(syntax, names), self.hazards.get());
         let operand = operand.map(bind).transpose()?;
         let label = operand.as_ref().and_then(|it| it.label);
-        let is_varchar = operand.as_ref().is_some_and(|it| it.is_varchar);
+        let padding = Padding::among(operand.as_slice());
         let operand = operand.map(|it| self.unified("CASE", vec![it])).transpose()?;
         let test = |branch: &ast::CaseWhen| match &operand {
             Some(operand) => self.compare(
-                Typed { label, is_varchar, ..self.copy(&operand[0])? },
+                Typed { label, padding, ..self.copy(&operand[0])? },
                 Operator::Eq,
                 self.bind(&branch.condition, names)?,
             ),
@@ -391,6 +391,7 @@ impl Typer<'_> {
         let results =
             [otherwise.unwrap_or(&null)].into_iter().chain(branches.iter().map(|it| &it.result));
         let results = results.map(|it| self.bind(it, names)).collect::<Result<Vec<_>>>()?;
+        let padding = Padding::among(&results);
         let (label, mut results) = (self.label_among(&results)?, self.unified("CASE", results)?);
         let Typed { expr: otherwise, ty, .. } = results.remove(0);
         // DataFusion walks a result once for its type and once more for its nulls, which would double
@@ -400,14 +401,15 @@ impl Typer<'_> {
             _ => cast(it.expr, self.arrow(ty)),
         };
         let branches = tests.into_iter().zip(results.into_iter().map(result));
+        let typed = |case| self.marked(Typed { padding, ..Typed::new(case, ty) }, label);
         if let Some([operand]) = operand.as_deref()
             && operand.expr.is_volatile()
         {
-            return self.marked(Typed::new(drawing_once(branches, otherwise)?, ty), label);
+            return typed(drawing_once(branches, otherwise)?);
         }
         let is_lazy = ty == Type::Bool && self.hazards.get() > hazards;
         let case =
             if is_lazy { lazily(branches, otherwise) } else { first_of(branches, otherwise) };
-        self.marked(Typed::new(case, ty), label)
+        typed(case)
     }
 }

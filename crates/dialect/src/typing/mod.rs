@@ -29,6 +29,7 @@ use datafusion::logical_expr::planner::ContextProvider;
 use datafusion::logical_expr::{Expr, cast, lit};
 use datafusion::sql::sqlparser::ast;
 pub use labels::Label;
+pub use padding::Padding;
 use trefoil_model::{Conventions, ErrorKind};
 use trefoil_scalar::time::Moment;
 use trefoil_scalar::{Call, Function, Interval, TimeStyle, Type, Value, Zone, text};
@@ -55,13 +56,13 @@ pub struct Typed {
     may_be_double: bool,
     /// Its type in PostgreSQL, if that is one which is held as text.
     pub label: Option<Label>,
-    /// Whether it is a column that was declared as a `varchar`, which otherwise passes for a text.
-    pub is_varchar: bool,
+    /// Its [type of text](Self::padding), where it otherwise passes for a `text`.
+    pub padding: Padding,
 }
 
 impl Typed {
     fn new(expr: Expr, ty: Type) -> Self {
-        Self { expr, ty, held_as: None, may_be_double: false, label: None, is_varchar: false }
+        Self { expr, ty, held_as: None, may_be_double: false, label: None, padding: Padding::Text }
     }
 
     /// An expression that has been bound already, and has this Arrow type.

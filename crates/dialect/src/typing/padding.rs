@@ -9,9 +9,36 @@ use trefoil_scalar::Type;
 
 use super::{Typed, Typer};
 
+/// Which of PostgreSQL's types of text a value has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Padding {
+    /// A `text`, whose last spaces always count. So has all that is no text.
+    #[default]
+    Text,
+    /// A `varchar`, whose last spaces count unless it meets a `character(n)`.
+    Varchar,
+    /// A `character(n)`, or an array of them.
+    Padded,
+}
+
+impl Padding {
+    /// That of values which must share a type. The first that has a type decides.
+    pub fn among(values: &[Typed]) -> Self {
+        values.iter().find(|it| it.ty != Type::Unknown).map(Typed::padding).unwrap_or_default()
+    }
+}
+
 impl Typed {
-    /// Whether it is such a parameter, or an array of them.
-    pub(super) fn is_padded(&self) -> bool {
+    /// Which type of text it has.
+    pub fn padding(&self) -> Padding {
+        match self.ty {
+            _ if self.is_padded_parameter() => Padding::Padded,
+            Type::Varchar => Padding::Varchar,
+            _ => self.padding,
+        }
+    }
+
+    fn is_padded_parameter(&self) -> bool {
         let element = match &self.held_as {
             Some(DataType::List(element)) => Some(element.data_type()),
             other => other.as_ref(),
@@ -22,11 +49,13 @@ impl Typed {
 }
 
 impl Typer<'_> {
-    /// A value as it is compared with one that may be padded.
-    pub(super) fn unpadded(&self, value: Typed, other_is_padded: bool) -> Result<Typed> {
-        match other_is_padded && (value.is_varchar || value.ty == Type::Varchar) {
-            true => self.call("rtrim", vec![value]),
-            false => Ok(value),
-        }
+    /// A value as it is compared with one that has the `other` padding.
+    pub(super) fn unpadded(&self, value: Typed, other: Padding) -> Result<Typed> {
+        let is_trimmed = match value.padding() {
+            Padding::Text => false,
+            Padding::Varchar => other == Padding::Padded,
+            Padding::Padded => !value.is_padded_parameter(),
+        };
+        if is_trimmed && value.ty.is_string() { self.call("rtrim", vec![value]) } else { Ok(value) }
     }
 }

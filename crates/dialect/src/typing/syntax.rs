@@ -377,6 +377,7 @@ impl Typer<'_> {
         if label == Some(Label::Regtype) {
             return Err(Label::Regtype.in_an_array());
         }
+        let mut padding = super::Padding::Text;
         let items = match element {
             None if items.is_empty() => {
                 return Err(error(
@@ -388,10 +389,13 @@ impl Typer<'_> {
             Some(element) => {
                 items.into_iter().map(|it| self.cast(it, element)).collect::<Result<_>>()?
             }
-            None => self.unified("ARRAY", items)?,
+            None => {
+                padding = super::Padding::among(&items);
+                self.unified("ARRAY", items)?
+            }
         };
         let items = items.into_iter().map(|it| self.marked(it, label)).collect::<Result<_>>()?;
-        Ok(Typed { label: label.map(|_| Label::Names), ..self.call("array", items)? })
+        Ok(Typed { label: label.map(|_| Label::Names), padding, ..self.call("array", items)? })
     }
 
     fn subscript(&self, mut array: Typed, places: Vec<Typed>) -> Result<Typed> {

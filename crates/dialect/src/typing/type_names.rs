@@ -115,7 +115,8 @@ impl Typer<'_> {
     /// A cast that the query writes.
     pub(super) fn convert(&self, mut value: Typed, target: &Target) -> Result<Typed> {
         value.label.take_if(|it| *it == Label::Names);
-        value.is_varchar = false;
+        value = self.unpadded(value, super::Padding::Text)?;
+        value.padding = super::Padding::Text;
         if let Some(label) = target.label {
             return self.cast_to_label(value, label);
         }

@@ -20,7 +20,6 @@ use trefoil_dialect::bounded::expanded_bytes;
 use trefoil_model::{Error, ErrorKind, Result};
 use trefoil_resources::Share;
 use trefoil_session::{Budget, Reservation, Session};
-use trefoil_sql::lexer::{Lexer, Token};
 use trefoil_sql::statement::{Statement, number_placeholders};
 
 use super::asked;
@@ -160,10 +159,7 @@ impl Handle {
     ) -> Result<usize> {
         let (statement, time_out) = (self.statement()?, session.time_out());
         let for_the_rest = session.time_out();
-        let mut lexer = Lexer::new(&self.sql);
-        let has_subquery = std::iter::from_fn(|| lexer.next().ok().filter(|it| *it != Token::End))
-            .any(|it| matches!(it, Token::Word(word) if ["select", "table"].iter().any(|it| word.eq_ignore_ascii_case(it))));
-        let mut repeated = Repeated::new(session, &statement, has_subquery)?;
+        let mut repeated = Repeated::new(session, &statement)?;
         // It may cover the last rows, until they are saved.
         let mut memory = INFLATED.reservation();
         let push_all = async {

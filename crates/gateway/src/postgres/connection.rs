@@ -416,7 +416,9 @@ impl<'a> Connection<'a> {
                 self.portals.insert(&declaration.name, portal)?;
                 self.outbox.complete("DECLARE CURSOR");
             }
-            Outcome::Named(named) => return Box::pin(self.carry_out(named)).await,
+            Outcome::Named(named) => {
+                return Box::pin(self.carry_out(named, prepared.is_some())).await;
+            }
         }
         Ok(None)
     }

@@ -20,10 +20,11 @@ use crate::supervise;
 
 impl Connection<'_> {
     /// Carries out a statement. If it is an `EXECUTE` of a query, the rows are returned.
-    pub async fn carry_out(&mut self, named: Named) -> Result<Option<Answer>> {
+    /// In the extended protocol, their columns have been described before.
+    pub async fn carry_out(&mut self, named: Named, is_described: bool) -> Result<Option<Answer>> {
         let tag = match named {
             Named::Execute { name, arguments } => {
-                return self.execute_prepared(&name, arguments).await;
+                return self.execute_prepared(&name, arguments, is_described).await;
             }
             Named::Fetch { name, direction, .. } => {
                 return self.fetch(&name, direction, None).await.map(|()| None);
@@ -72,9 +73,11 @@ impl Connection<'_> {
         &mut self,
         name: &str,
         arguments: Arguments,
+        is_described: bool,
     ) -> Result<Option<Answer>> {
         let prepared = self.statements.get(name)?.clone();
-        let prepared = prepared.fitting(&self.session, |at| arguments.literal(at), true).await;
+        let prepared =
+            prepared.fitting(&self.session, |at| arguments.literal(at), is_described).await;
         // The protocol can prepare an `EXECUTE` of itself.
         let Some(statement) = prepared.statement.as_ref().filter(|it| it.named().is_none()) else {
             return Err(

@@ -111,12 +111,31 @@ impl Prepared {
         let mut given = self.given.clone();
         given.resize(self.parameters.len(), None);
         zones.into_iter().for_each(|at| given[at] = Some(Type::TEXT));
-        match Box::pin(Self::of(session, statement.clone(), given, Origin::default())).await {
-            Ok(other) if !is_described || other.signature.schema == self.signature.schema => {
-                other.into()
-            }
-            _ => self,
+        let prepare = |it| Box::pin(Self::of(session, it, given.clone(), Origin::default()));
+        let fits = |other: &Self| !is_described || other.signature.schema == self.signature.schema;
+        let mut other = prepare(statement.clone()).await.ok();
+        if let Some(cast) = other.as_ref().filter(|it| !fits(it)).and_then(|it| it.cast_like(&self))
+        {
+            other = prepare(cast).await.ok();
         }
+        other.filter(fits).map_or_else(|| self.clone(), Arc::new)
+    }
+
+    /// Its query, with a `timestamp` wherever one has been `described`. A zone has made an instant of such a bucket, by
+    /// reading its time in the connection's zone, and this leads back.
+    fn cast_like(&self, described: &Self) -> Option<Statement> {
+        let (own, wanted) = (self.signature.schema.as_ref()?, described.signature.schema.as_ref()?);
+        let (mut names, mut columns) = (Vec::new(), Vec::new());
+        for (at, (own, wanted)) in own.fields().iter().zip(wanted.fields()).enumerate() {
+            let change = (types::of_column(own), types::of_column(wanted));
+            let cast =
+                if change == (Type::TIMESTAMPTZ, Type::TIMESTAMP) { "::timestamp" } else { "" };
+            columns.push(format!("c{at}{cast} AS {}", trefoil_scalar::quote_name(wanted.name())));
+            names.push(format!("c{at}"));
+        }
+        let (columns, names) = (columns.join(", "), names.join(", "));
+        let query = &self.statement.as_ref()?.query()?.text;
+        Statement::parse_all(&format!("SELECT {columns} FROM ({query}\n) q({names})")).ok()?.pop()
     }
 
     /// The type that an argument of `EXECUTE` is converted to, and whether that is just a column's.

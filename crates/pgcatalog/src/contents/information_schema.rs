@@ -41,7 +41,7 @@ pub(super) fn tables(rows: &mut Rows, catalog: &Catalog) {
 pub(super) fn views(rows: &mut Rows, catalog: &Catalog) {
     for it in catalog.relations().filter(|it| it.kind == Kind::View) {
         row!(rows, table_catalog: DATABASE, table_schema: it.schema_name(), table_name: &*it.name,
-            view_definition: it.view().map(|view| &*view.text), check_option: "NONE", is_updatable: "NO", is_insertable_into: "NO");
+            view_definition: catalog.definition(it), check_option: "NONE", is_updatable: "NO", is_insertable_into: "NO");
     }
 }
 

@@ -72,14 +72,14 @@ pub(super) fn pg_tables(rows: &mut Rows, catalog: &Catalog) {
 pub(super) fn pg_views(rows: &mut Rows, catalog: &Catalog) {
     for it in catalog.relations().filter(|it| it.kind == Kind::View) {
         row!(rows, schemaname: it.schema_name(), viewname: &*it.name, viewowner: FIRST_USER,
-            definition: it.view().map(|view| &*view.text));
+            definition: catalog.definition(it));
     }
 }
 
 pub(super) fn pg_matviews(rows: &mut Rows, catalog: &Catalog) {
     for it in catalog.relations().filter(|it| it.kind == Kind::Materialized) {
         row!(rows, schemaname: it.schema_name(), matviewname: &*it.name, matviewowner: FIRST_USER,
-            hasindexes: false, ispopulated: it.is_populated(), definition: it.view().map(|view| &*view.text));
+            hasindexes: false, ispopulated: it.is_populated(), definition: catalog.definition(it));
     }
 }
 

@@ -148,7 +148,9 @@ impl Binder<'_> {
                 .map(|it| this.common_sql_type(&[it]))
                 .collect::<Result<_>>()?;
             let labels = Vec::from_iter(values_of(&first).iter().map(|it| this.label_of(it)));
+            let rows = [values_of(&first)];
             let first = this.conform(first, &types, &labels)?;
+            this.inherit_paddings(&first.columns, &rows);
 
             let table = this.new_qualifier(&cte.name).table().to_owned();
             let names = Scope::aliased(None, first.columns.clone(), Some(&cte.alias))?.columns;

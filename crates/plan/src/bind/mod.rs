@@ -54,7 +54,7 @@ use datafusion::logical_expr::{
 use datafusion::sql::sqlparser::ast;
 use scope::{Level, Named};
 use trefoil_dialect::series_column;
-use trefoil_dialect::typing::{Label, Typer};
+use trefoil_dialect::typing::{Label, Padding, Typer};
 use trefoil_model::ErrorKind;
 use trefoil_sql::failure::into_datafusion;
 
@@ -69,35 +69,7 @@ pub(super) fn bind(
     query: &ast::Query,
     parameters: &[Option<DataType>],
 ) -> Result<LogicalPlan> {
-    let mut binder = Binder {
-        planner,
-        typer: Typer::new(
-            planner,
-            parameters,
-            planner.is_generic(),
-            planner.user(),
-            planner.conventions,
-        ),
-        decimals: RefCell::default(),
-        labels: RefCell::default(),
-        varchars: RefCell::default(),
-        types: Types::default(),
-        qualifiers: HashSet::new(),
-        levels: Vec::new(),
-        ctes: Vec::new(),
-        random_ctes: Vec::new(),
-        recursions: Vec::new(),
-        views: Vec::new(),
-        uses: Default::default(),
-        aggregate_part: planner.aggregate_part(),
-        raw_time: None,
-        stored_texts: HashMap::new(),
-        has_modifiers: false,
-        unmodified: HashSet::new(),
-        bound: Vec::new(),
-        subquery_name: String::new(),
-        size: 0,
-    };
+    let mut binder = Binder::new(planner, parameters);
     binder.typer.has_old_buckets = planner.has_old_buckets();
     binder.typer.current_schema = planner.current_schema();
     let relation = binder.outermost(query)?;
@@ -120,10 +92,12 @@ struct Binder<'a> {
     typer: Typer<'a>,
     /// The doubles that stand for what is a `numeric` in PostgreSQL, and so round as that does.
     decimals: RefCell<HashSet<Expr>>,
+    /// The positions of such columns in the materialized views that have been met.
+    stored_decimals: HashMap<trefoil_model::TableId, Vec<usize>>,
     /// The texts that stand for a type of PostgreSQL's catalog, such as `name`.
     labels: RefCell<HashMap<Expr, Label>>,
-    /// The columns that are of the type `varchar`, each with whether those that are defined as it are too.
-    varchars: RefCell<HashMap<Column, bool>>,
+    /// The texts that are a `varchar` or padded, each with whether the columns that are defined as it are too.
+    paddings: RefCell<HashMap<Expr, (Padding, bool)>>,
     types: Types,
     /// The names that scans have in the plan.
     qualifiers: HashSet<String>,
@@ -191,7 +165,40 @@ impl ExprSchema for Types {
     }
 }
 
-impl Binder<'_> {
+impl<'a> Binder<'a> {
+    fn new(planner: &'a Planner<'a>, parameters: &'a [Option<DataType>]) -> Self {
+        Self {
+            planner,
+            typer: Typer::new(
+                planner,
+                parameters,
+                planner.is_generic(),
+                planner.user(),
+                planner.conventions,
+            ),
+            decimals: RefCell::default(),
+            labels: RefCell::default(),
+            paddings: RefCell::default(),
+            types: Types::default(),
+            qualifiers: HashSet::new(),
+            levels: Vec::new(),
+            ctes: Vec::new(),
+            random_ctes: Vec::new(),
+            recursions: Vec::new(),
+            views: Vec::new(),
+            uses: Default::default(),
+            aggregate_part: planner.aggregate_part(),
+            raw_time: None,
+            stored_texts: HashMap::new(),
+            has_modifiers: false,
+            unmodified: HashSet::new(),
+            bound: Vec::new(),
+            subquery_name: String::new(),
+            stored_decimals: HashMap::new(),
+            size: 0,
+        }
+    }
+
     fn type_of(&self, expr: &Expr) -> Result<DataType> {
         expr.get_type(&self.types)
     }

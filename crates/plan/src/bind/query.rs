@@ -207,8 +207,10 @@ impl Binder<'_> {
             let message = format!("each {op} query must have the same number of columns");
             return Err(error(ErrorKind::Syntax, message));
         }
-        let (types, labels) = self.common_columns(&[values_of(&left), values_of(&right)])?;
+        let rows = [values_of(&left), values_of(&right)];
+        let (types, labels) = self.common_columns(&rows)?;
         let left = self.conform(left, &types, &labels)?;
+        self.inherit_paddings(&left.columns, &rows);
         let right = self.conform(right, &types, &labels)?;
         let distinct = |plan| {
             if keeps_copies { plan } else { LogicalPlan::Distinct(Distinct::All(Arc::new(plan))) }
@@ -282,13 +284,14 @@ impl Binder<'_> {
             order.push(lit(0).sort(true, false));
             order.extend(keys.into_iter().map(|(_, key)| key));
         }
-        let (types, labels) =
-            self.common_columns(&Vec::from_iter(branches.iter().map(values_of)))?;
+        let rows = Vec::from_iter(branches.iter().map(values_of));
+        let (types, labels) = self.common_columns(&rows)?;
         let branches = self.through_reals(branches, &types)?;
         let branches = branches.into_iter().map(|branch| self.conform(branch, &types, &labels));
         let (plans, mut columns): (Vec<_>, Vec<_>) =
             branches.map(|it| it.map(|it| (it.plan, it.columns))).collect::<Result<_>>()?;
         let mut columns: Vec<Named> = columns.swap_remove(0);
+        self.inherit_paddings(&columns, &rows);
         order
             .iter_mut()
             .zip(columns.split_off(width))
@@ -334,6 +337,12 @@ impl Binder<'_> {
         (0..rows[0].len()).map(common).collect()
     }
 
+    pub(super) fn inherit_paddings(&self, columns: &[Named], rows: &[Vec<Expr>]) {
+        for (at, column) in columns.iter().enumerate() {
+            self.inherit_padding(&column.expr, rows.iter().map(|row| &row[at]));
+        }
+    }
+
     /// A relation with only the columns that it shows, as new columns of these types, and any labels.
     pub(super) fn conform(
         &mut self,
@@ -368,6 +377,9 @@ impl Binder<'_> {
             let values = Vec::from_iter(rows.iter().map(|row| &row[at]));
             let (common, label) = (self.common_sql_type(&values)?, self.common_label(&values)?);
             let ty = self.typer.arrow(common);
+            let name = format!("column{}", at + 1);
+            columns.push((self.new_column(&name, ty.clone()), ty.clone()));
+            self.inherit_padding(&columns[at].0.clone().into(), values);
             for (row, written) in rows.iter_mut().zip(syntax) {
                 // Only its syntax still has the digits of a literal such as 2.50.
                 let is_literal = matches!(row[at], Expr::Literal(..) | Expr::Placeholder(_));
@@ -380,8 +392,6 @@ impl Binder<'_> {
                 }
                 row[at] = self.convert(std::mem::take(&mut row[at]), &ty)?;
             }
-            let name = format!("column{}", at + 1);
-            columns.push((self.new_column(&name, ty.clone()), ty));
             self.note_type(&columns[at].0.clone().into(), common);
             for row in &mut rows {
                 row[at] = self.for_column(&columns[at].0, std::mem::take(&mut row[at]), label)?;

@@ -5,7 +5,7 @@ use datafusion::common::{Column, Result, internal_datafusion_err};
 use datafusion::logical_expr::expr::{AggregateFunction, WindowFunction};
 use datafusion::logical_expr::{Expr, cast};
 use datafusion::sql::sqlparser::ast;
-use trefoil_dialect::typing::{Label, Typed};
+use trefoil_dialect::typing::{Label, Padding, Typed};
 use trefoil_scalar::Type;
 use trefoil_sql::failure::into_datafusion;
 
@@ -51,11 +51,12 @@ impl Binder<'_> {
             self.labels.borrow_mut().insert(expr.clone(), label);
             return Ok(expr);
         }
-        let Typed { expr, ty, is_varchar, .. } = typed;
+        let (padding, Typed { expr, ty, .. }) = (typed.padding(), typed);
         // A cast to text leaves no trace in the plan.
-        if let Some(column) = expr.try_as_col().filter(|_| !is_varchar && ty != Type::Varchar) {
-            self.varchars.borrow_mut().entry(column.clone()).and_modify(|it| *it = false);
+        if let (Padding::Text, Some(known)) = (padding, self.paddings.borrow_mut().get_mut(&expr)) {
+            known.1 = false;
         }
+        self.note_padding(&expr, padding);
         if self.label_of(&expr).is_some() {
             return Ok(cast(expr, self.typer.arrow(ty)));
         }
@@ -87,22 +88,38 @@ impl Binder<'_> {
         }
     }
 
-    fn varchar(&self, expr: &Expr) -> Option<bool> {
-        let (Expr::Column(column) | Expr::OuterReferenceColumn(_, column)) = expr else {
-            return None;
-        };
-        self.varchars.borrow().get(column).copied()
+    fn padding_of(&self, expr: &Expr) -> (Padding, bool) {
+        match expr {
+            Expr::OuterReferenceColumn(_, column) => self.padding_of(&column.clone().into()),
+            _ => self.paddings.borrow().get(expr).copied().unwrap_or_default(),
+        }
     }
 
-    fn inherit_varchar(&self, column: &Column, other: &Expr) {
-        if self.varchar(other) == Some(true) {
-            self.varchars.borrow_mut().insert(column.clone(), true);
+    pub(super) fn note_padding(&self, expr: &Expr, padding: Padding) {
+        if padding != Padding::Text {
+            self.paddings.borrow_mut().insert(expr.clone(), (padding, true));
+        }
+    }
+
+    /// Notes that an expression has the type of text which some values share.
+    pub(super) fn inherit_padding<'e>(
+        &self,
+        expr: &Expr,
+        values: impl IntoIterator<Item = &'e Expr>,
+    ) {
+        let is_open = |it: &Expr| {
+            matches!(it, Expr::Literal(..) | Expr::Placeholder(_))
+                && self.typed(it.clone()).is_ok_and(|it| it.ty == Type::Unknown)
+        };
+        let first = values.into_iter().find(|it| !is_open(it));
+        if let Some((padding, true)) = first.map(|it| self.padding_of(it)) {
+            self.note_padding(expr, padding);
         }
     }
 
     /// Notes that an expression has the type of another, where its Arrow type does not tell.
     pub(super) fn inherit_meaning(&self, expr: &Expr, other: &Expr) {
-        expr.try_as_col().into_iter().for_each(|column| self.inherit_varchar(column, other));
+        self.inherit_padding(expr, [other]);
         let (is_decimal, label) = (self.is_decimal(other), self.label_of(other));
         self.decimals.borrow_mut().extend(is_decimal.then(|| expr.clone()));
         self.labels.borrow_mut().extend(label.map(|label| (expr.clone(), label)));
@@ -117,9 +134,9 @@ impl Binder<'_> {
     fn typed(&self, expr: Expr) -> Result<Typed> {
         let (arrow, is_decimal) = (self.type_of(&expr)?, self.is_decimal(&expr));
         let label = self.label_of(&expr);
-        let is_varchar = self.varchar(&expr).is_some();
+        let (padding, _) = self.padding_of(&expr);
         let mut typed = Typed::of(expr, arrow)?;
-        typed.is_varchar = is_varchar;
+        typed.padding = padding;
         typed.label = label;
         if is_decimal {
             typed.ty = typed.ty.element().map_or(Type::Decimal, |_| Type::Decimal.array());
@@ -141,9 +158,12 @@ impl Binder<'_> {
             _ => ("", &[][..]),
         };
         self.typer.collation.define(column, Some(expr));
-        self.inherit_varchar(column, expr);
         let picks_one =
             name.ends_with("_value") || matches!(name, "lag" | "lead" | "mode" | "percentile_disc");
+        self.inherit_padding(
+            &column.clone().into(),
+            arguments.first().filter(|_| picks_one).or(Some(expr)),
+        );
         let label = match (name, arguments.first().and_then(|it| self.label_of(it))) {
             ("array_agg", Some(Label::Name)) | ("min" | "max", Some(Label::Names)) => {
                 Some(Label::Names)

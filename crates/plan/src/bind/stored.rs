@@ -11,7 +11,7 @@ use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{Expr, LogicalPlan, cast};
 use datafusion::sql::sqlparser::ast;
 use trefoil_catalog::TableEntry;
-use trefoil_dialect::typing::Typed;
+use trefoil_dialect::typing::{Padding, Typed};
 use trefoil_dialect::with_barriers;
 use trefoil_model::{ColumnType, ErrorKind, Table, View, ViewSource, stored_name};
 use trefoil_scalar::{TimeStyle, Type, Zone};
@@ -63,7 +63,16 @@ impl Binder<'_> {
             Some(_) => return Err(is_another(&table)),
         };
         if let Some(materialized) = table.materialized() {
-            return self.materialized(name, (&entry, materialized), &shown);
+            let rows = self.materialized(name, (&entry, materialized), &shown)?;
+            for ((at, _), Named { expr, .. }) in shown.iter().zip(&rows.relation.columns) {
+                let ty = self.common_sql_type(&[expr])?;
+                if ty.element().unwrap_or(ty) == Type::Float8
+                    && self.decimals_of(&entry, &materialized.view).contains(at)
+                {
+                    self.note_type(expr, Type::Decimal);
+                }
+            }
+            return Ok(rows);
         } else if let Some(view) = table.view() {
             return self.view_as(&table, view, &shown, 1).map(Stored::without_key);
         }
@@ -72,6 +81,26 @@ impl Binder<'_> {
             Some(time) => self.only_at(rows, &time),
             None => Ok(rows),
         }
+    }
+
+    /// The columns of a materialized view that are stored as doubles, and must round as the [`Type::Decimal`]s that its
+    /// query gives. None is known if that has lost its tables.
+    fn decimals_of(&mut self, entry: &TableEntry, view: &View) -> &[usize] {
+        if !self.stored_decimals.contains_key(&entry.id) {
+            // The plan is thrown away, and must leave no trace.
+            let (planner, mut apart) = (self.planner, Binder::new(self.planner, &[]));
+            let (named, reads_catalog) = (planner.named.take(), planner.reads_catalog.get());
+            apart.views.clone_from(&self.views);
+            apart.stored_decimals = std::mem::take(&mut self.stored_decimals);
+            let columns = apart.view(&entry.table, view).map(|it| it.columns).unwrap_or_default();
+            let decimals =
+                (0..columns.len()).filter(|&at| apart.is_decimal(&columns[at].expr)).collect();
+            self.stored_decimals = apart.stored_decimals;
+            self.stored_decimals.insert(entry.id, decimals);
+            planner.named.replace(named);
+            planner.reads_catalog.set(reads_catalog);
+        }
+        &self.stored_decimals[&entry.id]
     }
 
     /// A view's query, with the columns that are `shown`. The `first` of its own has this position in the view.
@@ -112,7 +141,7 @@ impl Binder<'_> {
             let mut column = stored[at].clone();
             self.has_modifiers |= table.converted(at).is_some_and(|it| !it.modifiers.is_empty());
             if table.converted(at).is_some_and(|it| it.name == "varchar") {
-                self.varchars.get_mut().insert(column.clone(), true);
+                self.note_padding(&column.clone().into(), Padding::Varchar);
             }
             is_renamed |= name != column.name;
             if let Some(value) = self.converted(&table, at, column.clone().into())? {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use trefoil_cluster::Settings;
-use trefoil_model::{ErrorKind, OnConflict, Result};
+use trefoil_model::{ErrorKind, OnConflict, Result, cut_name};
 use trefoil_query::Engine;
 use trefoil_sql::statement::{Command, Statement, Target, Values};
 
@@ -17,6 +17,7 @@ use super::builder::RowsBuilder;
 use super::declared::Rules;
 use super::{Budget, Load, Tally, insert, target_columns};
 use crate::Session;
+use crate::isolation::may_read;
 
 /// A batch that has this many bytes of statements and parameters takes no more.
 pub(super) const FULL_BYTES: usize = 8 << 20;
@@ -45,9 +46,13 @@ pub(crate) struct Batch {
 
 impl Session {
     /// Gives the batch a later `now()` and new defaults, so that it takes another statement with expressions.
-    /// Those cannot see its rows. Says whether there is a batch with room for it.
+    /// Those cannot see its rows. Says whether there is a batch with room for it, and it cannot need them.
     pub async fn renew_batch(&mut self, statement: &Statement) -> Result<bool> {
         let Command::InsertValues(target, values) = &*statement.0 else { return Ok(false) };
+        let names_target = || statement.has_name(|name| name == cut_name(&target.table));
+        if may_read(statement) && (names_target() || self.names_a_view(statement)) {
+            return Ok(false);
+        }
         let Some(batch) = self.batch.as_mut().filter(|it| it.has_room(target, values)) else {
             return Ok(false);
         };

@@ -143,7 +143,7 @@ impl Load {
                 };
                 // A fault in the rows is reported when they are built.
                 let _ = off_the_reactor(values.bytes(), || values.for_each(look));
-                (is_dated || has_query && *has_view, true)
+                (is_dated || has_query && (may_read_clock(values.ctes()) || *has_view), true)
             }
             Some(Command::InsertQuery(_, query)) => {
                 (!by_default.is_empty() || may_read_clock(&query.text) || *has_view, true)

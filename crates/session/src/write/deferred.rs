@@ -178,6 +178,18 @@ impl Deferred {
         change(waiting, now)
     }
 
+    /// Has the commit give this error, if it finds that a row would change a value which was stored meanwhile.
+    pub(super) fn note_collision(
+        &self,
+        table: (TableId, Stamp),
+        error: trefoil_model::Error,
+    ) -> Result<()> {
+        self.change(table, |waiting, _| {
+            waiting.collision = error;
+            Ok(())
+        })
+    }
+
     /// Keeps the deletion of whole series from a table for which nothing waits yet.
     pub fn add_series(&self, table: TableId, counted: Counted) -> Result<()> {
         self.change((table, counted.stamp), |waiting, now| {

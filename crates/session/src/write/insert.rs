@@ -58,6 +58,7 @@ impl Expansion<'_> {
 /// The cells that have to be evaluated.
 #[derive(Default)]
 struct Expressions<'a> {
+    ctes: &'a str,
     distinct: Vec<&'a str>,
     /// For each such cell in turn, its place in `distinct`.
     uses: Vec<usize>,
@@ -89,13 +90,18 @@ impl<'a> Expressions<'a> {
             found.uses.push(place);
             Ok(())
         })?;
+        found.ctes = values.ctes();
+        // They are checked although no cell uses them.
+        found.distinct.extend((found.uses.is_empty() && !found.ctes.is_empty()).then_some("NULL"));
         Ok(found)
     }
 
     /// Queries whose columns, one after another, are the distinct expressions.
     fn queries(&self) -> impl Iterator<Item = Query> {
-        self.distinct.chunks(EXPRESSIONS_PER_QUERY).map(|group| {
-            let mut sql = String::from("SELECT ");
+        // Each query would draw the random values of a `WITH` anew.
+        let most = if may_be_volatile(self.ctes) { MAX_EXPRESSIONS } else { EXPRESSIONS_PER_QUERY };
+        self.distinct.chunks(most).map(|group| {
+            let mut sql = format!("{}SELECT ", self.ctes);
             for (at, text) in group.iter().enumerate() {
                 let comma = if at == 0 { "" } else { ", " };
                 write!(sql, "{comma}({text}) AS \"{at}\"").expect("a string takes any text");
@@ -143,7 +149,7 @@ pub(crate) async fn parameter_types(
             })?;
             Expressions::find(values, &table, &columns)
         })?;
-        expressions.distinct.retain(|text| text.contains('$'));
+        expressions.distinct.retain(|text| text.contains('$') || !values.ctes().is_empty());
         let mut implied = types.clone();
         for query in expressions.queries() {
             let prepared = engine.prepare(&query, &types, settings).await?;

@@ -710,6 +710,9 @@ impl Load {
         let added = added.await.map_err(|error| {
             if error == collisions::collision_with_stored() { self.collision() } else { error }
         })?;
+        if self.changeable().is_some() {
+            deferred.note_collision((self.id, self.snapshot.stamp), self.collision())?;
+        }
         self.saved += count;
         self.waiting += count;
         self.skipped += added.gone;

@@ -61,6 +61,8 @@ pub(super) struct Waiting {
     steps: Vec<Step>,
     /// The deletions that have yet to reach its expired windows.
     pub trash: Vec<(Moment, crate::modification::expired::Reach)>,
+    /// The error for a row of these that would change a stored value.
+    pub collision: trefoil_model::Error,
     pub bytes: usize,
     pub passed_over: PassedOver,
     /// How often it has been shown with [`MANY_STEPS`].
@@ -114,6 +116,7 @@ impl Waiting {
             Default::default();
         let verified = seen.0;
         Self {
+            collision: collisions::collision_with_stored(),
             began,
             seen,
             verified,

@@ -34,7 +34,7 @@ pub use materialized::{Materialization, NewMaterializedView};
 pub use named::{ASSIGN, ASSIGN_TO_COLUMN, Arguments, Declaration, Direction, Named};
 pub use objects::{Definition, Noun};
 pub use placeholders::number_placeholders;
-pub use query::parse as parse_query;
+pub use query::{parse as parse_query, with_plain_literals};
 pub use rights::{Alternative, Granted, RightsStatement};
 pub use secrets::{beginning, discreet, redact, without_secrets};
 use trefoil_model::{Error, ErrorKind, NodeId, Result, Table, cut_name};
@@ -524,10 +524,8 @@ fn insert(lexer: &mut Lexer, ctes: &str, allowance: &mut query::Allowance) -> Re
         target.conflict = Conflict::parse(lexer, &alias)?;
         return Ok(Command::InsertValues(target, values));
     }
-    if ctes.is_empty()
-        && lexer.keywords("values")
-        && let Some(values) = Values::parse(lexer)?
-    {
+    if let Some(values) = Values::of_insert(lexer, ctes)? {
+        query::check_length(ctes.len())?;
         target.conflict = Conflict::parse(lexer, &alias)?;
         return Ok(Command::InsertValues(target, values));
     }

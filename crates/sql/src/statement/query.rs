@@ -90,7 +90,7 @@ const NILADIC: [&str; 9] = [
 
 /// The same query, with each literal that the parser would misread in a form that it knows. It takes
 /// the rest of `0b11`, and of a string that is continued, for an alias, and has other escapes.
-fn with_plain_literals(sql: &str) -> Result<Cow<'_, str>> {
+pub fn with_plain_literals(sql: &str) -> Result<Cow<'_, str>> {
     let (mut lexer, mut text, mut copied) = (Lexer::new(sql), String::new(), 0);
     loop {
         // It would take the start of a comment for a part of the operator that this touches.

@@ -14,6 +14,8 @@ use crate::lexer::{Lexer, Token};
 #[derive(Debug)]
 pub struct Values {
     text: String,
+    /// Where the rows begin in it, after any `WITH` clause.
+    start: usize,
     /// How many values each row has.
     pub width: usize,
     /// The highest `$n` in them.
@@ -109,40 +111,56 @@ impl Values {
         self.numbers.is_none()
     }
 
-    /// The rows, as they were written.
+    /// The `WITH` clause that its cells can use, or nothing.
+    pub fn ctes(&self) -> &str {
+        &self.text[..self.start]
+    }
+
+    /// That and the rows, as they were written.
     pub(super) fn text(&self) -> &str {
         &self.text
     }
 
+    /// Reads the source of an `INSERT`, unless that is a query, in which each column has one type.
+    pub(super) fn of_insert(lexer: &mut Lexer, ctes: &str) -> Result<Option<Self>> {
+        let brackets = std::iter::from_fn(|| lexer.symbol(b'(').then_some(())).count();
+        if lexer.keywords("values") { Self::within(lexer, ctes, brackets) } else { Ok(None) }
+    }
+
     /// Reads the rows that follow `VALUES`. `None` if they go on as a query, with `ORDER BY`, say.
     pub(super) fn parse(lexer: &mut Lexer) -> Result<Option<Self>> {
-        let (mut parameters, mut numbers) = (0, Some(0));
+        Self::within(lexer, "", 0)
+    }
+
+    fn within(lexer: &mut Lexer, ctes: &str, brackets: usize) -> Result<Option<Self>> {
+        let (mut parameters, mut numbers) = (last_parameter(ctes)?, ctes.is_empty().then_some(0));
+        // One row after `WITH` is just as well a query, of which more is known.
+        let mut is_query = !ctes.is_empty();
         let (width, after) = walk(lexer.rest(), |cell| {
+            is_query &= cell.row == 0;
             let is_number = matches!(cell.plain, Some(Plain::Number(_)));
             numbers = numbers.filter(|_| cell.plain.is_some() && cell.cast.is_none());
             numbers = numbers.map(|bits| bits | u128::from(is_number) << (cell.position % 128));
             if is_number || matches!(cell.plain, Some(Plain::Text(_))) {
                 return Ok(());
             }
-            let mut lexer = Lexer::new(if cell.text.contains('$') { cell.text } else { "" });
-            loop {
-                match lexer.next()? {
-                    Token::Parameter(index) => parameters = parameters.max(index + 1),
-                    Token::End => return Ok(()),
-                    _ => {}
-                }
-            }
+            parameters = parameters.max(last_parameter(cell.text)?);
+            Ok(())
         })?;
-        let text = after.since(std::mem::replace(lexer, after));
-        let are_all = after.peek()? == Token::End || { after }
-            .any_of(&["on conflict", "returning"])
-            .is_some();
-        Ok(are_all.then(|| Self { text: text.into(), width, parameters, numbers }))
+        let rows = after.since(std::mem::replace(lexer, after));
+        let are_all = (0..brackets).all(|_| lexer.symbol(b')'))
+            && (lexer.peek()? == Token::End || { *lexer }
+                .any_of(&["on conflict", "returning"])
+                .is_some());
+        let values =
+            || Self { text: [ctes, rows].concat(), start: ctes.len(), width, parameters, numbers };
+        Ok((are_all && !is_query).then(values))
     }
 
     /// The same rows, with each expression respelled. A bare parameter or literal is left as it is.
     pub(super) fn respelled(&self, respell: impl Fn(&str) -> Result<String>) -> Result<Self> {
-        let mut text = String::new();
+        let mut text = respell(self.ctes())?;
+        let start = text.len();
         self.for_each(|cell| {
             text += match (cell.row, cell.position) {
                 (0, 0) => "(",
@@ -153,7 +171,7 @@ impl Values {
             text += &if is_bare { cell.text.into() } else { respell(cell.text)? };
             Ok(())
         })?;
-        Ok(Self { text: text + ")", ..*self })
+        Ok(Self { text: text + ")", start, ..*self })
     }
 
     /// Whether it is known without reading them that every cell is [plain](Cell::plain_in) in these columns.
@@ -170,7 +188,19 @@ impl Values {
 
     /// Visits every cell, row by row.
     pub fn for_each<'a>(&'a self, visit: impl FnMut(Cell<'a>) -> Result<()>) -> Result<()> {
-        walk(&self.text, visit).map(drop)
+        walk(&self.text[self.start..], visit).map(drop)
+    }
+}
+
+/// The highest `$n` in some SQL.
+fn last_parameter(sql: &str) -> Result<usize> {
+    let (mut lexer, mut last) = (Lexer::new(if sql.contains('$') { sql } else { "" }), 0);
+    loop {
+        match lexer.next()? {
+            Token::Parameter(index) => last = last.max(index + 1),
+            Token::End => return Ok(last),
+            _ => {}
+        }
     }
 }
 

@@ -19,8 +19,8 @@ use trefoil_sql::off_the_reactor;
 use super::Deferred;
 use crate::effects::{Effect, Moment};
 use crate::modification::expired;
+use crate::write::Progress;
 use crate::write::waiting::Meaning;
-use crate::write::{Progress, collisions};
 
 /// For how long a client that has cancelled its commit is kept waiting, if that goes on.
 const LONGEST_SAVING: Duration = Duration::from_secs(120);
@@ -34,6 +34,7 @@ struct Stage {
     /// The series that are deleted just before those rows, which are saved already.
     series: Option<Counted>,
     adds_keys: bool,
+    collision: Error,
     effects: Vec<(Effect, Moment)>,
 }
 
@@ -87,6 +88,7 @@ impl Deferred {
                 rows,
                 series,
                 adds_keys,
+                collision: waiting.collision.clone(),
                 effects: waiting.effects(table),
             };
             off_the_reactor(waiting.bytes, || {
@@ -130,7 +132,7 @@ async fn save_in_turn(
 
 impl Stage {
     async fn save(self, cluster: &dyn Cluster, snapshot: &Snapshot, sender: &Sender) -> Result<()> {
-        let Self { table, mut rows, mut series, adds_keys, .. } = self;
+        let Self { table, mut rows, mut series, adds_keys, collision, .. } = self;
         if let Some(counted) = &mut series {
             let bytes = rows.earlier.size();
             rows = off_the_reactor(bytes, || with_deletion(rows, counted, (table, snapshot)))?;
@@ -139,11 +141,8 @@ impl Stage {
             rows.sender = Some(sender.clone());
             match cluster.write(snapshot, table, rows).await {
                 Ok(saved) if saved.collisions.count == 0 => {}
-                Ok(saved) if saved.rows == 0 => return Err(collisions::collision_with_stored()),
-                Ok(_) => {
-                    let message = collisions::collision_with_stored().message;
-                    return Err(ErrorKind::OutcomeUnknown.error(message));
-                }
+                Ok(saved) if saved.rows == 0 => return Err(collision),
+                Ok(_) => return Err(ErrorKind::OutcomeUnknown.error(collision.message)),
                 // A partition does not say which of a write's expectations was not met.
                 Err(error) if error.kind == ErrorKind::Conflict && adds_keys => {
                     let message = format!("{error}, or a new row's key is taken");
