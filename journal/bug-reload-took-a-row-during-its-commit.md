@@ -6,6 +6,6 @@ Found by an independent check of a record of requests. Both writes were acknowle
 
 **Fix.** Each replica refuses the entry unless the rows that it covers are as they were counted, apart from the keys of the commit's own rows. A check of who has written to the partition was rejected: it would fail for writes to other series, and after each election.
 
-**Cost.** A new kind of log entry. A large reload looks up its own keys twice more. A commit that is refused so gets `40003`, and leaves both the old rows and the new.
+**Cost.** A new kind of log entry. A large reload looks up its own keys twice more, and its partition applies nothing else meanwhile. A commit that is refused so gets `40003`, and leaves both the old rows and the new.
 
 **Test.** The first two in `tests/test_racing_commits.py`.
