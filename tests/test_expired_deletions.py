@@ -4,6 +4,7 @@ import psycopg
 import pytest
 
 from harness import wait_until
+from test_filled_between_copies import start_unfinished
 from test_identities import rows
 
 ALL = {(days, tag) for days in (0, 10, 20) for tag in "ab"} | {(20, "old")}
@@ -217,3 +218,14 @@ def test_final_buckets_follow_a_deletion_only_once_their_rows_are_back(db):
     db.execute("DELETE FROM t WHERE tag = 'old'")
     assert set(rows(db, "SELECT days, tag FROM daily")) == ALL
     assert left(db) == set(rows(db, "SELECT days, tag FROM daily")) == {(days, tag) for days in (0, 10, 20) for tag in "ab"}
+
+
+@pytest.mark.parametrize("deletion", ["DELETE FROM t WHERE time < now() + interval '1 day'", "TRUNCATE t"])
+def test_rows_that_a_copy_has_missed_are_kept_before_the_upgrade_is_finished(up, deletion):
+    with start_unfinished(lambda nodes: up(nodes, keep_free="0"), 3).connect() as db:
+        fill(db)
+        expire(db)
+        db.execute("CREATE TABLE archive AS TABLE t")
+        db.execute(deletion)
+        db.execute("RESTORE WINDOWS OF t")
+        assert set(rows(db, "SELECT days, tag FROM t UNION ALL SELECT days, tag FROM archive")) == ALL

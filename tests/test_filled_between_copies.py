@@ -1,5 +1,6 @@
 """No recovery shows a part of what was filled between copies, or without the survivor, as if it were the whole."""
 
+import contextlib
 import re
 import shutil
 
@@ -7,6 +8,7 @@ import psycopg
 import pytest
 
 from harness import eventually, releases, trefoil, wait_until
+from test_known_issues_disks import StillBroken, known_issue
 from test_last_copies import recover
 from test_recovery import back_up, restore_all, until_whole
 
@@ -251,3 +253,17 @@ def test_final_buckets_that_the_survivor_has_are_served_although_a_refresh_follo
     cluster.kill(lost)
     wait_until(lambda: recover(survivor, lost).returncode == 0, "the recovery is made")
     assert eventually(lambda: survivor.value("SELECT sum(n) FROM daily")) == 3
+
+
+@known_issue("the catalog notes no last writes when a column is replaced")
+def test_a_column_that_was_replaced_between_the_copies_is_not_read_as_null(up):
+    cluster = up(nodes=4)
+    cluster.sql("CREATE TABLE t (k int PRIMARY KEY, v int) WITH (shards = 1)")
+    cluster.sql("INSERT INTO t VALUES (1, 5)")
+    early, late = holders_and_others(cluster, "t")
+    copy_disks(cluster, early)
+    late[0].sql("ALTER TABLE t ADD wide bigint; UPDATE t SET wide = v; ALTER TABLE t DROP v; ALTER TABLE t RENAME wide TO v")
+    copy_disks(cluster, late)
+    with contextlib.suppress(psycopg.errors.ObjectNotInPrerequisiteState):
+        if restored(cluster, "SELECT v FROM t") != 5:
+            raise StillBroken("a value from before the first copy is null")

@@ -101,6 +101,13 @@ impl Session {
                 changes.push(Redefinition::Edit(id, edit));
             }
         }
+        let is_guarded = |it: &Table| it.declaration.rights.has_row_security;
+        if table.query().is_none()
+            && is_guarded(&table)
+            && !is_guarded(&snapshot.catalog.tables[&id].table)
+        {
+            changes.extend(super::untraced::locks_for(id, &snapshot));
+        }
         if table.view().is_none() {
             self.check_defaults(&table).await?;
         }

@@ -156,6 +156,10 @@ pub(crate) async fn delete(cluster: &dyn Cluster, table: TableId, reach: &Reach)
 }
 
 async fn try_delete_series(cluster: &dyn Cluster, table: TableId, rows: &Deletion) -> Result<bool> {
+    // Format 15 does not note which windows have missed a copy.
+    if !cluster.catalog().has_format_17() {
+        return Ok(false);
+    }
     let spared = cluster.catalog().tables.get(&table).map(|it| it.times_that_missed(Missed::Copy));
     let spared = spared.unwrap_or_default();
     let covers = |it: TimeRange| rows.time.intersect(it) == it && !spared.contains(it.first);
@@ -166,9 +170,6 @@ async fn try_delete_series(cluster: &dyn Cluster, table: TableId, rows: &Deletio
         cluster.change(Change::Purge(covered.iter().map(|it| it.key()).collect())).await?;
     }
     let Snapshot { stamp, catalog } = cluster.snapshot(None).await?;
-    if !catalog.has_format_17() {
-        return Ok(purges);
-    }
     let expired = Snapshot { stamp, catalog: catalog.with_only_expired(table).into() };
     let mut counted = cluster.count_to_delete(&expired, table, rows.clone()).await?;
     let kept = counted.partitions.extract_if(.., |it| spared.contains(it.0.time.first));

@@ -1,0 +1,44 @@
+"""A materialized view of 0.2.0 shows no rows that a later policy hides, although nothing says where they came from."""
+
+import contextlib
+
+import pytest
+from psycopg import errors
+
+from test_known_issues_disks import StillBroken, known_issue
+from test_known_issues_upgrades import upgraded
+
+
+def test_a_view_that_an_earlier_query_may_have_filled_is_locked(up):
+    cluster = upgraded(
+        up,
+        "CREATE USER eve PASSWORD 'a long phrase' IN ROLE reader",
+        "CREATE TABLE r AS SELECT 7 AS k; CREATE TABLE other AS SELECT 1 AS k; CREATE VIEW v AS TABLE r",
+        *(f"CREATE MATERIALIZED VIEW {it}" for it in ("stale AS TABLE v", "fresh AS TABLE v", "direct AS TABLE other")),
+        "CREATE OR REPLACE VIEW v AS TABLE other; CREATE TABLE later (k int)",
+    )
+    cluster.sql("REFRESH MATERIALIZED VIEW fresh")
+    cluster.sql("CREATE MATERIALIZED VIEW above AS TABLE stale")
+    with cluster.connect(user="eve", password="a long phrase") as eve:
+        cluster.sql("ALTER TABLE later ENABLE ROW LEVEL SECURITY")
+        assert eve.execute("TABLE stale").fetchall() == [(7,)]
+        cluster.sql("ALTER TABLE r ENABLE ROW LEVEL SECURITY")
+        for view in "stale", "above":
+            with pytest.raises(errors.InsufficientPrivilege):
+                eve.execute(f"TABLE {view}")
+        assert eve.execute("SELECT * FROM fresh, direct").fetchall() == [(1, 1)]
+        cluster.sql("ALTER TABLE stale DISABLE ROW LEVEL SECURITY")
+        assert eve.execute("TABLE stale").fetchall() == [(7,)]
+
+
+@known_issue("nothing tells it from a view that has always read other tables")
+def test_an_old_view_is_locked_by_row_security_from_before_the_upgrade(up):
+    cluster = upgraded(
+        up,
+        "CREATE USER eve PASSWORD 'a long phrase' IN ROLE reader",
+        "CREATE TABLE r AS SELECT 7 AS k; CREATE VIEW v AS TABLE r",
+        "CREATE MATERIALIZED VIEW stale AS TABLE v",
+        "CREATE OR REPLACE VIEW v AS SELECT 1 AS k; ALTER TABLE r ENABLE ROW LEVEL SECURITY",
+    )
+    with cluster.connect(user="eve", password="a long phrase") as eve, contextlib.suppress(errors.InsufficientPrivilege):
+        raise StillBroken(f"a reader gets {eve.execute('TABLE stale').fetchall()}")
