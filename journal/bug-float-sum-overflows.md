@@ -10,5 +10,6 @@
 The differential test's refresh of a continuous aggregate then failed for a bucket that overflows, and a window expires only once its buckets are stored.
 Two readings of 3.4e38, which some sensors send for "no value", would have failed every chart of the aggregate and held up its table's retention.
 Queries also failed for sums that their answers did not need.
+A check outside continuous aggregates was weighed, and not built. To tell an overflow from an infinite input it needs a mean beside every sum, or a new request to the replicas.
 
 **Test.** `test_a_query_fails_where_postgres_does` in `tests/test_answer_forms.py` is expected to fail.

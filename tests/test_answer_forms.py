@@ -222,3 +222,26 @@ def test_a_join_that_carries_long_texts_is_divided_until_it_fits(up):
     cluster = up(1, query_memory="64MiB")
     cluster.sql("CREATE TABLE alarms AS SELECT id, repeat(md5(id::text), 8) AS note FROM generate_series(1, 300000) id")
     assert cluster.value("SELECT count(*) FROM alarms a JOIN alarms b ON b.id = a.id + 1 AND b.note <> a.note") == 299_999
+
+
+@pytest.mark.parametrize(
+    "form",
+    [
+        "extract(hour FROM {} + n * interval '1 hour')",
+        "{} - n * interval '1 day'",
+        pytest.param(
+            "extract(hour FROM CASE WHEN n > 1 THEN {} END)",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="DataFusion takes the constants for equal"),
+        ),
+    ],
+)
+def test_times_with_and_without_a_zone_are_computed_apart(both, form):
+    columns = ", ".join(form.format(f"{type} '2026-01-01 00:00Z'") for type in ["timestamptz", "timestamp"])
+
+    def answer(connection):
+        with connection.transaction(force_rollback=True):
+            connection.execute("SET LOCAL TIME ZONE 'Europe/Berlin'")
+            return outcome(connection, f"SELECT {columns} FROM generate_series(1, 2) n ORDER BY n")
+
+    ours, theirs = map(answer, both)
+    assert ours == theirs

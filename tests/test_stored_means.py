@@ -1,4 +1,7 @@
-"""A mean of integers rounds as a numeric does, whether a materialized view has stored it or not."""
+"""A materialized view gives the same values, whether it has stored them or not."""
+
+import psycopg
+import pytest
 
 
 def test_a_mean_of_integers_rounds_alike_once_it_is_stored(up):
@@ -20,3 +23,15 @@ def test_a_mean_of_integers_rounds_alike_once_it_is_stored(up):
     node.sql("CREATE MATERIALIZED VIEW second AS TABLE plain; CREATE VIEW shown AS TABLE second")
     for source in "hourly", "plain", "second", "shown":
         assert rounded(source) == [(2, 3, 3)], source
+
+
+def test_no_aggregate_converts_times_by_its_readers_zone(up):
+    node = up(1).node(1)
+    node.sql("CREATE TABLE t (time timestamptz, k int, PRIMARY KEY (time, k))")
+    create = """CREATE MATERIALIZED VIEW {} WITH (timescaledb.continuous)
+        AS SELECT time_bucket('1 hour', time), max(time AT {}) FROM t GROUP BY 1""".format
+    for zone in "LOCAL", "TIME ZONE 'IST'":
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match="time zone"):
+            node.sql(create("refused", zone))
+    for n, zone in enumerate(["UTC", "JST", "Asia/Kolkata"]):
+        node.sql(create(f"taken_{n}", f"TIME ZONE '{zone}'"))

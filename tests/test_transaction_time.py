@@ -165,3 +165,28 @@ def test_the_last_of_many_dated_readings_is_kept_too(one):
         one.execute(f"INSERT INTO t SELECT now() - (250000 - i) * interval '1 s', 'a', 1 {MANY}")
         one.execute(STATEMENTS[0], [2])
     assert one.execute("SELECT count(*) FROM t").fetchone() == (250_001,)
+
+
+@pytest.mark.parametrize("way", ["transaction", "pipeline", "message"])
+@pytest.mark.parametrize(
+    "mark",
+    ["UPDATE assets SET seen = now() WHERE id = 1", "INSERT INTO assets VALUES (1) ON CONFLICT (id) DO UPDATE SET seen = excluded.seen"],
+)
+def test_a_sweep_keeps_the_rows_that_its_transaction_has_marked(one, mark, way):
+    one.execute("CREATE TEMP TABLE assets (id int PRIMARY KEY, seen timestamptz DEFAULT now())")
+    one.execute("INSERT INTO assets VALUES (1), (2)")
+    sweep = "DELETE FROM assets WHERE seen < now() AND id > %s"
+    if way == "message":
+        one.execute(f"{mark}; {sweep % 0}")
+    else:
+        with getattr(one, way)():
+            one.execute(mark)
+            one.execute(sweep, [0])
+    assert one.execute("SELECT id FROM assets WHERE seen < now()").fetchall() == [(1,)]
+
+
+@pytest.mark.parametrize("insert", STATEMENTS)
+def test_each_reading_of_one_message_is_kept(one, insert):
+    one.cursor().executemany(insert, [[1], [2], [3]])
+    one.execute("; ".join(insert % it for it in (4, 5, 6)))
+    assert one.execute("SELECT count(*) FROM t").fetchone() == (6,)

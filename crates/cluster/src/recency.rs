@@ -41,6 +41,8 @@ struct Floor {
     confirmed: Option<Instant>,
     /// The time of its last snapshot.
     last_time: Option<i64>,
+    /// That of the statement before, which preparing the next one must not replace.
+    earlier_time: Option<i64>,
     /// When the statement that is running had arrived by.
     arrived: Option<Instant>,
 }
@@ -57,12 +59,15 @@ impl Eq for Recency {}
 impl Recency {
     /// To be called before each statement is run, with a moment at which the client had sent it.
     pub fn note_arrival(&self, arrived: Instant) {
-        self.0.lock().arrived = Some(arrived);
+        let mut floor = self.0.lock();
+        floor.arrived = Some(arrived);
+        floor.earlier_time = floor.earlier_time.or(floor.last_time);
     }
 
-    /// The time of the last snapshot that was read at since this was last called.
+    /// The time of the first statement that has read at a snapshot since this was last called.
     pub fn take_last_time(&self) -> Option<i64> {
-        self.0.lock().last_time.take()
+        let mut floor = self.0.lock();
+        floor.earlier_time.take().or(floor.last_time.take())
     }
 
     /// The latest snapshot that has been read at.
@@ -229,6 +234,7 @@ mod tests {
             let floor = Floor {
                 confirmed: None,
                 last_time: None,
+                earlier_time: None,
                 read: Stamp(7),
                 written: written.map(at),
                 last_fresh: Some(StaleSnapshot { snapshot: snapshot.clone(), asked: at(10) }),

@@ -17,8 +17,8 @@ use crate::logical::Planner;
 use crate::table::UserTable;
 
 /// Functions of times that give the same in every zone.
-const ZONELESS: [&str; 11] =
-    ["coalesce", "nullif", "least", "greatest", "timezone", "=", "<>", "<", "<=", ">", ">="];
+const ZONELESS: [&str; 10] =
+    ["coalesce", "nullif", "least", "greatest", "=", "<>", "<", "<=", ">", ">="];
 
 /// How a plan that has just been bound groups its rows, or why it cannot be a continuous aggregate.
 pub fn of(plan: &LogicalPlan, planner: &Planner) -> Result<Bucketing> {
@@ -141,6 +141,9 @@ fn depends_on_zone(expr: &Expr, schema: &DFSchema, planner: &Planner) -> bool {
             };
             zoned(expr) && !rest.iter().all(|it| zoned(it) || is_offset(it) || is_zone(it))
         }
+        (_, Some(("timezone", [_]))) => true,
+        (_, Some(("timezone", [zone, _]))) => value_of(zone, planner)
+            .is_some_and(|it| Zone::named(&it.to_string()).is_ok_and(Zone::depends_on_connection)),
         (_, Some((name, _))) if ZONELESS.contains(&name) => false,
         (_, Some(("-", [later, earlier]))) if zoned(later) && zoned(earlier) => false,
         (_, Some(("+" | "-", operands))) if operands.iter().any(has_no_days) => false,

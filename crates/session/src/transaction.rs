@@ -140,10 +140,10 @@ impl Session {
 
     /// Gives the next statement its transaction's `now()`, unless the client has pinned a snapshot.
     pub(super) fn keep_time(&mut self) {
-        let settings = &mut self.variables.settings;
-        let last = settings.recency.take_last_time();
-        let open = self.transaction.as_mut().filter(|_| settings.snapshot.is_none());
-        settings.transaction_time = open.and_then(|open| {
+        let last = self.variables.settings.recency.take_last_time();
+        let stands_still = self.defers() && self.variables.settings.snapshot.is_none();
+        let open = stands_still.then(|| self.current());
+        self.variables.settings.transaction_time = open.and_then(|open| {
             open.time = open.time.or(last).max(open.dated.lock().last_time);
             open.time
         });
@@ -189,6 +189,7 @@ impl Session {
     /// Ends the transaction of either kind, and gives up whatever still waits in it.
     fn end(&mut self, commits: bool) {
         self.has_queried = false;
+        self.variables.settings.recency.take_last_time();
         self.deferred.roll_back(Moment::default());
         self.progress.lock().effects.clear();
         if let Some(ended) = self.transaction.take().or(self.implicit.take().map(|it| *it)) {

@@ -31,10 +31,20 @@ pub fn all(zone: &str) -> impl Iterator<Item = Arc<ScalarUDF>> {
             name,
             sql_name: function.name,
             takes_decimal: function.takes_decimal(),
+            takes_local_time: false,
             zone: zone.clone(),
             signature: Signature::one_of(any, volatility),
         }))
     })
+}
+
+/// The same function for a `timestamp`, which equals no call for a `timestamptz`. DataFusion takes constants of the
+/// two types for equal, and would compute just one of two such calls.
+pub fn for_local_time(function: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
+    match function.inner().downcast_ref::<Builtin>() {
+        Some(own) => Arc::new(Builtin { takes_local_time: true, ..own.clone() }.into()),
+        None => function,
+    }
 }
 
 /// The name under which DataFusion knows a signature.
@@ -56,11 +66,12 @@ pub fn called(expr: &Expr) -> Option<(&str, &[Expr])> {
     Some((builtin.map_or(call.name(), |it| it.sql_name), &call.args))
 }
 
-#[derive(Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Builtin {
     name: String,
     sql_name: &'static str,
     takes_decimal: bool,
+    takes_local_time: bool,
     /// The connection's.
     zone: Arc<str>,
     signature: Signature,

@@ -432,7 +432,10 @@ impl<'a> Typer<'a> {
         }
         let varies = arguments.iter().any(|it| it.any_column_refs() || it.contains_outer());
         self.calls.set(self.calls.get() + usize::from(varies));
-        Ok(self.installed(&builtin::name_in_plans(function))?.call(arguments))
+        let installed = self.installed(&builtin::name_in_plans(function))?;
+        let is_local =
+            function.parameters.contains(&trefoil_scalar::Parameter::Exactly(Type::Timestamp));
+        Ok(if is_local { builtin::for_local_time(installed) } else { installed }.call(arguments))
     }
 
     fn installed(&self, name: &str) -> Result<Arc<datafusion::logical_expr::ScalarUDF>> {

@@ -187,6 +187,13 @@ impl Zone {
         }
     }
 
+    /// Whether it is an abbreviation that means another offset to some connections.
+    pub fn depends_on_connection(self) -> bool {
+        let Self::Abbreviation(name, usual) = self else { return false };
+        usual != 0
+            && PLACES.iter().filter_map(|it| it.meanings(name)).flatten().any(|it| it.1 != usual)
+    }
+
     pub(super) fn place(name: &str) -> Option<Self> {
         Place::named(name).map(Self::Place)
     }

@@ -19,6 +19,7 @@ use trefoil_sql::statement::{Command, Statement};
 use super::Load;
 use super::waiting::{key_hash, only};
 use crate::Session;
+use crate::isolation::may_read;
 
 /// In a table whose keys are not all remembered, each is looked up.
 const MOST_KEYS: usize = 200_000;
@@ -86,7 +87,7 @@ fn about(time: i64) -> RangeInclusive<i64> {
 impl Session {
     /// Whether its statements share their `now()`.
     pub(super) fn has_one_time(&self) -> bool {
-        self.transaction.is_some() || self.is_isolated()
+        self.defers() || self.is_isolated()
     }
 
     /// Says what the next statement's parameters were computed from.
@@ -158,7 +159,10 @@ impl Load {
         };
         let passed_on = match session.variables.settings.transaction_time.filter(|_| !is_dated) {
             Some(_) if dated.is_in_parameters && has_parameters => Some(i64::MIN..=i64::MAX),
-            time => time.map(about),
+            // Within one message, a client has had no answer to take it from.
+            time => time
+                .filter(|_| session.transaction.is_some() || statement.is_some_and(may_read))
+                .map(about),
         };
         if !is_dated && passed_on.is_none() {
             return self;

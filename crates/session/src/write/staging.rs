@@ -66,11 +66,13 @@ impl Staging {
         if !self.columns.iter().any(|it| columns.contains(&it.at)) {
             return;
         }
+        let has_dated_ctes = may_read_clock(values.ctes());
         let look = |cell: Cell| {
             for it in
                 self.columns.iter_mut().filter(|it| Some(&it.at) == columns.get(cell.position))
             {
                 it.is_dated_by_statement |= may_read_clock(cell.text)
+                    || has_dated_ctes && cell.literal().is_none()
                     || it.has_dated_default && mentions(cell.text, "default");
             }
             Ok(())
