@@ -21,12 +21,3 @@ def test_an_old_default_means_one_time_in_every_zone(up):
         cluster.sql(f"SET TIME ZONE '{zone}'; INSERT INTO t (k) VALUES ({k})")
     if cluster.value("SELECT count(DISTINCT since) FROM t") != 1:
         raise StillBroken("each writer has read it in its own zone")
-
-
-@known_issue("a default is only a text, which does not say in which format it was made")
-def test_an_old_default_keeps_the_summer_time_of_its_buckets(up):
-    bucket = "time_bucket('1 day', timestamptz '2026-07-01 12:00Z', 'EET')"
-    cluster = upgraded(up, f"CREATE TABLE t (k int PRIMARY KEY, day timestamptz DEFAULT {bucket})", "INSERT INTO t (k) VALUES (1)")
-    cluster.sql("INSERT INTO t (k) VALUES (2)")
-    if cluster.value("SELECT count(DISTINCT day) FROM t") != 1:
-        raise StillBroken("the zone has become an offset")

@@ -75,6 +75,7 @@ def test_views_that_were_restored_onto_a_dropped_column_hold_up_no_expiry_and_no
 
 def test_a_default_keeps_the_bucket_that_it_had_when_it_was_written(old):
     rests = ["'+02:00'", "'-05:30'::text", "'+02'", "'+02:00'::interval", "interval '+02:00'", "'Asia/Tokyo'"]
+    rests += ["'EET'", "'+02' || ':00'", "CAST('+02:00' AS text)", "('CET')", "timezone => 'EET'"]
     rests += ["timezone => '+02:00'", "'+02:00', timestamptz '2026-01-01 02:00Z'"]
     calls = [f"time_bucket('1 day', timestamptz '2026-07-01 12:00Z', {it})" for it in rests]
     calls[-1] = calls[-1].replace("1 day", "1 month")
@@ -90,6 +91,6 @@ def test_a_default_keeps_the_bucket_that_it_had_when_it_was_written(old):
     releases.finish_upgrade(old)
     meant["late"] = create("late")
     for name, [row] in meant.items():
-        old.sql(f"INSERT INTO {name} VALUES (2), (3); UPDATE {name} SET c0 = DEFAULT WHERE k = 3")
+        old.sql(f"INSERT INTO {name} VALUES (2), (3); UPDATE {name} SET c0 = DEFAULT, c6 = DEFAULT WHERE k = 3")
         for stored in old.sql(f"TABLE {name}"):
             assert dict(zip(rests, stored[1:])) == dict(zip(rests, row)), (name, stored.k)

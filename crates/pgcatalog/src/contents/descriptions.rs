@@ -21,7 +21,7 @@ pub(super) fn pg_attrdef(rows: &mut Rows, catalog: &Catalog) {
     for it in catalog.relations() {
         for (at, column) in it.declared.iter().enumerate() {
             if let Some(text) = &column.default {
-                row!(rows, adrelid: it.oid, adnum: at + 1, adbin: &**text);
+                row!(rows, adrelid: it.oid, adnum: at + 1, adbin: text.trim_start());
             }
         }
     }

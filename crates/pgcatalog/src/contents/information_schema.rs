@@ -70,7 +70,7 @@ pub(super) fn columns(rows: &mut Rows, catalog: &Catalog) {
                 _ => None,
             };
             row!(rows, table_catalog: DATABASE, table_schema: it.schema_name(), table_name: &*it.name,
-                column_default: declared.and_then(|it| it.default.as_deref()), character_maximum_length: length,
+                column_default: declared.and_then(|it| it.default.as_deref()).map(str::trim_start), character_maximum_length: length,
                 column_name: &*column.name, ordinal_position: at + 1, is_nullable: yes_or_no(!not_null),
                 data_type: if is_array { "ARRAY" } else { entry.sql_name },
                 character_octet_length: length.map(|it| 4 * it).or(is_text.then_some(1 << 30)),

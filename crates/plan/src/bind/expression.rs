@@ -9,6 +9,7 @@ use datafusion::common::{DataFusionError, Result};
 use datafusion::logical_expr::{Expr, SortExpr, lit};
 use datafusion::sql::sqlparser::ast::{self, VisitMut, VisitorMut};
 use trefoil_model::ErrorKind;
+use trefoil_sql::bucket_zones::OLD_BUCKETS;
 use trefoil_sql::statement::ASSIGN;
 
 use super::scope::{Named, find};
@@ -277,6 +278,7 @@ impl Binder<'_> {
                 let what = "a set-returning function in an assigned value";
                 return Err(refusal(what, "Call it in the FROM of a subquery of one value."));
             }
+            OLD_BUCKETS => return self.with_old_buckets(&call).map(Some),
             "time_bucket_gapfill" => return self.gapfill_call(&call).map(Some),
             "locf" | "interpolate" => return self.fill_call(&call).map(Some),
             name if timescale::is_accessor(name) => return self.accessor(&call).map(Some),

@@ -82,6 +82,17 @@ pub(super) fn apart(name: &str) -> datafusion::common::DataFusionError {
 }
 
 impl Binder<'_> {
+    /// A default from before format 17, which is the call's one argument.
+    pub(super) fn with_old_buckets(&mut self, syntax: &Call) -> Result<Expr> {
+        let [default] = positional(syntax.arguments)?[..] else {
+            return Err(takes(syntax, &["a default"]));
+        };
+        let around = std::mem::replace(&mut self.typer.has_old_buckets, true);
+        let bound = self.expression(default);
+        self.typer.has_old_buckets = around;
+        bound
+    }
+
     /// The same call with its arguments by position, and of the types that say what they are.
     pub(super) fn named_bucket(&mut self, syntax: &Call) -> Result<Expr> {
         let names = ["bucket_width", "ts", "timezone", "origin", "offset"];
