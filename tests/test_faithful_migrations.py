@@ -4,7 +4,7 @@ import json
 
 import pytest
 
-from harness import Postgres, ports
+from harness import Postgres, ports, releases
 from test_migrate import migrate
 from test_migrate_postgres import migrate as migrate_postgres
 
@@ -107,3 +107,26 @@ def test_values_of_other_types_arrive_whole_and_as_postgres_prints_them(up, data
     database("ALTER ROLE ALL SET extra_float_digits = 0; ALTER ROLE ALL SET DateStyle = 'SQL, DMY'")
     migrate_postgres(database(f"CREATE TABLE odd AS SELECT {columns}"), target := up(1))
     assert [target.value(f"SELECT c{n}::text FROM odd") for n in range(len(values))] == list(values.values())
+
+
+@pytest.mark.parametrize("key", ["PRIMARY KEY", ""])
+def test_a_migration_that_the_previous_release_began_doubles_no_address(up, database, key):
+    insert = "INSERT INTO hosts VALUES ('{0}', '{{{0}}}');".format
+    source = database(f"CREATE TABLE hosts (ip inet {key}, peers inet[]); {insert('10.0.0.1')} {insert('10.0.0.0/8')}")
+    target = up(1)
+    with releases.previous():
+        migrate_postgres(source, target)
+    migrate_postgres(database(insert("::1")), target)
+    assert sorted(it.ip for it in target.sql("TABLE hosts")) == ["10.0.0.0/8", "10.0.0.1/32", "::1/128"]
+    target.sql(insert("10.0.0.2"))
+    assert "both with and without a mask" in migrate_postgres(source, target, check=False).stderr
+    assert target.value("SELECT count(*) FROM hosts") == 4
+
+
+def test_round_numerics_are_verified_and_arrive_once(up, database):
+    values = ["5.00", "10000", "1.500000", "0", "0.00", "-20000.00000", "0.00001000"]
+    source = database(f"CREATE TABLE sales AS SELECT n, ARRAY[n] AS list FROM unnest(ARRAY[{', '.join(values)}]) n")
+    target = up(1)
+    for _ in range(2):
+        migrate_postgres(source, target)
+    assert sorted(target.sql("SELECT n::text FROM sales")) == sorted((it,) for it in values)

@@ -243,13 +243,20 @@ def test_an_aggregates_windows_that_expired_before_the_upgrade_come_back_with_th
 UNTOLD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows that these windows are older than the backup")
 
 
-@pytest.mark.parametrize(("expires", "seal_after"), [(False, "1s"), (True, "1h"), pytest.param(True, "1s", marks=UNTOLD)])
-def test_an_aggregate_from_a_backup_of_the_previous_release_follows_later_corrections(up, tmp_path, expires, seal_after):
+@pytest.mark.parametrize(
+    ("expires", "seal_after", "other_windows"),
+    [(False, "1s", 0), (True, "1h", 0), (True, "1s", 0), pytest.param(True, "1s", 20, marks=UNTOLD)],
+)
+def test_an_aggregate_from_a_backup_of_the_previous_release_follows_later_corrections(up, tmp_path, expires, seal_after, other_windows):
     with releases.previous():
         old = up(keep_free="0", seal_after=seal_after)
     with old.connect() as db:
         run(db, READINGS, f"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS {QUERY.format(BY_DAY)}")
-        db.execute("INSERT INTO r SELECT now() - d * interval '1 day', 'T1', d FROM generate_series(2, 8) d")
+        days = "SELECT now() - d * interval '1 day', 'T1', d FROM generate_series(2, {}) d".format
+        if other_windows:
+            db.execute(READINGS.replace("TABLE r", "TABLE other") + " WITH (time_window = '1 day')")
+            db.execute(f"INSERT INTO other {days(other_windows + 1)}")
+        db.execute(f"INSERT INTO r {days(8)}")
         refreshed(db)
     with releases.previous():
         trefoil("backup", tmp_path / "backups", "--url", old.url)

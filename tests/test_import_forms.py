@@ -209,12 +209,6 @@ def test_a_text_that_may_name_the_files_series_is_not_left_out_of_the_key_unaske
     assert len(table.rows()) == 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one file cannot tell it from a status that never changes")
-def test_nor_is_one_beside_another_tag(table):
-    first, second = (f"time,site,kw,turbine\n2026-01-01,S,1,{it}\n2026-01-02,S,2,{it}\n" for it in ("T1", "T2"))
-    assert table.load(first, "--create") or table.load(second, "--create") or len(table.rows()) == 4
-
-
 def test_a_number_with_a_comma_is_not_taken_for_a_day_of_a_year(table):
     content = 'time,turbine,kw\n2026-01-01,T1,"12,345"\n'
     assert "--thousands" in table.load(content, "--create")

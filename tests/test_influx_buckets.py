@@ -76,10 +76,31 @@ def test_buckets_with_many_series_of_their_own_need_send_nothing_again(shared_cl
         assert set(pool.map(collect, range(60))) == {204}
 
 
-@known_issue("rows keep no bucket, and a query passes on nothing else")
-def test_a_copy_of_a_table_knows_its_buckets(shared_cluster):
-    node = shared_cluster.node(1)
-    assert status(node, "north", "original v=1 60") == 204
-    node.sql("CREATE TABLE duplicate (time timestamptz PRIMARY KEY, v float8); INSERT INTO duplicate TABLE original")
-    if status(node, "south", "duplicate v=2 60") == 204:
-        raise StillBroken("the other bucket's point is replaced")
+@pytest.mark.parametrize("swap", ["", "DROP TABLE {old}; ALTER TABLE {new} RENAME TO {old}"])
+def test_a_copy_of_a_table_knows_its_buckets(shared_cluster, swap):
+    node, old, new = shared_cluster.node(1), next(_names), next(_names)
+    assert [status(node, it, f"{old},site={it} v=1 60") for it in ("north", "south")] == [204, 204]
+    node.sql(f"""CREATE TABLE {new} (time timestamptz, area text, site text, v float8, PRIMARY KEY (time, area, site));
+        INSERT INTO {new} SELECT time, 'a', site, v FROM {old}; {swap.format(old=old, new=new)}""")
+    table = old if swap else new
+    points = enumerate(["north", "south", "east"], 2)
+    assert [status(shared_cluster.node(2), it, f"{table},area=a,site=north v={v} 60") for v, it in points] == [204, 400, 400]
+    assert node.sql(f"SELECT site, v FROM {table} ORDER BY 1") == [("north", 2), ("south", 1)]
+
+
+@known_issue("nothing shows that the first bucket has sent no point since")
+def test_a_bucket_corrects_its_point_in_a_table_that_was_emptied_of_anothers(shared_cluster):
+    node, table = shared_cluster.node(1), next(_names)
+    assert status(node, "north", f"{table} v=1 60") == 204
+    node.sql(f"TRUNCATE {table}")
+    assert status(node, "south", f"{table} v=2 60") == 204
+    if status(node, "south", f"{table} v=3 60") == 400:
+        raise StillBroken("the correction is refused")
+
+
+@known_issue("only InfluxDB knows which name an id stands for")
+def test_an_organisation_corrects_a_point_by_its_id(shared_cluster):
+    node, table = shared_cluster.node(1), next(_names)
+    assert status(node, "b&org=farm", f"{table} v=1 60") == 204
+    if status(node, "b&orgID=0123456789abcdef", f"{table} v=2 60") == 400:
+        raise StillBroken("the correction is refused")

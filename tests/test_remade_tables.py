@@ -122,3 +122,16 @@ def test_an_aggregate_is_not_restored_onto_a_new_table_whose_columns_have_exchan
     run(db, *(f"ALTER TABLE r RENAME {it}" for it in ("kw TO x", "wind TO kw", "x TO wind")))
     with pytest.raises(psycopg.errors.InvalidTableDefinition):
         db.execute("RESTORE TABLE daily")
+
+
+@pytest.mark.parametrize(("old", "new", "follows"), [("timestamp", "timestamptz", False), ("text", "numeric", False), ("varchar(5)", "text", True)])
+def test_nor_onto_one_whose_column_has_another_type(db, old, new, follows):
+    table = READINGS.replace("float8", "{}").format
+    query = RAW.replace("sum(", "max(")
+    run(db, table(old), f"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS {query}", "DROP TABLE r CASCADE", table(new))
+    if follows:
+        run(db, "RESTORE TABLE daily", LATE.replace(", 1)", ", 'a long text')"))
+        assert refreshed(db) == rows(db, query)
+    else:
+        with pytest.raises(psycopg.errors.InvalidTableDefinition):
+            db.execute("RESTORE TABLE daily")

@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness import trefoil
+from harness import trefoil, wait_until
 from test_final_buckets import LATE, QUERY, READINGS, assert_live, create, expire, refreshed, rows, run
 
 DAYS = QUERY.format("'1 day', time")
@@ -204,3 +204,50 @@ def test_final_buckets_keep_the_rows_that_came_after_their_tables_backup(db, too
     if not early:
         db.execute("RESTORE TABLE daily")
     assert rows(db) == refreshed(db) == before
+
+
+TWO = READINGS.replace("kw float8", "kw float8, wind float8")
+EXCHANGE = [f"ALTER TABLE r RENAME {it}" for it in ("kw TO x", "wind TO kw", "x TO wind")]
+DAILY = f"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS {DAYS}"
+READING = "INSERT INTO r (time, turbine, kw, wind) VALUES (now(), 'T1', 100, 7)"
+
+
+@pytest.mark.parametrize("from_trash", [False, True])
+@pytest.mark.parametrize(
+    ("before", "after", "total"),
+    [([], ["DROP TABLE r", TWO, *EXCHANGE], None), (EXCHANGE, ["DROP TABLE r", TWO], 7), ([], EXCHANGE, 7)],
+    ids=["in_the_new_table", "in_the_old_table", "in_its_own_table"],
+)
+def test_an_aggregate_reads_no_other_column_of_a_restored_table_after_an_exchange_of_names(
+    db, node, tool, tmp_path, from_trash, before, after, total
+):
+    older = [tmp_path / "older", "--url", node.url]
+    run(db, TWO, DAILY, *before)
+    trefoil("backup", *older)
+    run(db, "DROP MATERIALIZED VIEW daily", *after, READING)
+    tool("backup")
+    db.execute("DROP TABLE r")
+    tool("restore", "--table", "r")
+    command = ["sql", "--url", node.url, "-c", "RESTORE TABLE daily"] if from_trash else ["restore", *older, "--table", "daily"]
+    done = trefoil(*command, check=bool(total))
+    if total:
+        assert rows(db, "SELECT total FROM daily") == [(total,)]
+    else:
+        assert "42P16" in done.stderr, rows(db, "SELECT total FROM daily")
+
+
+@pytest.mark.parametrize("from_trash", [False, True])
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it trusts the buckets that it had stored")
+def test_an_aggregate_gets_the_late_rows_that_came_and_expired_while_it_was_away(db, tool, from_trash):
+    create(db)
+    tool("backup")
+    run(db, "DROP MATERIALIZED VIEW daily", "UPDATE r SET kw = 0 WHERE kw = 200", LATE, LATE.replace("6 days", "20 days"))
+    wanted = rows(db, DAYS)
+    expire(db)
+    if from_trash:
+        db.execute("RESTORE TABLE daily")
+    else:
+        tool("restore", "--table", "daily")
+    assert rows(db) == wanted
+    wait_until(lambda: not rows(db, "SELECT 1 FROM r WHERE time < now() - interval '5 days'"), "the windows expire again")
+    assert rows(db) == wanted

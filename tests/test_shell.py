@@ -122,3 +122,8 @@ def test_bash_completes_commands_and_flags():
 
     assert completions("ver") == ["verify"]
     assert completions("status", "--wa") == ["--wait"]
+
+
+def test_json_keeps_the_values_of_columns_of_one_name(shared_cluster):
+    printed = sql(shared_cluster, "--json", "-c", "SELECT 1 AS a, 2 AS a, 3 AS a_2, 4 AS a").stdout
+    assert json.loads(printed) == {"a": "1", "a_3": "2", "a_2": "3", "a_4": "4"}

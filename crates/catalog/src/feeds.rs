@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trefoil_model::{ShardKey, Stamp, TableId};
+use trefoil_model::{ShardKey, Stamp, Table, TableId};
 
-use crate::Catalog;
+use crate::{Catalog, Change};
 
 /// Further buckets are noted as one, which is foreign to all.
 const MOST_BUCKETS: usize = 32;
@@ -118,6 +118,30 @@ impl Feeds {
 }
 
 impl Catalog {
+    /// The change which notes that a table is to get another's points, unless it knows their buckets. A tag
+    /// keeps the values of its namesake, and any other may have any.
+    pub fn passing_on_feeds(&self, from: TableId, to: TableId, stamp: Stamp) -> Option<Change> {
+        let (source, target) =
+            (self.tables.get(&from)?, self.tables.get(&to).filter(|_| from != to)?);
+        let tags_of = |table: &Table| {
+            Vec::from_iter(table.tags.iter().map(|&at| table.declared_at(at).map(|it| it.name)))
+        };
+        let (old, new) = (tags_of(&source.table), tags_of(&target.table));
+        let copied = source.lineage.feeds.buckets.iter().map(|feed| {
+            let values = |name| old.iter().zip(&feed.tags).find(|it| it.0 == name)?.1.clone();
+            Feed { tags: new.iter().map(values).collect(), rivals: 0, ..*feed }
+        });
+        let only = |buckets| Feeds { buckets, ..Feeds::default() };
+        let is_known = |it: &Feed| {
+            target
+                .lineage
+                .feeds
+                .cover(&only(vec![it.clone()]), it.last_time.min(self.time.at(stamp)))
+        };
+        let unknown = Vec::from_iter(copied.filter(|it| !is_known(it)));
+        (!unknown.is_empty()).then(|| Change::Feed(to, only(unknown).into()))
+    }
+
     pub(crate) fn note_feeds(&mut self, stamp: Stamp, table: TableId, new: &Feeds) {
         let accepted = self.tables.get(&table).map(|it| self.accepted_times(&it.table, stamp));
         if let Some((entry, accepted)) = self.tables.get_mut(&table).zip(accepted) {

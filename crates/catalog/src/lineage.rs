@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trefoil_model::{Stamp, TableId, View};
+use trefoil_model::{SnapshotId, Stamp, Table, TableId, View};
 
 use crate::aggregates::Restored;
 use crate::fillings::Fillings;
@@ -45,6 +45,12 @@ pub struct FormerSource {
     name: String,
     request: u64,
     id: TableId,
+}
+
+impl FormerSource {
+    fn of(entry: &Arc<TableEntry>) -> Self {
+        Self { name: entry.table.name.clone(), request: entry.request, id: entry.id }
+    }
 }
 
 /// The first two are an `Option`, as format 15 has it.
@@ -126,15 +132,45 @@ impl Catalog {
         self.has_format_17().then(|| Redefinition::Trace(view, with_origins(&reached).collect()))
     }
 
-    /// What a backup records of a materialized view: the tables that filled it, and that its names no longer lead to.
-    pub fn former_sources(&self, view: &TableEntry, stamp: Stamp) -> Vec<FormerSource> {
-        let Some(query) = view.table.materialized().map(|it| &it.view) else { return Vec::new() };
-        let reached = behind(query, &by_name(&self.tables, stamp), stamp);
-        let is_former = |id| view.lineage.origins.contains(&id) && !reached.contains_key(&id);
-        let former = self.tables.values().filter(|it| is_former(it.first_id()));
-        former
-            .map(|it| FormerSource { name: it.table.name.clone(), request: it.request, id: it.id })
-            .collect()
+    /// What a backup records of a materialized view: the tables that filled it. Its names may lead elsewhere by its restore.
+    pub fn former_sources(&self, view: &TableEntry) -> Vec<FormerSource> {
+        let has_any = !view.lineage.origins.is_empty();
+        let former = self
+            .tables
+            .values()
+            .take_while(|_| has_any)
+            .filter(|it| view.lineage.origins.contains(&it.first_id()));
+        former.map(FormerSource::of).collect()
+    }
+
+    /// The same for one of `all` the tables in a backup that 0.2.0 took of this cluster. Any older table may be a source
+    /// that has its stored columns, unless the backup has it under another name.
+    pub fn former_sources_then(
+        &self,
+        view: &Table,
+        all: &[Arc<Table>],
+        backup: SnapshotId,
+    ) -> Vec<FormerSource> {
+        let named = |name: &str| all.iter().find(|it| it.name == name);
+        let mut next = Vec::from_iter(view.materialized().map(|it| &it.view));
+        let mut sources = BTreeMap::new();
+        while let Some(query) = next.pop() {
+            let new =
+                query.sources.iter().filter(|it| sources.insert(&it.table, &it.stored).is_none());
+            next.extend(new.filter_map(|it| named(&it.table)?.query()));
+        }
+        let is_source = |TableEntry { table, created, .. }: &TableEntry| {
+            let is_it = |(&name, &stored): (&&String, &&Vec<_>)| {
+                table.columns.starts_with(stored)
+                    && (table.name == *name || named(&table.name).is_none())
+            };
+            self.snapshot_id(*created).0 <= backup.0
+                && sources
+                    .iter()
+                    .filter(|it| named(it.0).is_some_and(|it| it.view().is_none()))
+                    .any(is_it)
+        };
+        self.tables.values().filter(|it| is_source(it)).map(FormerSource::of).collect()
     }
 
     /// The change which gives that record to a view that is being restored. Each table is sought in the

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use trefoil_model::{ErrorKind, Result, Stamp, Table, TableId, TimeSet};
 
 use crate::retention::has_expired;
-use crate::{Catalog, Change, TableEntry};
+use crate::{Catalog, Change, RestoreStep, TableEntry};
 
 /// What has been done to a table's other rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -57,6 +57,36 @@ impl Catalog {
             .with_hint(format!(
                 "Run RESTORE WINDOWS OF {name} first, and repeat any deletion that should hold for them. Or give them up with PURGE TRASH OF {name}."
             )))
+    }
+
+    /// The same for a statement that has turned `before` into this, and has brought back an aggregate or set the time.
+    pub(crate) fn check_returned(&self, before: &Self, change: &Change) -> Result<()> {
+        let Change::Once(_, change) = change else { return Ok(()) };
+        if !matches!(
+            **change,
+            Change::SetTime(_)
+                | Change::RestoreTable { .. }
+                | Change::Restore(_, RestoreStep::Finish { .. })
+        ) {
+            return Ok(());
+        }
+        let has_returned = |new: &&Arc<TableEntry>| {
+            let missed =
+                before.tables.get(&new.id).map(|it| it.times_that_missed(Missed::Deletion));
+            missed.is_some_and(|times| new.windows.keys().any(|&first| times.contains(first)))
+        };
+        let Some(entry) = self.tables.values().filter(|it| it.dropped.is_none()).find(has_returned)
+        else {
+            return Ok(());
+        };
+        let name = &entry.table.name;
+        let first = match before.tables[&entry.id].dropped {
+            Some(_) => "Drop its aggregates for now, and restore the table. Then run",
+            None => "First run",
+        };
+        Err(ErrorKind::NotPopulated
+            .error(format!("that would bring back expired rows of \"{name}\" that a deletion has passed over"))
+            .with_hint(format!("{first} RESTORE WINDOWS OF {name}, and repeat any deletion that should hold for them.")))
     }
 }
 

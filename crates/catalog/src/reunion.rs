@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use trefoil_model::{ErrorKind, Result, Stamp, Table, TableId, ViewSource};
+use trefoil_model::{ErrorKind, Result, SqlType, Stamp, Table, TableId, ViewSource};
 
 use crate::{Catalog, Change, RestoreStep, TableEntry};
 
@@ -44,6 +44,7 @@ impl Catalog {
     /// Refuses a change that has turned `before` into this, if a view would then answer wrongly or go by the
     /// wrong grants. Only the leader asks, since 0.2.0 has logged such changes.
     pub fn check_reunions(&self, before: &Self, stamp: Stamp, change: &Change) -> Result<()> {
+        self.check_returned(before, change)?;
         if !change.may_name() {
             return Ok(());
         }
@@ -54,7 +55,7 @@ impl Catalog {
                 return Err(ErrorKind::InvalidTableDefinition
                     .error(format!(
                         "the restored view \"{view}\" reads a column \"{column}\" of \"{table}\" \
-                         that has been dropped or moved"
+                         that has been dropped or moved, or has another type"
                     ))
                     .with_hint(format!(
                         "Create the view again, or give \"{table}\" another name."
@@ -182,6 +183,11 @@ pub(crate) fn by_name(tables: &Tables, stamp: Stamp) -> BTreeMap<&str, &TableEnt
     tables.values().filter_map(|it| Some((it.name_at(stamp)?, &**it))).collect()
 }
 
+/// Whether two types differ at most in the lengths that they allow.
+pub(crate) fn is_alike(one: &SqlType, other: &SqlType) -> bool {
+    one.name == other.name || [one, other].iter().all(|it| matches!(&*it.name, "text" | "varchar"))
+}
+
 impl Meeting<'_> {
     /// Whether a stranger may yet be the view's own table, or have that one's past.
     fn may_be_a_copy(&self) -> bool {
@@ -201,9 +207,11 @@ impl Meeting<'_> {
                 let was_renamed = table.view().is_none() && table.columns[*at].name != column.name;
                 let name = view.declaration.notes.read.get(at).map_or(name, |it| &it.0);
                 let is_taken = || table.declared().iter().any(|it| it.1.name == *name);
+                let noted = view.declaration.notes.read.get(at);
                 !self.is_stranger
-                    || column.name == *name
-                    || was_renamed && self.may_be_a_copy() && !is_taken()
+                    || noted.is_none_or(|it| is_alike(&it.1, &column.ty))
+                        && (column.name == *name
+                            || was_renamed && self.may_be_a_copy() && !is_taken())
             }
         };
         let mut used = source.columns.iter().filter(|it| source.used.contains(&it.0));

@@ -11,7 +11,9 @@ use std::time::{Duration, Instant};
 use trefoil_catalog::{Catalog, Redefinition, TableEntry};
 use trefoil_cluster::turnstile::HOLD_LASTS;
 use trefoil_cluster::{Cluster, Settings, Snapshot};
-use trefoil_model::{Author, ColumnEdit, Edit, Result, Stamp, TableId, cut_name};
+use trefoil_model::{Author, ColumnEdit, Edit, Result, Stamp, TableId, ViewSource, cut_name};
+use trefoil_query::Engine;
+use trefoil_sql::Query;
 use trefoil_sql::lexer::{Lexer, Token};
 use trefoil_sql::statement::{Command, Definition, Statement};
 
@@ -111,6 +113,34 @@ pub(super) fn named_in(query: &str, Snapshot { stamp, catalog }: &Snapshot) -> S
         found.extend(named.map(|it| (entry.id, Some(it.0))));
     }
     with_their_sources(next, found, catalog, *stamp)
+}
+
+/// What the binder says that a query reads.
+pub(super) async fn read_by(
+    engine: &Arc<Engine>,
+    query: &Query,
+    settings: &Settings,
+    snapshot: &Snapshot,
+) -> Option<Sources> {
+    let settings = Settings {
+        snapshot: Some(snapshot.id()),
+        plan_cache: false,
+        unsaved: Vec::new(),
+        ..settings.clone()
+    };
+    let bound = engine.prepare(query, &[], &settings).await.ok()?;
+    Some(behind(&bound.sources, snapshot))
+}
+
+/// The sources of a query or a view, and all that they read.
+pub(super) fn behind(sources: &[ViewSource], Snapshot { stamp, catalog }: &Snapshot) -> Sources {
+    let mut found = Sources::new();
+    let tables = Vec::from_iter(sources.iter().filter_map(|source| {
+        let entry = catalog.table_at(&source.table, *stamp)?;
+        found.extend(source.used.iter().map(|&at| (entry.id, Some(at))));
+        Some(entry)
+    }));
+    with_their_sources(tables, found, catalog, *stamp)
 }
 
 fn with_their_sources<'a>(
@@ -213,20 +243,7 @@ impl Session {
     pub(super) async fn sources_of(&self, statement: &Statement, snapshot: &Snapshot) -> Sources {
         let named = statement.source().map(|it| named_in(it, snapshot)).unwrap_or_default();
         let Some(query) = statement.query().filter(|_| !named.is_empty()) else { return named };
-        let settings = Settings {
-            snapshot: Some(snapshot.id()),
-            plan_cache: false,
-            unsaved: Vec::new(),
-            ..self.variables.settings.clone()
-        };
-        let Ok(bound) = self.engine.prepare(query, &[], &settings).await else { return named };
-        let (Snapshot { stamp, catalog }, mut found) = (snapshot, Sources::new());
-        let tables = Vec::from_iter(bound.sources.iter().filter_map(|source| {
-            let entry = catalog.table_at(&source.table, *stamp)?;
-            found.extend(source.used.iter().map(|&at| (entry.id, Some(at))));
-            Some(entry)
-        }));
-        with_their_sources(tables, found, catalog, *stamp)
+        read_by(&self.engine, query, &self.variables.settings, snapshot).await.unwrap_or(named)
     }
 
     /// Holds back others' writes to the tables of changes that will wait for their commit.

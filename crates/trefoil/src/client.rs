@@ -1,7 +1,7 @@
 //! Asking a running cluster, over the PostgreSQL protocol like any other client.
 
 use std::future::poll_fn;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
 use futures::{Stream, TryStreamExt};
@@ -18,6 +18,9 @@ use trefoil_auth::Login;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// How often a node is asked for a sign of life.
 const PROBE_EVERY: Duration = Duration::from_secs(5);
+/// Long enough for an election, or a node's restart.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
+const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 const NEEDS_PASSWORD: &str = "it needs a password: set PGPASSWORD, or put it in --url";
 
@@ -220,6 +223,22 @@ pub fn is_lasting(error: &anyhow::Error) -> bool {
     let text = format!("{error:#}");
     // Class 28 is a refused login, class 3D an unknown database, and class 42 a missing right.
     ["--url", "(SQLSTATE 28", "(SQLSTATE 3D", "(SQLSTATE 42"].iter().any(|sign| text.contains(sign))
+}
+
+/// Tries again after a failure that may pass.
+pub async fn insist<T>(mut attempt: impl AsyncFnMut() -> Result<T>) -> Result<T> {
+    let mut first_failure = None;
+    loop {
+        match attempt().await {
+            Err(error)
+                if !is_lasting(&error)
+                    && first_failure.get_or_insert_with(Instant::now).elapsed() < RETRY_TIMEOUT =>
+            {
+                tokio::time::sleep(RETRY_AFTER).await;
+            }
+            outcome => return outcome,
+        }
+    }
 }
 
 fn to_json(ty: &Type, text: Option<String>) -> Value {

@@ -10,6 +10,7 @@ mod advise;
 mod allocator;
 mod backup;
 mod bench;
+mod binary_rows;
 mod certs;
 mod claim;
 mod client;

@@ -7,25 +7,27 @@ use std::sync::Arc;
 
 use trefoil_model::{Declared, SqlType, Stamp, Table, TableKind};
 
+use crate::reunion::is_alike;
 use crate::{Catalog, TableEntry};
 
 impl Catalog {
     /// Since format 17.
     pub(super) fn match_columns(&mut self, stamp: Stamp) {
-        let matched = |it: &Arc<TableEntry>| Some((it.id, self.matched(&it.table, stamp)?));
+        let matched = |it: &Arc<TableEntry>| Some((it.id, self.matched(it, stamp)?));
         for (id, table) in Vec::from_iter(self.tables_at(stamp).filter_map(matched)) {
             let entry = self.tables.get_mut(&id).expect("it has just been found");
             Arc::make_mut(entry).redefine(stamp, table);
         }
         // Its table's entry will be gone after a purge, and is not in a backup of the aggregate alone.
         let news = |it: &Arc<TableEntry>| {
-            let TableEntry { id, table: raw, lineage, .. } =
-                &**self.raw_table_of(&it.table, stamp)?;
+            let raw = self.raw_table_of(&it.table, stamp)?;
             // A table that was made anew has yet to be held against the names.
-            let is_stranger =
-                it.table.continuous()?.source != Some(*id) && lineage.restored.is_none();
+            let is_stranger = it.table.continuous()?.source != Some(raw.id)
+                && (raw.lineage.restored.is_none()
+                    || differs_from_notes(&it.table, &raw.table)
+                        && self.shares_past(it, raw) != Some(true));
             (!is_stranger || it.table.declaration.notes.read.is_empty()).then_some(())?;
-            let read = columns_at(raw, &it.table.query()?.sources[0].used);
+            let read = columns_at(&raw.table, &it.table.query()?.sources[0].used);
             (read != it.table.declaration.notes.read).then_some((it.id, read))
         };
         let aggregates = self.tables_at(stamp).filter(|it| it.table.continuous().is_some());
@@ -36,10 +38,11 @@ impl Catalog {
     }
 
     /// An aggregate that reads the table which has its raw table's name, if it does not yet, and that has all it needs.
-    fn matched(&self, aggregate: &Table, stamp: Stamp) -> Option<Table> {
+    fn matched(&self, entry: &TableEntry, stamp: Stamp) -> Option<Table> {
+        let aggregate = &*entry.table;
         let last = aggregate.continuous()?.source.and_then(|id| self.tables.get(&id));
         let source = aggregate.query()?.sources.first()?;
-        let TableEntry { id, table, lineage, .. } = &**self.table_at(&source.table, stamp)?;
+        let raw @ TableEntry { id, table, lineage, .. } = &**self.table_at(&source.table, stamp)?;
         let is_plain = table.declaration.kind == TableKind::Readings && table.query().is_none();
         let (noted, fits) =
             (&aggregate.declaration.notes.read, table.columns.starts_with(&source.stored));
@@ -53,8 +56,12 @@ impl Catalog {
                 .filter(is_read)
                 .all(|(at, it)| table.columns[*at].name == it.name)
         };
-        (is_plain && (!fits || is_new && lineage.restored.is_none() && is_as_created()))
-            .then_some(())?;
+        let is_made_anew = || {
+            lineage.restored.is_none()
+                || differs_from_notes(aggregate, table)
+                    && self.shares_past(entry, raw) == Some(false)
+        };
+        (is_plain && (!fits || is_new && is_made_anew() && is_as_created())).then_some(())?;
 
         let declared = table.declared();
         let find = |(at, name): &(usize, String)| {
@@ -86,6 +93,18 @@ impl Catalog {
         Arc::make_mut(&mut matched.declaration).notes.read = read;
         (matched != *aggregate).then_some(matched)
     }
+}
+
+/// Whether a table has the name of an aggregate's column in another place, or another type in its own.
+fn differs_from_notes(aggregate: &Table, table: &Table) -> bool {
+    let noted = &aggregate.declaration.notes.read;
+    let differs =
+        |(at, column): &(usize, Declared)| {
+            noted.iter().any(|(place, (name, ty))| {
+                if place == at { !is_alike(ty, &column.ty) } else { *name == column.name }
+            })
+        };
+    table.declared().iter().any(differs)
 }
 
 fn columns_at<'a>(

@@ -3,6 +3,7 @@
 //! A restored table has a new id, and may be in another cluster. Its aggregate must follow it all the same, though
 //! its rows differ, or the restore would undo a mistake in the table alone. Any other table must give the stored rows.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -84,7 +85,13 @@ impl Catalog {
     }
 
     /// The same for a table in a backup that 0.2.0 took of this cluster, as far as that can still be told.
-    pub fn original_then(&self, table: &Table, backup: SnapshotId) -> Option<Original> {
+    /// That has so many `partitions` of the table of each name.
+    pub fn original_then(
+        &self,
+        table: &Table,
+        backup: SnapshotId,
+        partitions: &BTreeMap<String, usize>,
+    ) -> Option<Original> {
         let is_earlier = |stamp| self.snapshot_id(stamp).0 <= backup.0;
         let had_name = |it: &&Arc<TableEntry>| {
             it.table.name == table.name
@@ -96,12 +103,44 @@ impl Catalog {
             None => self.tables.values().find(had_name),
         };
         let raw = raw.filter(|it| is_earlier(it.created))?;
+        // Each of its partitions had taken a later id than its own, and so had each later table.
+        let name = match table.continuous() {
+            Some(it) => {
+                table.query()?.sources.first().filter(|_| it.is_following).map(|it| &it.table)
+            }
+            None => Some(&table.name),
+        };
+        let later = self.tables.values().filter(|it| it.id > raw.id && is_earlier(it.created));
+        let taken = later.count() + name.and_then(|it| partitions.get(it)).unwrap_or(&0);
+        let known = self.last_id_known_by(is_earlier)?.max(raw.id.0 + taken as u64);
         // Only if a window has expired since can another have taken its place.
         let last_id = match raw.trash.changed == Stamp::default() || is_earlier(raw.trash.changed) {
             true => self.last_id,
-            false => raw.last_id_given(self.last_id_known_by(is_earlier)?, is_earlier),
+            false => raw.last_id_given(known, is_earlier),
         };
         Some(Original { table: raw.identity(), first: raw.identity(), parted: None, last_id })
+    }
+
+    /// Whether a table has the past of the one that an aggregate last read, if that can be told.
+    pub(super) fn shares_past(&self, aggregate: &TableEntry, raw: &TableEntry) -> Option<bool> {
+        let ancestors = |entry: &TableEntry| match entry.lineage.restored {
+            None => vec![Some(entry.identity())],
+            Some(Restored { original, .. }) => {
+                let all = [
+                    Some(entry.identity()),
+                    original.map(|it| it.table),
+                    original.map(|it| it.first),
+                ];
+                all.map(|it| it.filter(|it| it.1 != TableId(0))).into()
+            }
+        };
+        let last = match aggregate.table.continuous()?.source {
+            Some(id) => self.tables.get(&id)?,
+            None => aggregate.lineage.restored.and(Some(aggregate))?,
+        };
+        let (ours, theirs) = (ancestors(last), ancestors(raw));
+        let is_shared = ours.iter().any(|it| it.is_some() && theirs.contains(it));
+        (is_shared || ours.iter().chain(&theirs).all(Option::is_some)).then_some(is_shared)
     }
 
     /// The highest id of a table or a partition that has a stamp which `is_earlier`.

@@ -82,10 +82,19 @@ impl Job<'_> {
         let (known, own) =
             (self.cluster.catalog(), self.owner().took(&name).then_some(backup.snapshot));
         let is_renamed = only.as_ref().is_some_and(|it| it.0 != it.1);
+        let count = |it: &TableBackup| it.windows.iter().map(|it| it.shards.len()).sum();
+        let partitions =
+            backup.tables.iter().map(|it| (it.table.name.clone(), count(it))).collect();
         for it in backup.tables.iter_mut().filter(|it| it.original.is_none()) {
-            let found = own.and_then(|backup| known.original_then(&it.table, backup));
+            let found = own.and_then(|backup| known.original_then(&it.table, backup, &partitions));
             it.original =
                 found.or((own.is_none() || is_renamed).then(|| Original::by_name(&it.table)));
+        }
+        if let Some(snapshot) = own.filter(|_| backup.format < 17) {
+            let all = Vec::from_iter(backup.tables.iter().map(|it| it.table.clone()));
+            for it in &mut backup.tables {
+                it.former_sources.extend(known.former_sources_then(&it.table, &all, snapshot));
+            }
         }
         if let Some((table, new_name)) = only {
             let Snapshot { stamp, catalog } = self.cluster.snapshot(None).await?;

@@ -193,7 +193,7 @@ impl Job<'_> {
                 windows: windows.collect(),
                 original: catalog.original_of(entry),
                 feeds: entry.lineage.feeds.clone(),
-                former_sources: catalog.former_sources(entry, *stamp),
+                former_sources: catalog.former_sources(entry),
             }
         };
         let backup = Backup {

@@ -20,6 +20,7 @@ use trefoil_sql::statement::{Alteration, Materialization, NewMaterializedView, N
 
 use super::create::{columns_of, schema_of};
 use super::{MAX_TRIES, Uncommitted};
+use crate::replacements::behind;
 use crate::upkeep::{Filler, rows_of, sql_name};
 use crate::{Outcome, Session, answer_of};
 
@@ -134,7 +135,11 @@ impl Session {
         }
         let id = created.new_table();
         created.append(vec![Redefinition::Tie(id, sources)].into());
-        self.redefine(created).await.map(|()| rows)
+        self.redefine(created).await?;
+        if rows.is_some() {
+            self.spare_expired(tables_behind(&table, snapshot)).await?;
+        }
+        Ok(rows)
     }
 
     async fn refresh(&mut self, name: &TableName, with_data: bool) -> Result<()> {
@@ -195,8 +200,17 @@ impl Session {
             let name = TableName::new(copy.schema(), copy.own_name());
             self.fill_unseen(name, &changes, (&query, Vec::new(), &settings)).await?;
         }
-        self.redefine(changes).await
+        self.redefine(changes).await?;
+        if with_data {
+            self.spare_expired(tables_behind(&copy, &snapshot)).await?;
+        }
+        Ok(())
     }
+}
+
+fn tables_behind(view: &Table, snapshot: &Snapshot) -> Vec<TableId> {
+    let read = view.query().into_iter().flat_map(|it| behind(&it.sources, snapshot));
+    read.filter(|it| it.1.is_none()).map(|it| it.0).collect()
 }
 
 /// The table that stores a continuous aggregate. By default it is sharded and sorted like its raw table, as far as it has the same tags.

@@ -355,6 +355,7 @@ pub(crate) async fn query(
     }
     ingest.load.copies_to(target);
     ingest.keeps_whole = !ingest.load.is_unseen;
+    Box::pin(ingest.load.inherit_feeds(engine, query, &settings)).await?;
     save(ingest, answer, || Box::pin(engine.run(query, parameters.clone(), &settings))).await
 }
 

@@ -26,7 +26,8 @@ pub fn write_numeric(text: &str, out: &mut BytesMut) {
     let (before, after) = (whole.len().next_multiple_of(4), fraction.len().next_multiple_of(4));
     let padded = format!("{whole:0>before$}{fraction:0<after$}");
     let digit = |four: &[u8]| four.iter().fold(0, |sum, byte| sum * 10 + u16::from(byte - b'0'));
-    let digits: Vec<u16> = padded.as_bytes().chunks(4).map(digit).collect();
+    let mut digits: Vec<u16> = padded.as_bytes().chunks(4).map(digit).collect();
+    while digits.pop_if(|digit| *digit == 0).is_some() {}
     let zeros = digits.iter().take_while(|&&digit| digit == 0).count();
 
     out.put_u16((digits.len() - zeros) as u16);

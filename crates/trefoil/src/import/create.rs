@@ -30,8 +30,8 @@ pub struct CreateOptions {
     pub create: bool,
 
     /// Its key: the time, and the columns that tell series apart [default: the first time, the texts before the
-    /// first number, and those of --set]
-    #[arg(long, value_name = "COLUMNS", value_delimiter = ',', requires = "create")]
+    /// first number, and those of --set]. For a table whose key was guessed, it confirms that key
+    #[arg(long, value_name = "COLUMNS", value_delimiter = ',')]
     key: Vec<String>,
 }
 
@@ -44,6 +44,19 @@ struct Draft {
 }
 
 impl Draft {
+    /// Whether it has one text or whole number, and no other.
+    fn may_name_a_series(&self, conventions: &Conventions) -> bool {
+        let [sample] = &self.sample[..] else { return false };
+        let Ok(texts) = plain(sample, ColumnType::Text) else { return false };
+        let mut rest = texts.as_string_view().iter().flatten().map(str::trim);
+        let is_whole = |all: ArrayRef| {
+            all.as_primitive::<Float64Type>().iter().flatten().all(|it| it.fract() == 0.0)
+        };
+        rest.next().is_some_and(|first| rest.all(|it| it == first))
+            && (self.ty == ColumnType::Text
+                || conventions.numbers.convert(&texts, ColumnType::Float64).is_ok_and(is_whole))
+    }
+
     fn sql_type(&self) -> &str {
         let is_decimal = self.sample.iter().any(|it| it.data_type().is_decimal());
         if is_decimal && self.ty == ColumnType::Float64 { "numeric" } else { self.ty.sql_name() }
@@ -51,14 +64,19 @@ impl Draft {
 }
 
 impl CreateOptions {
-    /// The statement that makes the table. It leaves the `source` as it was.
+    /// The columns of `--key`, as a table names them.
+    pub fn key(&self, flags: &ColumnOptions, names: &[String]) -> Vec<String> {
+        self.key.iter().map(|it| plain_name(flags.name_of(it, names).unwrap_or(it))).collect()
+    }
+
+    /// The statement that makes the table, and the columns that a guessed key may lack. It leaves the `source` as it was.
     pub fn statement(
         &self,
         table: &TableName,
         source: &mut Source,
         flags: &ColumnOptions,
         conventions: &Conventions,
-    ) -> Result<String> {
+    ) -> Result<(String, Vec<String>)> {
         let sample = sample(source, flags)?;
         let mut drafts = Vec::<Draft>::new();
         for (name, values) in source.names.iter().zip(sample) {
@@ -81,9 +99,7 @@ impl CreateOptions {
             }
         }
 
-        let mut key = Vec::from_iter(
-            self.key.iter().map(|it| plain_name(flags.name_of(it, &source.names).unwrap_or(it))),
-        );
+        let mut key = self.key(flags, &source.names);
         // As texts they would sort wrongly, and might be taken for tags.
         for draft in drafts.iter().filter(|it| it.ty == ColumnType::Text && !key.contains(&it.name))
         {
@@ -159,11 +175,15 @@ impl CreateOptions {
         let columns =
             drafts.iter().map(|it| format!("{} {}", quoted_name(&it.name), it.sql_type()));
         let columns = Vec::from_iter(columns).join(", ");
-        Ok(format!(
+        let statement = format!(
             "CREATE TABLE IF NOT EXISTS {} ({columns}, PRIMARY KEY ({}))",
             table.quoted(),
             quoted_list(&key)
-        ))
+        );
+        drafts.retain(|it| {
+            self.key.is_empty() && !key.contains(&it.name) && it.may_name_a_series(conventions)
+        });
+        Ok((statement, drafts.into_iter().map(|it| it.name).collect()))
     }
 }
 

@@ -8,6 +8,7 @@ mod create;
 mod csv_file;
 mod declared;
 mod encoder;
+mod guessed_key;
 mod numbers;
 mod parquet_file;
 mod repeats;
@@ -27,6 +28,7 @@ use tokio::sync::mpsc;
 
 use self::batcher::{Batch, Batcher};
 use self::encoder::{Conventions, Encoder};
+use self::guessed_key::Guard;
 use self::times::Times;
 use crate::client;
 use crate::definition::Definition;
@@ -95,10 +97,11 @@ pub async fn run(options: Options) -> Result<()> {
             anyhow::ensure!(create.create, "{error:#}\nTo make it from the file, give --create.");
             let in_file = |error| anyhow!("{}: {error:#}", files[0].display());
             let mut source = open(0, None, &columns).map_err(in_file)?;
-            let statement =
+            let (statement, doubtful) =
                 create.statement(name, &mut source, &columns, &conventions).map_err(in_file)?;
             loader.client.run(&statement).await?;
             bar.suspend(|| eprintln!("{statement}"));
+            guessed_key::mark(&loader.client, name, &doubtful).await?;
             (Definition::read_any(&loader.client, name).await?, Some(source))
         }
         definition => (definition?, None),
@@ -112,6 +115,8 @@ pub async fn run(options: Options) -> Result<()> {
     let (definition, (batches, mut ready), count_of_files) =
         (Arc::new(definition), mpsc::channel(1), files.len());
     let (into, encoded_for) = (name.quoted(), definition.clone());
+    let key = create.key(&columns, &[]);
+    let mut guard = Guard::new(&encoded_for, &key, &loader.client, &login).await?;
     let reading = tokio::task::spawn_blocking(move || {
         let mut batcher = Batcher::new(definition.clone(), batches);
         for at in 0..count_of_files {
@@ -129,6 +134,7 @@ pub async fn run(options: Options) -> Result<()> {
             if loader.key.iter().any(|it| !batch.columns.contains(it)) {
                 advice = "A default fills the key, so importing them again may duplicate them.";
             }
+            guard.check(&batch).await?;
             let (columns, types) = (&batch.columns, &encoded_for.sql_types_of(&batch.columns));
             let sent = loader.send(&Shape { table: &into, columns, types }, &batch.rows).await;
             saved += sent.map_err(|error| locate(error, &batch))?;

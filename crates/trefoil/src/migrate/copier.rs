@@ -7,19 +7,19 @@ use std::collections::{HashMap, HashSet};
 use std::pin::pin;
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result, ensure};
-use bytes::{Buf, Bytes};
+use anyhow::{Result, ensure};
+use bytes::Bytes;
 use chrono::{Datelike, TimeDelta};
-use futures::{Stream, TryStreamExt};
+use futures::TryStreamExt;
 use tokio_postgres::types::Type;
 use trefoil_auth::Login;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 
 use super::receipts::Receipt;
 use super::slices::{Slice, Time};
+use crate::binary_rows::{FRESH_AND_PATIENT, fields, rows_of};
 use crate::client::{Client, explain, quoted_list};
 use crate::display::count;
-use crate::file_format::COPY_HEADER;
 use crate::loader::{BATCH_BYTES, BadRow, Loader, Shape};
 
 /// A row that is to pass its retention within this time may do so on its way.
@@ -28,7 +28,6 @@ const ABOUT_TO_EXPIRE: Duration = Duration::from_secs(60);
 const MAX_REFUSED_ROWS: usize = 100;
 /// A retention is divided into so many periods, each with a receipt.
 const PERIODS: u128 = 1000;
-const FRESH_AND_PATIENT: &str = "SET statement_timeout = 0; SET trefoil.max_staleness = 0";
 
 /// How one table's rows are copied.
 pub struct Transfer {
@@ -281,43 +280,4 @@ impl Copier {
         }
         Ok((sent, spared))
     }
-}
-
-/// A query's rows in binary `COPY`, some at a time.
-async fn rows_of(
-    client: &Client,
-    query: &str,
-) -> Result<impl Stream<Item = Result<Vec<Bytes>>> + use<>> {
-    let statement = format!("COPY ({query}) TO STDOUT (FORMAT binary)");
-    let messages = client.driver().copy_out(&statement).await.map_err(explain)?;
-    let mut header = COPY_HEADER.len();
-    Ok(messages
-        .map_err(explain)
-        .and_then(move |message| std::future::ready(split(message, std::mem::take(&mut header)))))
-}
-
-/// Those of a row that [`split`] has found, each with its length.
-fn fields(row: &[u8]) -> impl Iterator<Item = &[u8]> {
-    let mut rest = &row[2..];
-    std::iter::from_fn(move || {
-        let length = usize::try_from(i32::from_be_bytes(*rest.first_chunk()?)).unwrap_or(0);
-        rest.split_off(..4 + length)
-    })
-}
-
-/// No message ends within a row.
-fn split(mut message: Bytes, header: usize) -> Result<Vec<Bytes>> {
-    ensure!(message.len() >= header, "the answer has no header");
-    message.advance(header);
-    let mut rows = Vec::new();
-    while !message.is_empty() {
-        let mut rest = &message[..];
-        let Ok(fields) = usize::try_from(rest.try_get_i16()?) else { break };
-        for _ in 0..fields {
-            let length = usize::try_from(rest.try_get_i32()?).unwrap_or(0);
-            rest = rest.get(length..).context("a row is cut short")?;
-        }
-        rows.push(message.split_to(message.len() - rest.len()));
-    }
-    Ok(rows)
 }

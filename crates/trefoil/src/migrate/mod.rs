@@ -20,12 +20,9 @@ use trefoil_auth::Login;
 
 use self::copier::{Copier, Outcome, Transfer};
 use self::slices::Slice;
-use crate::client::{self, Client};
+use crate::client::{self, Client, insist};
 use crate::display::{self, count, counted, harmless};
 
-/// Long enough for an election, or a node's restart.
-const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
-const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// How often progress is printed where no bar can be drawn.
 const REPORT_EVERY: Duration = Duration::from_secs(10);
 
@@ -237,22 +234,6 @@ impl Migration {
             Ok(outcome)
         })
         .await
-    }
-}
-
-/// Tries again after a failure that may pass.
-async fn insist<T>(mut attempt: impl AsyncFnMut() -> Result<T>) -> Result<T> {
-    let mut first_failure = None;
-    loop {
-        match attempt().await {
-            Err(error)
-                if !client::is_lasting(&error)
-                    && first_failure.get_or_insert_with(Instant::now).elapsed() < RETRY_TIMEOUT =>
-            {
-                tokio::time::sleep(RETRY_AFTER).await;
-            }
-            outcome => return outcome,
-        }
     }
 }
 

@@ -2,12 +2,13 @@
 
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
 use super::copier::Transfer;
 use super::keep_closed;
 use super::slices::{self, Slice};
+use crate::binary_rows::FRESH_AND_PATIENT;
 use crate::client::{Client, explain, quoted_list, quoted_name, quoted_text, typed};
 use crate::definition::Definition;
 use crate::table_name::TableName;
@@ -167,9 +168,13 @@ impl Table {
                 left_behind
                     .push(format!("the type {full_type} of {own} in {name}, which is {new} here"));
             }
+            let is_identifying = !made.has_key() || made.is_key(own);
             let own = quoted_name(own);
             // A cast would add `/32` to a host's address.
             selected.push(match &*column.short_type {
+                "inet" | "_inet" if self.has_masks(target, &own, is_identifying).await? => {
+                    format!("{own}::{new}")
+                }
                 "inet" => format!("abbrev({own})::{new}"),
                 "_inet" => format!("{own}::text::{new}"),
                 _ => format!("{own}::{new}"),
@@ -193,6 +198,28 @@ impl Table {
         };
         let rows = slices.iter().map(|it| it.rows).sum();
         Ok((transfer, if is_sliced { slices } else { vec![Slice::whole(rows)] }))
+    }
+
+    /// Whether the target has hosts' addresses with masks, as 0.2.0 copied them. Without, they would make other rows.
+    async fn has_masks(&self, target: &Client, column: &str, is_identifying: bool) -> Result<bool> {
+        target.run(FRESH_AND_PATIENT).await?;
+        let has = async |address: &str| {
+            let table = self.quoted();
+            let query = format!(
+                "SELECT 1 FROM {table} WHERE {column}::text ~ '(^|[{{,])({address})($|[,}}])' LIMIT 1"
+            );
+            target.run(&query).await.map(|it| !it.rows.is_empty())
+        };
+        if !has("[0-9.]+/32|[0-9a-f:.]+/128").await? {
+            return Ok(false);
+        }
+        let has_both = has("[0-9a-f:.]+").await?;
+        ensure!(
+            !(has_both && is_identifying),
+            "the target has hosts' addresses in {column} both with and without a mask, so rows could \
+             arrive twice; rename that table, so that a new one is made"
+        );
+        Ok(!has_both)
     }
 
     async fn columns(&self, source: &Client) -> Result<Vec<Column>> {

@@ -1,5 +1,6 @@
 //! Prints answers as they arrive, in memory that does not depend on their size.
 
+use std::collections::HashSet;
 use std::io::{self, Write};
 
 use console::{measure_text_width, style};
@@ -39,6 +40,7 @@ impl Listing {
         if format == Format::Csv {
             writeln!(out, "{}", csv_line(names.iter().map(|name| Some(name.as_str()))))?;
         }
+        let names = if format == Format::Json { distinct(names) } else { names };
         Ok(Self { format, names, held: Vec::new(), rows: 0 })
     }
 
@@ -81,6 +83,18 @@ impl Listing {
         self.held.drain(..).for_each(|row| table.row(row));
         writeln!(out, "{table}")
     }
+}
+
+/// Numbers the repeats of a name, since a reader of JSON keeps only one value for a key.
+fn distinct(mut names: Vec<String>) -> Vec<String> {
+    let (mut taken, mut seen) = (HashSet::<String>::from_iter(names.clone()), HashSet::new());
+    for name in names.iter_mut().filter(|it| !seen.insert(String::clone(it))) {
+        let mut numbered = (2..).map(|number| format!("{name}_{number}"));
+        *name = numbered
+            .find(|it| taken.insert(it.clone()))
+            .expect("there are fewer names than numbers");
+    }
+    names
 }
 
 /// Stored text must not be able to send commands to the terminal.

@@ -4,10 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use trefoil_catalog::{Change, Feed, Feeds};
-use trefoil_model::{ErrorKind, NAME_BYTES, Result, Rows, ShardKey, Tag, cut_name};
-use trefoil_sql::off_the_reactor;
+use trefoil_cluster::Settings;
+use trefoil_model::{ErrorKind, NAME_BYTES, Result, Rows, ShardKey, TableKind, Tag, cut_name};
+use trefoil_query::Engine;
+use trefoil_sql::{Query, off_the_reactor};
 
 use super::Load;
+use crate::replacements::{named_in, read_by};
 
 pub(super) fn hash(words: &[&str]) -> ShardKey {
     ShardKey::of(&Vec::from_iter(words.iter().map(|&it| Tag::from(it))))
@@ -24,6 +27,37 @@ pub(super) fn long_name(column: Option<usize>, name: &str) -> (ShardKey, ShardKe
 }
 
 impl Load {
+    /// Notes the buckets of the points that a query is about to copy to the table.
+    pub(crate) async fn inherit_feeds(
+        &self,
+        engine: &Arc<Engine>,
+        query: &Query,
+        settings: &Settings,
+    ) -> Result<()> {
+        let snapshot = &self.snapshot;
+        if self.table.declaration.kind != TableKind::Readings
+            || self.table.query().is_some()
+            || snapshot.catalog.tables.values().all(|it| it.lineage.feeds.buckets.is_empty())
+        {
+            return Ok(());
+        }
+        let changes =
+            |sources: BTreeSet<(_, Option<usize>)>| {
+                let tables = sources.into_iter().filter(|it| it.1.is_none());
+                Vec::from_iter(tables.filter_map(|it| {
+                    snapshot.catalog.passing_on_feeds(it.0, self.id, snapshot.stamp)
+                }))
+            };
+        let by_names = changes(named_in(&query.text, snapshot));
+        if by_names.is_empty() {
+            return Ok(());
+        }
+        for change in read_by(engine, query, settings, snapshot).await.map_or(by_names, changes) {
+            self.cluster.change(change).await?;
+        }
+        Ok(())
+    }
+
     /// Saves the rows of these lines. Returns the lines that could change no value, because of another bucket.
     pub(super) async fn save_points(
         &mut self,

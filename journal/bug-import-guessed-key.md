@@ -1,0 +1,15 @@
+# One series' file replaced another's, under a key that `--create` had guessed
+
+**Found by** an independent test of the tools.
+
+**How it showed.** Two files of `time,site,kw,turbine` left the rows of one turbine. So did a name that was a number, and files of one row.
+
+**Cause.** One file cannot tell a series' name from a status that never changes.
+
+**Fix.** The second file can. Such a column gets a comment, and an import stops before a batch that would change a stored value in it. Asking at the first file would have refused most files with a status. Putting the column in the key would have made a second row of each correction.
+
+**Cost.** A query for each batch into such a table, which needs the right to read it. A correction of such a column needs `--key`.
+
+**What stays.** A column with several names in the first file looks like any status or count, and guarding all those would refuse ordinary corrections. Two imports at once can both pass the check.
+
+**Test.** tests/test_guessed_keys.py.
