@@ -90,3 +90,22 @@ def test_repeatable_read_that_writes_a_row_again_undoes_no_update_in_between(one
     one.execute("INSERT INTO t VALUES (2, 3, '2026-03-01Z'), (3, 3, '2020-03-01Z')")
     with pytest.raises(errors.SerializationFailure):
         one.execute(put((1, 3)))
+
+
+@pytest.mark.parametrize(
+    ("lock", "emptying"),
+    [
+        ("ALTER TABLE t RENAME TO u; CREATE TABLE marks AS TABLE u", "TRUNCATE u; ALTER TABLE u RENAME TO t"),
+        ("ALTER TABLE t ADD w int; CREATE TABLE marks AS TABLE t", "DELETE FROM t WHERE v > 0"),
+        (f"TRUNCATE t; {FILL}; CREATE TABLE marks AS TABLE t", "TRUNCATE t"),
+    ],
+)
+def test_a_deletion_takes_no_row_that_has_got_past_an_earlier_hold(one, second, shared_cluster, lock, emptying):
+    one.execute(f"CREATE TABLE t {KINDS['series']}; {FILL}")
+    one.execute(f"BEGIN; {lock}")
+    second.execute(put((7, 7)))
+    with pytest.raises(errors.SerializationFailure):
+        one.execute(f"{emptying}; COMMIT")
+    one.execute("ROLLBACK")
+    one.execute(f"BEGIN; CREATE TABLE inbox AS TABLE t; {lock}; {emptying}; COMMIT")
+    assert [shared_cluster.value(f"SELECT count(*) FROM {it}") for it in ("inbox", "t")] == [4, 0]

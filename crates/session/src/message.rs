@@ -47,6 +47,7 @@ impl Session {
         Box::pin(self.serialize()).await?;
         let changes = std::mem::take(&mut self.current().definitions);
         let replacements = std::mem::take(&mut self.current().replacements);
+        self.current().locks.clear();
         Box::pin(self.commit_or_refresh(changes, replacements)).await
     }
 

@@ -10,6 +10,7 @@
 //! It is one entry of `system.queries` throughout, and can be cancelled until it is handed to the logs.
 
 pub(crate) mod expired;
+pub(crate) mod locks;
 
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::cast;
@@ -73,6 +74,10 @@ impl Session {
         let is_update = !statement.assignments.is_empty();
         let (mut settings, before) =
             Box::pin(self.settings_to_modify(statement, &parameters)).await?;
+        if !is_update {
+            // It may be saved early, and so before the check at its end.
+            Box::pin(self.check_lock(before.0)).await?;
+        }
         // One that reads its transaction's snapshot must delete no row that came later.
         let mut by_series = !is_update && self.guard().is_none();
         if by_series && settings.unsaved.iter().any(|it| it.table == before.0) {
@@ -118,10 +123,14 @@ impl Session {
         };
         let waits = settings.aggregate_part.is_none() && self.defers_deletions(before.0);
         if !is_update && rows > 0 {
+            Box::pin(self.check_lock(before.0)).await?;
             let reach =
                 expired::Reach::new(&self.engine.cluster().catalog(), before.0, missed, None);
             self.deferred.delete_expired((before.0, before.1.stamp), reach, waits).await?;
             self.progress.lock().effects.advance();
+        }
+        if statement.is_truncate && waits {
+            Box::pin(self.note_lock(before.0)).await?;
         }
         if !is_update && waits && self.deferred.is_empty() {
             self.deferred.begin(before.0, before.1.stamp)?;

@@ -38,6 +38,7 @@ pub(super) struct Transaction {
     pub dated: Arc<Mutex<Dated>>,
     pub definitions: Uncommitted,
     pub replacements: Replacements,
+    pub locks: crate::modification::locks::Locks,
     pub refreshes: super::message::Refreshes,
     /// How many cursors the connection had declared before it.
     cursors: u64,
@@ -79,6 +80,7 @@ impl Transaction {
             dated: Arc::default(),
             definitions: Uncommitted::default(),
             replacements: Replacements::default(),
+            locks: Default::default(),
             refreshes: Default::default(),
             cursors: *cursors,
             failed: false,

@@ -137,6 +137,11 @@ impl Session {
             return self.commit_definitions(changes, None).await;
         }
         self.reserve_tables(&changes.list()).await?;
+        for change in changes.list() {
+            if let Some(table) = crate::modification::locks::locked_by(&change) {
+                self.note_lock(table).await?;
+            }
+        }
         self.current().definitions.append(changes);
         Ok(())
     }
