@@ -10,4 +10,6 @@
 
 **Cost.** The note stays if the statement then fails, and counts a table that was only joined.
 
+**What stays.** At first a new tag could have any value. An independent test showed that it then never parted two buckets, whose corrections were all refused. So such a copy notes nothing. Nor does one through an ordinary table, and changed values go unnoticed.
+
 **Test.** `test_a_copy_of_a_table_knows_its_buckets`.

@@ -8,6 +8,8 @@
 
 **Fix.** The second file can. Such a column gets a comment, and an import stops before a batch that would change a stored value in it. Asking at the first file would have refused most files with a status. Putting the column in the key would have made a second row of each correction.
 
+An independent test showed that a wrong `--key` was ignored, and that a batch was not held against itself. Both are mended.
+
 **Cost.** A query for each batch into such a table, which needs the right to read it. A correction of such a column needs `--key`.
 
 **What stays.** A column with several names in the first file looks like any status or count, and guarding all those would refuse ordinary corrections. Two imports at once can both pass the check.

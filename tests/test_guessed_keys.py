@@ -68,3 +68,23 @@ def test_imports_that_create_one_table_at_once_all_succeed(table, tmp_path):
 def test_a_first_file_with_two_names_is_not_replaced_either(table):
     first, second = (f"time,kw,turbine\n2026-01-01,1,T{it}\n2026-01-02,2,T{it + 1}\n" for it in (1, 3))
     assert table.load(first, "--create") or table.load(second) or len(table.rows()) == 4
+
+
+def test_a_key_that_is_not_the_tables_confirms_nothing(table):
+    form = "time,turbine,kw\n2026-01-01,{},1.5\n".format
+    assert table.load(form(1), "--create") == ""
+    assert "cannot change the table's key" in table.load(form(2), "--key time,turbine")
+    assert "would replace rows" in table.load(form(2), "--create --key time,turbin")
+    assert [it.turbine for it in table.rows()] == [1]
+
+
+def test_two_names_in_one_later_file_do_not_replace_one_another(table):
+    assert table.load("time,turbine,kw\n2026-01-01,1,1.5\n", "--create") == ""
+    assert "would replace rows" in table.load("time,turbine,kw\n2026-02-01,1,1\n2026-02-01,2,5\n")
+
+
+def test_create_takes_parquets_bytes_for_a_text(table):
+    table.file = table.file.with_suffix(".parquet")
+    pyarrow.parquet.write_table(pa.table({"time": TIMES, "kw": [1.5, 2.5], "note": [b"a", b"b"]}), table.file)
+    assert table.load(None, "--create") == ""
+    assert [it.note for it in table.rows()] == ["a", "b"]

@@ -11,6 +11,8 @@ from test_collectors import send
 from test_known_issues_disks import StillBroken, known_issue
 
 BUCKET = "/api/v2/write?precision=s&bucket="
+WITH_SITE = """CREATE TABLE {new} (time timestamptz, site text, v float8, PRIMARY KEY (time, site));
+    INSERT INTO {new} SELECT time, 'north', v FROM {old}"""
 _names = (f"fed_{n}" for n in itertools.count())
 
 
@@ -79,9 +81,9 @@ def test_buckets_with_many_series_of_their_own_need_send_nothing_again(shared_cl
 @pytest.mark.parametrize("swap", ["", "DROP TABLE {old}; ALTER TABLE {new} RENAME TO {old}"])
 def test_a_copy_of_a_table_knows_its_buckets(shared_cluster, swap):
     node, old, new = shared_cluster.node(1), next(_names), next(_names)
-    assert [status(node, it, f"{old},site={it} v=1 60") for it in ("north", "south")] == [204, 204]
-    node.sql(f"""CREATE TABLE {new} (time timestamptz, area text, site text, v float8, PRIMARY KEY (time, area, site));
-        INSERT INTO {new} SELECT time, 'a', site, v FROM {old}; {swap.format(old=old, new=new)}""")
+    assert [status(node, it, f"{old},area=a,site={it} v=1 60") for it in ("north", "south")] == [204, 204]
+    node.sql(f"""CREATE TABLE {new} (time timestamptz, area text, site text, v float8, PRIMARY KEY (time, site, area));
+        INSERT INTO {new} SELECT time, area, site, v FROM {old}; {swap.format(old=old, new=new)}""")
     table = old if swap else new
     points = enumerate(["north", "south", "east"], 2)
     assert [status(shared_cluster.node(2), it, f"{table},area=a,site=north v={v} 60") for v, it in points] == [204, 400, 400]
@@ -104,3 +106,19 @@ def test_an_organisation_corrects_a_point_by_its_id(shared_cluster):
     assert status(node, "b&org=farm", f"{table} v=1 60") == 204
     if status(node, "b&orgID=0123456789abcdef", f"{table} v=2 60") == 400:
         raise StillBroken("the correction is refused")
+
+
+@known_issue("a new tag's values are not known")
+def test_a_copy_with_a_new_tag_knows_its_buckets(shared_cluster):
+    node, old, new = shared_cluster.node(1), next(_names), next(_names)
+    assert status(node, "north", f"{old} v=1 60") == 204
+    node.sql(WITH_SITE.format(old=old, new=new))
+    if status(node, "south", f"{new},site=north v=2 60") == 204:
+        raise StillBroken("the other bucket's point is replaced")
+
+
+def test_a_tag_that_a_copy_adds_parts_two_buckets(shared_cluster):
+    node, old, new = shared_cluster.node(1), next(_names), next(_names)
+    assert [status(node, it, f"{old} v={v} 60") for v, it in enumerate(["north", "south"])] == [204, 400]
+    node.sql(WITH_SITE.format(old=old, new=new))
+    assert {status(node, it, f"{new},site={it} v={v} 60") for it in ("north", "south") for v in (3, 4)} == {204}

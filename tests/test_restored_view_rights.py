@@ -6,9 +6,13 @@ import pytest
 from harness import releases, trefoil
 from test_final_buckets import LATE, READINGS, upgrade
 
+UNTRACED = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the view knows only the original")
 
-@pytest.mark.parametrize("release", [releases.current, releases.previous])
-def test_a_restored_view_is_locked_although_another_table_has_taken_the_name_of_its_own(up, tmp_path, release):
+
+@pytest.mark.parametrize(
+    ("release", "is_copy"), [(releases.current, False), (releases.previous, False), pytest.param(releases.current, True, marks=UNTRACED)]
+)
+def test_a_restored_view_is_locked_although_another_table_has_taken_the_name_of_its_own(up, tmp_path, release, is_copy):
     with release():
         cluster = up()
         cluster.sql("CREATE USER guest PASSWORD 'a long phrase' IN ROLE reader")
@@ -17,6 +21,9 @@ def test_a_restored_view_is_locked_although_another_table_has_taken_the_name_of_
         trefoil("backup", tmp_path / "backups", "--url", cluster.url)
     if release is releases.previous:
         upgrade(cluster)
+    if is_copy:
+        cluster.sql("DROP TABLE r CASCADE")
+        trefoil("restore", tmp_path / "backups", "--url", cluster.url, "--table=r")
     for statement in "ALTER TABLE r ENABLE ROW LEVEL SECURITY", "ALTER TABLE r RENAME TO r_2026", READINGS:
         cluster.sql(statement)
     trefoil("restore", tmp_path / "backups", "--url", cluster.url, "--table=m", "--as=m_before")

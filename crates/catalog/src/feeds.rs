@@ -119,7 +119,7 @@ impl Feeds {
 
 impl Catalog {
     /// The change which notes that a table is to get another's points, unless it knows their buckets. A tag
-    /// keeps the values of its namesake, and any other may have any.
+    /// keeps the values of its namesake. With a new tag nothing is noted, or that could never part the buckets.
     pub fn passing_on_feeds(&self, from: TableId, to: TableId, stamp: Stamp) -> Option<Change> {
         let (source, target) =
             (self.tables.get(&from)?, self.tables.get(&to).filter(|_| from != to)?);
@@ -127,6 +127,7 @@ impl Catalog {
             Vec::from_iter(table.tags.iter().map(|&at| table.declared_at(at).map(|it| it.name)))
         };
         let (old, new) = (tags_of(&source.table), tags_of(&target.table));
+        new.iter().all(|it| old.contains(it)).then_some(())?;
         let copied = source.lineage.feeds.buckets.iter().map(|feed| {
             let values = |name| old.iter().zip(&feed.tags).find(|it| it.0 == name)?.1.clone();
             Feed { tags: new.iter().map(values).collect(), rivals: 0, ..*feed }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::pin::pin;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures::TryStreamExt;
 use tokio_postgres::types::{FromSql, Type};
 use trefoil_auth::Login;
@@ -42,15 +42,22 @@ pub struct Guard<'a> {
 }
 
 impl<'a> Guard<'a> {
-    /// Whoever names the table's `key` vouches for it.
+    /// Whoever names the table's `key` vouches for it. Another may only have been meant for a table to `create`.
     pub async fn new(
         table: &'a Definition,
-        key: &[String],
+        (key, create): (&[String], bool),
         client: &Client,
         login: &'a Login,
     ) -> Result<Self> {
         let mut marked = Vec::new();
-        if table.columns.iter().any(|it| table.is_key(it) != key.contains(&plain_name(it))) {
+        let own = table.columns.iter().filter(|it| table.is_key(it));
+        let own = Vec::from_iter(own.map(|it| plain_name(it)));
+        if BTreeSet::from_iter(&own) != BTreeSet::from_iter(key) {
+            ensure!(
+                key.is_empty() || create,
+                "--key cannot change the table's key, which is ({})",
+                own.join(", ")
+            );
             let query = format!(
                 "SELECT attname FROM pg_catalog.pg_attribute
                 WHERE attrelid = to_regclass({}) AND col_description(attrelid, attnum) = '{COMMENT}'",
@@ -111,14 +118,21 @@ impl<'a> Guard<'a> {
             Vec::from_iter(read.iter().map(|&at| all[at]))
         }));
         let names = Vec::from_iter(read.iter().map(|&at| batch.columns[at].clone()));
+        let changed = |old: &[&[u8]], new: &[&[u8]]| {
+            old.iter().zip(new).position(|(old, new)| old != new && !is_null(old))
+        };
+        let mut new = HashMap::new();
+        for (key, values) in rows.iter().map(|it| it.split_at(key.len())) {
+            if let Some(at) = new.insert(key, values).and_then(|old| changed(old, values)) {
+                return Ok(Some(marked[at]));
+            }
+        }
         client.run(FRESH_AND_PATIENT).await?;
         let mut stored = pin!(rows_of(client, &self.query(&names, key.len(), &rows)).await?);
-        let new = HashMap::<_, _>::from_iter(rows.iter().map(|it| it.split_at(key.len())));
         while let Some(some) = stored.try_next().await? {
             for row in some.iter().map(|it| Vec::from_iter(fields(it))) {
                 let (key, old) = row.split_at(key.len());
-                let mut pairs = old.iter().zip(new.get(key).copied().unwrap_or_default());
-                if let Some(at) = pairs.position(|(old, new)| old != new && !is_null(old)) {
+                if let Some(at) = new.get(key).and_then(|new| changed(old, new)) {
                     return Ok(Some(marked[at]));
                 }
             }

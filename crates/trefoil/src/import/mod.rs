@@ -116,7 +116,7 @@ pub async fn run(options: Options) -> Result<()> {
         (Arc::new(definition), mpsc::channel(1), files.len());
     let (into, encoded_for) = (name.quoted(), definition.clone());
     let key = create.key(&columns, &[]);
-    let mut guard = Guard::new(&encoded_for, &key, &loader.client, &login).await?;
+    let mut guard = Guard::new(&encoded_for, (&key, create.create), &loader.client, &login).await?;
     let reading = tokio::task::spawn_blocking(move || {
         let mut batcher = Batcher::new(definition.clone(), batches);
         for at in 0..count_of_files {

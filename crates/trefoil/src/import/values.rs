@@ -42,7 +42,9 @@ fn simplified(array: &ArrayRef, to: ColumnType) -> anyhow::Result<ArrayRef> {
     use DataType::*;
     Ok(match (array.data_type(), to) {
         (Dictionary(_, values), _) => simplified(&cast(array, values)?, to)?,
-        (Binary | LargeBinary | BinaryView, _) => cast(&cast(array, &LargeBinary)?, &LargeUtf8)?,
+        (Binary | LargeBinary | BinaryView, _) => {
+            simplified(&cast(&cast(array, &LargeBinary)?, &LargeUtf8)?, to)?
+        }
         // Arrow would write the list ["a, b"] just as it does ["a", "b"].
         (from, _) if from.is_nested() => bail!("a column holds single values"),
         (_, ColumnType::Text) => cast(array, &Utf8View)?,
