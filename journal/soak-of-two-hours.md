@@ -12,3 +12,5 @@
 
 **Result.** None of 211,168 checked answers was wrong, statements failed only while the disk was full, and `trefoil_verify()` passed.
 Nothing in the table levelled off. The log is below its `wal_size` of 512 MiB. The catalog's growth fits the audit log, which keeps 1 MiB of changes, and still had its first at minute 94. Memory rose by about 0.4 MiB a minute after minute 35, which is not traced.
+
+A dozen maps that are keyed by partition or table, in the log, the router of scans and the node, were read for it afterwards. Each drops entries.

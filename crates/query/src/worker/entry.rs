@@ -110,6 +110,11 @@ fn confine(setup: &Setup) {
     let unused = (4 << 30) + (4 * setup.threads * STACK_BYTES) as u64;
     limit(Resource::Data, 2 * memory_limit(setup.memory_bytes) + unused);
     limit(Resource::Core, 0);
+    #[cfg(target_os = "linux")]
+    let _ = trefoil_resources::exit_above(
+        memory_limit(setup.memory_bytes) + super::watchdog::OWN_BYTES,
+        super::process::OVER_THE_LIMIT,
+    );
     // If the whole machine runs short, the kernel is to kill a worker and not a node.
     let _ = std::fs::write("/proc/self/oom_score_adj", "1000");
     let _ = std::fs::write("/proc/self/comm", "trefoil-worker");

@@ -25,6 +25,8 @@ use crate::sockets;
 const MAX_LINE_BYTES: u64 = 2000;
 /// How long to wait for the last words of a worker whose connection has broken.
 const LAST_WORDS: Duration = Duration::from_secs(1);
+/// What a worker prints as it ends itself.
+pub(super) const OVER_THE_LIMIT: &str = "it holds more memory than all workers may\n";
 
 /// How to start a program that calls [`run_worker`](crate::run_worker).
 #[derive(Clone, Debug)]
@@ -139,5 +141,5 @@ fn cause_in(line: &str) -> Option<Error> {
     if line.contains("has overflowed its stack") {
         return Some(too_deep());
     }
-    line.contains("memory allocation of").then(out_of_memory)
+    (line.contains("memory allocation of") || line.contains(OVER_THE_LIMIT)).then(out_of_memory)
 }

@@ -3,7 +3,8 @@
 //! DataFusion's operators ask the memory pool before they grow, but its planner and its functions
 //! do not. So a thread reads from the kernel what each worker really holds, a hundred times a second
 //! while any is busy. When they hold too much together, it kills the one that holds the most without
-//! having asked. That needs `/proc`: on other systems only the pool limits memory.
+//! having asked. That thread can be late, so a worker that is over the limit alone also ends itself.
+//! Both need `/proc`: on other systems only the pool limits memory.
 
 use std::path::{Path, PathBuf};
 use std::process::{Child, ExitStatus};
@@ -22,7 +23,9 @@ const IDLE_TICK: Duration = Duration::from_secs(5);
 /// Threads are looked at this often.
 const SLOW_TICK: Duration = Duration::from_millis(100);
 /// What a worker takes by merely existing, which does not count against the limit.
-const OWN_BYTES: u64 = 8 << 20;
+pub(super) const OWN_BYTES: u64 = 8 << 20;
+/// A killed worker that holds less is left to give it back by itself.
+const WORTH_FREEING: u64 = 32 << 20;
 /// A statement that has used this much processor time at a panel's priority gets an analyst's.
 const PROMPT_CPU: Duration = Duration::from_millis(200);
 /// The unit of the times in `/proc`, on every kernel that Rust supports.
@@ -56,6 +59,7 @@ pub(super) struct Watched {
     /// Whether its priority has been lowered, which cannot be undone.
     is_demoted: AtomicBool,
     has_own_memory: AtomicBool,
+    is_being_freed: AtomicBool,
     /// What it held when it was last looked at. That does not grow while it is idle.
     last_bytes: AtomicU64,
     /// Once it has been killed: what its client is to hear, if anything.
@@ -111,6 +115,7 @@ impl WorkerProcesses {
             statement: Mutex::default(),
             is_demoted: AtomicBool::default(),
             has_own_memory: AtomicBool::default(),
+            is_being_freed: AtomicBool::default(),
             last_bytes: AtomicU64::default(),
             killed: Mutex::default(),
         });
@@ -158,6 +163,7 @@ impl Shared {
             worker.kill(Some(out_of_memory()));
         }
         self.peak_bytes.fetch_max(own + held, Relaxed);
+        living.iter().for_each(|worker| worker.free_if_killed());
         living.iter().for_each(|worker| worker.demote_if_slow());
         for worker in dead.into_iter().filter(|worker| worker.spill_dir.exists()) {
             // Removing a large file takes long, and meanwhile nobody would be watching.
@@ -244,6 +250,20 @@ impl Watched {
             self.killed.lock().get_or_insert(None);
         }
         has_ended
+    }
+
+    /// Its room goes to other workers at once, and at its own priority it may wait long for a core to die on.
+    fn free_if_killed(&self) {
+        if self.killed.lock().is_some()
+            && self.last_bytes.load(Relaxed) > WORTH_FREEING
+            && !self.is_being_freed.swap(true, Relaxed)
+        {
+            #[cfg(target_os = "linux")]
+            let _ = std::thread::Builder::new().name("free-worker".into()).spawn({
+                let pid = self.pid;
+                move || trefoil_resources::free_memory_of_killed(pid)
+            });
+        }
     }
 
     /// A statement is planned at the priority of panels, since it may be one. If it goes on computing
