@@ -229,9 +229,9 @@ def test_a_join_that_carries_long_texts_is_divided_until_it_fits(up):
     [
         "extract(hour FROM {} + n * interval '1 hour')",
         "{} - n * interval '1 day'",
-        pytest.param(
-            "extract(hour FROM CASE WHEN n > 1 THEN {} END)",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="DataFusion takes the constants for equal"),
+        *(
+            pytest.param(it, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="DataFusion takes the constants for equal"))
+            for it in ["extract(hour FROM CASE WHEN n > 1 THEN {} END)", "concat({}, n)", "max({}) OVER ()"]
         ),
     ],
 )

@@ -128,3 +128,33 @@ def test_a_node_that_is_cut_off_tells_a_dropped_admin_nothing_of_other_users(uns
 
         with ThreadPoolExecutor(5) as pool:
             list(pool.map(check, ["users", "audit", "queries", "slow_queries", "query_totals"]))
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        ["TABLE dated; {}"],
+        ["BEGIN; TABLE dated; {}; COMMIT"],
+        ["BEGIN", "{} WHERE %s", "COMMIT"],
+        ["BEGIN; TABLE dated; SET LOCAL trefoil.max_staleness = 0; {}; COMMIT"],
+        ["BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE dated; {}; COMMIT"],
+        ["SET default_transaction_isolation = 'repeatable read'", "TABLE dated; {}"],
+    ],
+)
+def test_no_write_is_dated_by_a_stale_snapshot(shared_cluster, steps):
+    with stale_connection(shared_cluster, "5min") as connection:
+        connection.execute("CREATE TEMP TABLE dated (time timestamptz PRIMARY KEY)")
+        connection.execute("TABLE dated")
+        before = shared_cluster.value("SELECT now()")
+        for step in steps:
+            connection.execute(step.format("INSERT INTO dated SELECT now()"), [True] if "%s" in step else None)
+        assert connection.execute("SELECT time >= %s AS is_fresh FROM dated", [before]).fetchall() == [(True,)]
+
+
+@pytest.mark.parametrize("first", ["", "TABLE dated;"])
+def test_now_moves_only_at_the_first_write_after_stale_reads(shared_cluster, first):
+    with stale_connection(shared_cluster, "5min") as connection:
+        connection.execute("CREATE TEMP TABLE dated (k int PRIMARY KEY, seen timestamptz DEFAULT now())")
+        with connection.transaction():
+            connection.execute(f"{first} INSERT INTO dated VALUES (1); INSERT INTO dated VALUES (2)")
+            assert connection.execute("SELECT count(*) FROM dated WHERE seen = now()").fetchone() == (2,)

@@ -35,3 +35,10 @@ def test_no_aggregate_converts_times_by_its_readers_zone(up):
             node.sql(create("refused", zone))
     for n, zone in enumerate(["UTC", "JST", "Asia/Kolkata"]):
         node.sql(create(f"taken_{n}", f"TIME ZONE '{zone}'"))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the table's column is a double precision")
+def test_a_mean_of_integers_rounds_alike_after_create_table_as(shared_cluster):
+    with shared_cluster.connect() as connection:
+        connection.execute("CREATE TEMP TABLE means AS SELECT avg(n) AS mean FROM generate_series(2, 3) n")
+        assert connection.execute("SELECT round(mean), mean::int FROM means").fetchone() == (3, 3)

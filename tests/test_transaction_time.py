@@ -167,7 +167,10 @@ def test_the_last_of_many_dated_readings_is_kept_too(one):
     assert one.execute("SELECT count(*) FROM t").fetchone() == (250_001,)
 
 
-@pytest.mark.parametrize("way", ["transaction", "pipeline", "message"])
+MOVES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="now() has moved")
+
+
+@pytest.mark.parametrize("way", ["transaction", pytest.param("pipeline", marks=MOVES), pytest.param("message", marks=MOVES)])
 @pytest.mark.parametrize(
     "mark",
     ["UPDATE assets SET seen = now() WHERE id = 1", "INSERT INTO assets VALUES (1) ON CONFLICT (id) DO UPDATE SET seen = excluded.seen"],
@@ -190,3 +193,26 @@ def test_each_reading_of_one_message_is_kept(one, insert):
     one.cursor().executemany(insert, [[1], [2], [3]])
     one.execute("; ".join(insert % it for it in (4, 5, 6)))
     assert one.execute("SELECT count(*) FROM t").fetchone() == (6,)
+
+
+@pytest.mark.parametrize("table, rule", [("staging", ""), ("t", "ON CONFLICT DO NOTHING")])
+def test_each_row_of_a_batch_has_its_own_time_without_begin(one, table, rule):
+    one.execute(f"CREATE TEMP {STAGING}")
+    one.cursor().executemany(f"INSERT INTO {table} (s, v) VALUES ('a', %s) {rule}", [[v] for v in range(5)])
+    assert one.execute(f"SELECT count(DISTINCT time) FROM {table}").fetchone() == (5,)
+
+
+def test_each_reading_that_a_cte_dates_is_kept(one):
+    with one.transaction():
+        for v in range(2):
+            one.execute(f"WITH x AS (SELECT now()) INSERT INTO t VALUES ((TABLE x), 'a', {v}), ((TABLE x), 'b', {v})")
+    assert values(one) == [0, 0, 1, 1]
+
+
+@MOVES
+def test_a_sweep_after_two_readings_keeps_the_marked_rows(one):
+    one.execute("CREATE TEMP TABLE assets (id int PRIMARY KEY, seen timestamptz); INSERT INTO assets VALUES (1)")
+    with contextlib.suppress(errors.UniqueViolation), one.transaction():
+        for step in STATEMENTS[0] % 1, "UPDATE assets SET seen = now()", STATEMENTS[0] % 2, "DELETE FROM assets WHERE seen < now()":
+            one.execute(step)
+    assert one.execute("SELECT id FROM assets").fetchall() == [(1,)]

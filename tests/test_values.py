@@ -294,6 +294,7 @@ BPCHARS += ["ANY (SELECT $1)", "ANY (SELECT $1 UNION SELECT 'x')", "ANY (VALUES 
     [
         *(f"{it} = $1" for it in VARCHARS),
         *(f"{column} = {it}" for column in ["code", "note"] for it in BPCHARS),
+        *(f"CASE WHEN note > '' THEN code ELSE $1 END {it}" for it in ["= 'E1 '", "IN ('E1 ', 'x')", """= ANY ('{"E1 "}')"""]),
         pytest.param("free = $1", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is stored as a text")),
     ],
 )

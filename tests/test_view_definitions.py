@@ -3,6 +3,7 @@
 import itertools
 
 import pytest
+from psycopg import errors
 
 _schemas = (f"defined_{n}" for n in itertools.count())
 
@@ -15,6 +16,7 @@ QUERIES = [
     "SELECT v::text, (v) AS other, t.a[1] FROM t",
     "SELECT t.a[1] AS one, a[2] AS two, count(t.*) FROM t GROUP BY 1, 2",
     "TABLE t",
+    'SELECT"v"FROM"t"WHERE"v">1',
     "SELECT t.* FROM t",
     "SELECT {schema}.t.v FROM {schema}.t",
     "SELECT x.v, y.v AS other FROM t x JOIN t y ON x.k < y.k",
@@ -80,3 +82,18 @@ def test_the_definition_still_gives_what_the_view_does(one, change):
     for n in range(len(QUERIES)):
         [definition] = one.execute(f"SELECT pg_get_viewdef('w{n}'::regclass)").fetchone()
         assert answer(definition) == answer(f"TABLE w{n}"), definition
+
+
+@pytest.mark.xfail(strict=True, raises=(errors.UndefinedColumn, errors.GroupingError), reason="it is respelt without the binder")
+@pytest.mark.parametrize(
+    "query, change",
+    [
+        ("(WITH c AS (SELECT 1) SELECT k FROM t) ORDER BY v LIMIT 1", ""),
+        ("SELECT t.k, a, count(*) FROM t JOIN u USING (v) GROUP BY t.k", "ALTER TABLE t ADD v int"),
+    ],
+)
+def test_the_definition_of_any_view_runs_after_a_rename(one, query, change):
+    one.execute(f"CREATE VIEW w AS {query}")
+    one.execute(f"ALTER TABLE t RENAME v TO renamed; {change}")
+    [definition] = one.execute("SELECT pg_get_viewdef('w'::regclass)").fetchone()
+    assert one.execute(definition).fetchall() == one.execute("TABLE w").fetchall()

@@ -417,9 +417,16 @@ impl<'a> Text<'a> {
         let (mut text, mut copied) = (String::new(), 0);
         for (at, edit) in &self.edits {
             let place = &self.tokens[*at].0;
-            text.extend([&self.sql[copied..place.start], edit]);
+            text = joined(joined(text, &self.sql[copied..place.start]), edit);
             copied = place.end;
         }
-        text + &self.sql[copied..]
+        joined(text, &self.sql[copied..])
     }
+}
+
+/// Two pieces of SQL, with a space between them if their names would run together.
+fn joined(before: String, after: &str) -> String {
+    let is_of_name = |it: char| it.is_alphanumeric() || "_$\"".contains(it);
+    let touches = before.ends_with(is_of_name) && after.starts_with(is_of_name);
+    before + if touches { " " } else { "" } + after
 }

@@ -427,6 +427,9 @@ impl Session {
         let access = self.authorize(statement)?;
         self.set_busy(true);
         self.keep_time();
+        if self.may_have_stale_time() && !statement.0.changed_tables().is_empty() {
+            Box::pin(self.renew_time()).await?;
+        }
         self.variables.settings.clear_by(&self.engine.cluster().catalog());
         self.check_temporary(access)?;
         self.variables.settings.recency.note_arrival(arrived);

@@ -142,11 +142,14 @@ impl Session {
 
     /// Gives the next statement its transaction's `now()`, unless the client has pinned a snapshot.
     pub(super) fn keep_time(&mut self) {
-        let last = self.variables.settings.recency.take_last_time();
-        let stands_still = self.defers() && self.variables.settings.snapshot.is_none();
-        let open = stands_still.then(|| self.current());
-        self.variables.settings.transaction_time = open.and_then(|open| {
-            open.time = open.time.or(last).max(open.dated.lock().last_time);
+        let settings = &mut self.variables.settings;
+        let last = settings.recency.take_last_time();
+        let open = self.transaction.as_mut().filter(|_| settings.snapshot.is_none());
+        settings.transaction_time = open.and_then(|open| {
+            let mut dated = open.dated.lock();
+            let kept = open.time.or(dated.last_time);
+            dated.may_be_stale |= kept.is_none() && !settings.max_staleness.is_zero();
+            open.time = kept.or(last).max(dated.last_time);
             open.time
         });
     }

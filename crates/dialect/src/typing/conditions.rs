@@ -237,7 +237,8 @@ impl Typer<'_> {
     ) -> Result<Expr> {
         value.check_is_text()?;
         let is_comparison = comparison(operator).is_some();
-        let value = if is_comparison { self.unpadded(value, array.padding())? } else { value };
+        let has_types = is_comparison && array.ty != Type::Unknown;
+        let value = if has_types { self.unpadded(value, array.padding())? } else { value };
         let is_unread = array.ty == Type::Unknown || array.inferred_text().is_some();
         match value.label.filter(|_| is_comparison && is_unread) {
             Some(Label::Name) => array = self.cast_to_label(array, Label::Names)?,

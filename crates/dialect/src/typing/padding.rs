@@ -51,6 +51,9 @@ impl Typed {
 impl Typer<'_> {
     /// A value as it is compared with one that has the `other` padding.
     pub(super) fn unpadded(&self, value: Typed, other: Padding) -> Result<Typed> {
+        if value.ty == Type::Unknown && other == Padding::Padded {
+            return self.call("rtrim", vec![value]);
+        }
         let is_trimmed = match value.padding() {
             Padding::Text => false,
             Padding::Varchar => other == Padding::Padded,

@@ -19,7 +19,6 @@ use trefoil_sql::statement::{Command, Statement};
 use super::Load;
 use super::waiting::{key_hash, only};
 use crate::Session;
-use crate::isolation::may_read;
 
 /// In a table whose keys are not all remembered, each is looked up.
 const MOST_KEYS: usize = 200_000;
@@ -32,8 +31,10 @@ pub(crate) struct Dated {
     unlisted: HashSet<TableId>,
     /// The tables in which each statement has its own time.
     crowded: HashSet<TableId>,
-    /// The last such time.
+    /// The last such time, or the one that has replaced a stale snapshot's.
     pub last_time: Option<i64>,
+    /// Whether the transaction's time may still be a stale snapshot's.
+    pub may_be_stale: bool,
     /// Whether an argument of an `EXECUTE` has read the clock.
     is_in_parameters: bool,
 }
@@ -87,7 +88,28 @@ fn about(time: i64) -> RangeInclusive<i64> {
 impl Session {
     /// Whether its statements share their `now()`.
     pub(super) fn has_one_time(&self) -> bool {
-        self.defers() || self.is_isolated()
+        self.transaction.is_some() || self.is_isolated()
+    }
+
+    /// Whether the next statement's `now()` may be that of a stale snapshot, which other connections share.
+    pub(crate) fn may_have_stale_time(&self) -> bool {
+        let settings = &self.variables.settings;
+        match &self.transaction {
+            _ if settings.snapshot.is_some() => false,
+            Some(open) => open.dated.lock().may_be_stale,
+            None => !settings.max_staleness.is_zero() && self.is_isolated(),
+        }
+    }
+
+    /// Moves `now()` on to the present, for the next statement and the rest of its transaction.
+    pub(crate) async fn renew_time(&mut self) -> Result<()> {
+        let now = Some(self.fresh_snapshot().await?.now());
+        self.variables.settings.transaction_time = now;
+        if let Some(open) = &self.transaction {
+            let mut dated = open.dated.lock();
+            (dated.last_time, dated.may_be_stale) = (now, false);
+        }
+        Ok(())
     }
 
     /// Says what the next statement's parameters were computed from.
@@ -136,7 +158,7 @@ impl Load {
                 let look = |cell: trefoil_sql::statement::Cell| {
                     if let Some(column) = columns.get(cell.position).filter(|&&it| self.is_key(it))
                     {
-                        has_query |= mentions(cell.text, "select");
+                        has_query |= mentions(cell.text, "select") || mentions(cell.text, "table");
                         is_dated |= may_read_clock(cell.text)
                             || by_default.contains(column) && mentions(cell.text, "default");
                     }
@@ -159,10 +181,7 @@ impl Load {
         };
         let passed_on = match session.variables.settings.transaction_time.filter(|_| !is_dated) {
             Some(_) if dated.is_in_parameters && has_parameters => Some(i64::MIN..=i64::MAX),
-            // Within one message, a client has had no answer to take it from.
-            time => time
-                .filter(|_| session.transaction.is_some() || statement.is_some_and(may_read))
-                .map(about),
+            time => time.map(about),
         };
         if !is_dated && passed_on.is_none() {
             return self;
