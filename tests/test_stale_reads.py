@@ -134,6 +134,8 @@ def test_a_node_that_is_cut_off_tells_a_dropped_admin_nothing_of_other_users(uns
     "steps",
     [
         ["TABLE dated; {}"],
+        ["PREPARE p AS INSERT INTO dated VALUES ($1)", "EXECUTE p(now())"],
+        ["PREPARE p AS INSERT INTO dated VALUES ($1)", "BEGIN; TABLE dated; EXECUTE p(now()); COMMIT"],
         ["BEGIN; TABLE dated; {}; COMMIT"],
         ["BEGIN", "{} WHERE %s", "COMMIT"],
         ["BEGIN; TABLE dated; SET LOCAL trefoil.max_staleness = 0; {}; COMMIT"],

@@ -89,6 +89,7 @@ impl Connection<'_> {
             let message = format!("\"{name}\" takes {wanted} parameters, and is given {given}");
             return Err(ErrorKind::Syntax.error(message));
         }
+        self.session.freshen_arguments(statement, arguments.texts()).await?;
         let mut values = match given {
             0 => Vec::new(),
             _ => self.only_row(&arguments.query(|at| prepared.target(at))).await?,

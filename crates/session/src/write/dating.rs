@@ -112,6 +112,19 @@ impl Session {
         Ok(())
     }
 
+    /// Keeps the query that computes a write's arguments from taking a stale snapshot's time.
+    pub async fn freshen_arguments(
+        &mut self,
+        statement: &Statement,
+        texts: &[String],
+    ) -> Result<()> {
+        if statement.0.changed_tables().is_empty() || !texts.iter().any(|it| may_read_clock(it)) {
+            return Ok(());
+        }
+        self.variables.settings.recency.note_write();
+        if self.may_have_stale_time() { self.renew_time().await } else { Ok(()) }
+    }
+
     /// Says what the next statement's parameters were computed from.
     pub fn note_arguments(&self, texts: &[String]) {
         if let Some(open) = self.open() {
