@@ -1,15 +1,13 @@
 # A new cluster could keep the previous release's format
 
-An independent review met it once in about thirty starts of a cluster that rehearsed the next release.
+**Found by** an independent review, once in about thirty starts. Later a rerun of [a replaced column](bug-replaced-column.md) lost a value once, while the host's disk was full.
 
-**How it showed.** The founder warned that "a node has joined or moved meanwhile", and the cluster wrote the old format until an operator ran `FINISH UPGRADE`.
+**How it showed.** The cluster wrote the old format until an operator ran `FINISH UPGRADE`, and so lacked every fix that needs the new one.
 
-**The cause.** Raising the format is refused if a node joins between its two steps. The founder tried once, just as the others were joining.
+**Cause.** The founder entered its catalog first, and then upgraded it. That is refused if a node joins meanwhile. The first fix tried again for 10 s, which left a full disk and a founder that was killed. Either has now been shown to lose that value.
 
-**The fix.** It tries again for 10 s.
+**Fix.** The founder sets the format before it enters its catalog, and admits nobody until it has done both. It starts at the same step after any fault.
 
-**The test.** `test_a_new_cluster_has_that_format_although_nodes_join_while_its_founder_prepares`.
+**Cost.** A node of 0.2.0 cannot join a cluster that this release has founded, where it used to have a moment.
 
-**The cost.** If a node of the old release joins just then, the founder serves clients 10 s later.
-
-**Review.** Another independent review read the fix, and found nothing.
+**Tests.** The two named `test_a_new_cluster_has_that_format_although_…` in `tests/test_upgrades.py`.

@@ -1,5 +1,7 @@
 """A cluster of the previous release is upgraded one node at a time under load, and can go back until that is finished."""
 
+import contextlib
+import errno
 import shutil
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -7,10 +9,12 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from harness import Load, listing, readings, releases, trefoil, wait_until
+from harness import Load, eventually, listing, readings, releases, trefoil, wait_until
+from harness.command import spawn
 from harness.fsync import Fsyncs
 from harness.releases import FORMAT, PREVIOUS_FORMAT, current, previous, restart
 from old_data import objects
+from test_founding import configure
 from test_repair import assert_sound
 
 
@@ -150,4 +154,37 @@ def test_a_new_cluster_has_that_format_although_nodes_join_while_its_founder_pre
         started = pool.submit(cluster.start, fsyncs.env)
         wait_until(lambda: all("joined as" in node.log() for node in cluster.nodes[1:]), "the others have joined")
     started.result()
+    releases.until_current_format(cluster)
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="needs LD_PRELOAD")
+@pytest.mark.parametrize("fault", ["killed", "full"])
+def test_a_new_cluster_has_that_format_although_its_founder_cannot_save_it(unstarted, tmp_path, fault):
+    fsyncs, cluster = Fsyncs(tmp_path), unstarted(nodes=1)
+    [node] = cluster.nodes
+    configure(node, [])
+    node.init()
+    file = node.data / "format.new"
+    with fsyncs.hanging(file) if fault == "killed" else fsyncs.failing(file, error=errno.ENOSPC) as hits:
+        process = spawn("node", "--config", node.dir / "config.toml", output=node.dir / "log", env=fsyncs.env)
+        cluster.processes.append(process)
+        wait_until(hits, "it tries to save the format")
+        if fault == "killed":
+            process.kill()
+            process.wait()
+        else:
+            wait_until(lambda: "No space left" in node.log(), "it has given up")
+    if fault == "killed":
+        node.start()
+    eventually(lambda: node.sql("CREATE TABLE IF NOT EXISTS t (k int PRIMARY KEY, v int)"))
+    eventually(lambda: node.sql("INSERT INTO t VALUES (1, 10) ON CONFLICT DO NOTHING"))
+
+    # Only this format keeps a value that is written while its column is being replaced.
+    with node.connect() as admin:
+        admin.execute("BEGIN; ALTER TABLE t ADD w bigint; UPDATE t SET w = v; ALTER TABLE t DROP v; ALTER TABLE t RENAME w TO v")
+        with contextlib.suppress(psycopg.OperationalError):
+            node.sql("INSERT INTO t (k, v) VALUES (2, 20)")
+        with contextlib.suppress(psycopg.errors.SerializationFailure):
+            admin.execute("COMMIT")
+    assert node.value("SELECT count(*) FROM t WHERE v IS NULL") == 0
     releases.until_current_format(cluster)

@@ -209,7 +209,6 @@ async fn assemble(
     let me = identity.member;
 
     let copy = CatalogCopy::load(&disk)?;
-    let is_founding = copy.get().founder.is_none();
     let applicant = join::as_founder_if_first(applicant, &config, &copy.get());
     let peers = Peers::new(identity, config.tls.clone(), copy.watch(), threads.queries.clone());
     if suspension::is_cloning(&disk) {
@@ -261,7 +260,6 @@ async fn assemble(
         tolerated_wait: config.tolerated_wait.unwrap_or(DEFAULT_TOLERATED_WAIT),
         slow_query: config.slow_query,
     };
-    let leaders = cluster.leaders.clone();
     let cluster = Arc::new(cluster);
     let engine = {
         let _on_query_threads = threads.queries.enter();
@@ -272,9 +270,7 @@ async fn assemble(
 
     if known.is_none() {
         catalog.announce(&applicant).await;
-        if is_founding && let Err(error) = upgrade::finish_as_founder(&catalog, &leaders).await {
-            tracing::warn!("the new cluster has the previous release's format: {error}");
-        }
+        upgrade::adopt(disk, catalog.copy.get().format).await?;
     }
     let drain = Change::Drain { node: me.node, draining: true };
     if was_drained && let Err(error) = catalog.change(drain).await {

@@ -10,16 +10,16 @@
 //!
 //! So no node that could be sent something in the new format can be running the old program. If the
 //! second step never comes, nothing new has been written, and the statement can be sent again.
+//!
+//! A new cluster needs neither step: its catalog names this release's version before it lists any node.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
 use trefoil_catalog::{Catalog, Change};
 use trefoil_model::{Error, ErrorKind, NodeId, Result, format};
 
@@ -31,9 +31,6 @@ use crate::net::versions::{PREPARED, oldest_allowed};
 use crate::runtime::threads::blocking;
 
 const FILE: &str = "format";
-/// A node of the old release may have joined, and will never be ready.
-const FOUNDERS_PATIENCE: Duration = Duration::from_secs(10);
-const TRY_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 /// Asks whether a node knows a version and, if it is `binding`, to prepare for it.
 #[derive(Serialize, Deserialize)]
@@ -79,8 +76,10 @@ async fn prepare(disk: Arc<Disk>, version: u8) -> Result<()> {
     }
     blocking(move || {
         let _alone = SAVING.lock();
-        disk.save_as(version, FILE, &version)?;
-        PREPARED.fetch_max(version, SeqCst);
+        if version > PREPARED.load(SeqCst) {
+            disk.save_as(version, FILE, &version)?;
+            PREPARED.fetch_max(version, SeqCst);
+        }
         Ok(())
     })
     .await
@@ -96,11 +95,19 @@ pub(crate) async fn follow(
         let Ok(version) = catalogs.wait_for(is_newer).await.map(|it| it.format) else {
             return Ok(());
         };
-        check_known(version).map_err(|error| error.context("this node needs a newer release"))?;
-        prepare(disk.clone(), version).await?;
+        adopt(disk.clone(), version).await?;
+    }
+}
+
+/// Has this node write the version that the catalog names.
+pub(crate) async fn adopt(disk: Arc<Disk>, version: u8) -> Result<()> {
+    check_known(version).map_err(|error| error.context("this node needs a newer release"))?;
+    prepare(disk, version).await?;
+    if version > format::active() {
         format::activate(version);
         tracing::info!("writing format {version}");
     }
+    Ok(())
 }
 
 /// Raises the cluster's version to this release's.
@@ -127,17 +134,6 @@ pub(crate) async fn finish(client: &CatalogClient, leaders: &Leaders) -> Result<
         .await?;
     client.spread().await;
     Ok(())
-}
-
-/// The same for a new cluster, whose other nodes are joining just then, and cannot yet be asked.
-pub(crate) async fn finish_as_founder(client: &CatalogClient, leaders: &Leaders) -> Result<()> {
-    let began = Instant::now();
-    loop {
-        match finish(client, leaders).await {
-            Err(_) if began.elapsed() < FOUNDERS_PATIENCE => sleep(TRY_AGAIN_AFTER).await,
-            outcome => return outcome,
-        }
-    }
 }
 
 pub(crate) fn not_ready(node: NodeId, why: &str) -> Error {

@@ -398,14 +398,25 @@ impl CatalogClient {
             })
         };
         while !is_known(self.copy.get()) && !self.is_suspended() {
-            if let Err(error) = self.change(Change::Join(applicant.clone())).await {
+            if let Err(error) = self.enter(applicant).await {
                 tracing::warn!("cannot tell the catalog this node's addresses: {error}");
                 tokio::time::sleep(RETRY_AFTER).await;
             }
         }
     }
 
-    /// The same, and again whenever the catalog says otherwise. The copy that a node starts with may
+    /// A founder first gives its catalog this release's format, while there is no node that must prepare for it.
+    /// So no fault can leave a new cluster with the previous one.
+    async fn enter(&self, applicant: &Applicant) -> Result<()> {
+        let catalog = self.copy.get();
+        let (format, nodes_version) = (trefoil_model::format::VERSION, catalog.nodes_version);
+        if catalog.founder.is_none() && catalog.format < format {
+            self.change(Change::SetFormat { format, nodes_version }).await?;
+        }
+        self.change(Change::Join(applicant.clone())).await
+    }
+
+    /// Announces this node again whenever the catalog says otherwise. The copy that a node starts with may
     /// be from before it last moved.
     pub async fn keep_announcing(&self, applicant: &Applicant) {
         let mut changes = self.copy.watch();
