@@ -16,6 +16,7 @@ mod model;
 mod parts;
 mod plates;
 mod random;
+mod recounts;
 mod rollups;
 mod runs;
 mod salvage;

@@ -2,17 +2,17 @@
 //! deleted. So an interruption leaves too many rows, and never too few.
 //!
 //! A tombstone covers all that came before it. So the new rows that a deletion of whole series covers are sent a
-//! second time, in one write with that deletion.
+//! second time, in one write with that deletion. It is refused if others have changed one of them since the first.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use trefoil_catalog::table_was_dropped;
+use trefoil_catalog::{TableEntry, table_was_dropped};
 use trefoil_cluster::{Cluster, Counted, Snapshot};
 use trefoil_model::{
-    Error, ErrorKind, Gathered, OnConflict, Result, Rows, Sender, ShardMap, TableId,
+    Assignment, Error, ErrorKind, Gathered, OnConflict, PartitionId, Result, Rows, Sender, ShardMap, Stamp, TableId,
 };
 use trefoil_sql::off_the_reactor;
 
@@ -24,6 +24,9 @@ use crate::write::waiting::Meaning;
 
 /// For how long a client that has cancelled its commit is kept waiting, if that goes on.
 const LONGEST_SAVING: Duration = Duration::from_secs(120);
+
+/// For each write of a table's new rows to a partition, its stamp and one of its keys.
+type Receipts = Vec<(Stamp, Rows)>;
 
 /// One write to one table.
 struct Stage {
@@ -116,11 +119,14 @@ async fn save_in_turn(
     sender: &Sender,
     progress: &Mutex<Progress>,
 ) -> Result<()> {
+    let refilled = stages.iter().filter(|it| it.series.is_some() && it.rows.rows() > 0);
+    let mut receipts = BTreeMap::from_iter(refilled.map(|it| (it.table, Receipts::new())));
     for (done, stage) in stages.into_iter().enumerate() {
         let snapshot = cluster.snapshot(None).await?;
         stage.meaning.iter().try_for_each(|it| it.check(stage.table, &snapshot))?;
         progress.lock().in_doubt.extend(&stage.effects);
-        stage.save(cluster, &snapshot, sender).await.inspect_err(|error| {
+        let receipts = receipts.get_mut(&stage.table);
+        stage.save(cluster, &snapshot, sender, receipts).await.inspect_err(|error| {
             if done == 0 {
                 progress.lock().end_doubt(error.kind == ErrorKind::OutcomeUnknown);
             }
@@ -131,11 +137,14 @@ async fn save_in_turn(
 }
 
 impl Stage {
-    async fn save(self, cluster: &dyn Cluster, snapshot: &Snapshot, sender: &Sender) -> Result<()> {
+    async fn save(self, cluster: &dyn Cluster, snapshot: &Snapshot, sender: &Sender, receipts: Option<&mut Receipts>) -> Result<()> {
         let Self { table, mut rows, mut series, adds_keys, collision, .. } = self;
+        let (stamped, shares) = std::sync::mpsc::channel();
         if let Some(counted) = &mut series {
-            let bytes = rows.earlier.size();
-            rows = off_the_reactor(bytes, || with_deletion(rows, counted, (table, snapshot)))?;
+            let (bytes, saved) = (rows.earlier.size(), receipts.as_deref().map_or(&[][..], |it| it));
+            rows = off_the_reactor(bytes, || with_deletion((rows, saved), counted, (table, snapshot)))?;
+        } else if receipts.is_some() {
+            rows.stamped = Some(stamped);
         }
         if rows.rows() > 0 {
             rows.sender = Some(sender.clone());
@@ -151,6 +160,14 @@ impl Stage {
                 Err(error) => return Err(error),
             }
         }
+        if let Some(receipts) = receipts {
+            for (stamp, parts) in shares.try_iter() {
+                let Some(part) = parts.into_iter().next() else { continue };
+                let keys = off_the_reactor(part.size(), || part.decode())?.keys;
+                let key = Rows::new(keys, Vec::new()).select(vec![0]);
+                receipts.push((stamp, key));
+            }
+        }
         match series {
             Some(rest) => cluster.delete(Counted { sender: Some(sender.clone()), ..rest }).await,
             None => Ok(()),
@@ -160,33 +177,58 @@ impl Stage {
 
 /// The rows for the partitions that a deletion reaches, behind their shares of it. Those are taken out of it.
 fn with_deletion(
-    rows: Gathered,
+    (rows, receipts): (Gathered, &[(Stamp, Rows)]),
     counted: &mut Counted,
     (table, Snapshot { stamp, catalog }): (TableId, &Snapshot),
 ) -> Result<Gathered> {
     let entry = catalog.tables.get(&table).ok_or_else(table_was_dropped)?.as_of(*stamp);
-    let unsplit = ShardMap::default();
-    let shards = |time| match entry.window_at(time) {
-        Some(window) => (window.time, window.partitions.len() as u32, &*window.map),
-        None => (entry.window_of(time), 1, &unsplit),
-    };
+    let mut saved = BTreeMap::new();
+    for (stamp, key) in receipts {
+        for (partition, _) in by_partition(&entry, key.clone()) {
+            saved.entry(partition).or_insert(*stamp);
+        }
+    }
     let share = |it: &(Arc<trefoil_catalog::Partition>, _)| (it.0.id, Some(it.1));
     let mut shares = BTreeMap::from_iter(counted.partitions.iter().map(share));
     let mut all = Gathered::default();
     all.columns = rows.columns;
     for part in rows.earlier {
-        for ((_, shard), rows) in part.decode()?.split(&entry.table, shards) {
-            let window = entry.window_at(rows.keys.times[0]);
-            let share = window.and_then(|it| shares.get_mut(&it.partitions[shard as usize].id));
-            let Some(share) = share else { continue };
+        for (partition, mut rows) in by_partition(&entry, part.decode()?) {
+            let Some(share) = shares.get_mut(&partition) else { continue };
             if let Some(content) = share.take() {
                 let on_conflict =
                     OnConflict::Clear(counted.rows.clone(), counted.stamp, content.into());
                 all.push(&Rows { on_conflict, ..rows.select(vec![0]) })?;
+            }
+            if let Some(&stamp) = saved.get(&partition) {
+                expect_unchanged(&mut rows, stamp);
             }
             all.push(&rows)?;
         }
     }
     counted.partitions.retain(|it| shares[&it.0.id].is_some());
     Ok(all)
+}
+
+/// Leaves out the rows whose windows do not exist.
+fn by_partition(entry: &TableEntry, rows: Rows) -> Vec<(PartitionId, Rows)> {
+    let unsplit = ShardMap::default();
+    let shards = |time| match entry.window_at(time) {
+        Some(window) => (window.time, window.partitions.len() as u32, &*window.map),
+        None => (entry.window_of(time), 1, &unsplit),
+    };
+    let split = rows.split(&entry.table, shards).into_iter();
+    Vec::from_iter(split.filter_map(|((_, shard), rows)| {
+        Some((entry.window_at(rows.keys.times[0])?.partitions[shard as usize].id, rows))
+    }))
+}
+
+/// A partition checks all parts of a write before it applies the first, which here deletes these rows.
+fn expect_unchanged(rows: &mut Rows, since: Stamp) {
+    let rules = match &rows.on_conflict {
+        OnConflict::Replace => vec![Assignment::New; rows.values.len()].into(),
+        OnConflict::Update(rules) | OnConflict::UpdateAsRead(_, rules) => rules.clone(),
+        _ => return,
+    };
+    rows.on_conflict = OnConflict::UpdateAsRead(since, rules);
 }
