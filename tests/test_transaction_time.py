@@ -108,6 +108,29 @@ def test_staged_rows_that_lose_nothing_to_now_are_copied_on(one):
     assert values(one) == [0, 1, 2, 3, 3]
 
 
+def test_staged_readings_that_updates_have_dated_alike_are_refused(one):
+    one.execute(f"BEGIN; CREATE TEMP {STAGING}")
+    for v in range(2):
+        one.execute(f"INSERT INTO staging VALUES (NULL, 'a', {v}, NULL); UPDATE staging SET time = now() WHERE time IS NULL")
+    with pytest.raises(errors.UniqueViolation, match="now"):
+        one.execute(COPY_ON)
+    one.execute("ROLLBACK")
+
+
+@pytest.mark.parametrize(
+    "rows",
+    [
+        "SELECT coalesce(at, now()), 'a', 1 FROM (VALUES (timestamptz '2026-03-01Z')) AS raw (at)",
+        "VALUES ('2026-03-01Z', 'a', 1), (now(), 'b', NULL)",
+        "VALUES (date_trunc('day', now()), 'a', 1)",
+    ],
+)
+def test_a_resent_reading_is_copied_on_although_its_column_reads_the_clock(one, rows):
+    one.execute(f"BEGIN; CREATE TEMP {STAGING}; INSERT INTO staging {rows}; INSERT INTO staging {rows}")
+    one.execute(f"{COPY_ON} WHERE v = 1; COMMIT")
+    assert values(one) == [1]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a table does not know that its times came from now()")
 def test_staged_readings_that_another_connection_copies_on_are_kept_or_refused(one, shared_cluster):
     with one.transaction():

@@ -81,7 +81,7 @@ pub(super) fn may_read_clock(text: &str) -> bool {
 }
 
 /// What a time can be once it has been through a client that knows only milliseconds.
-fn about(time: i64) -> RangeInclusive<i64> {
+pub(super) fn about(time: i64) -> RangeInclusive<i64> {
     time - 999..=time + 999
 }
 

@@ -265,6 +265,7 @@ impl Load {
         let (id, table) =
             find_table(&snapshot, session.variables.settings.conventions.search_path, name)?;
         progress.lock().unfinished = Some(Tally::default());
+        let staging = staging::Staging::new(session, &table, &snapshot);
         let (snapshot_taken, numbering, saved) = (Instant::now(), Numbering::Rows, 0);
         Ok(Self {
             cluster: session.engine.cluster().clone(),
@@ -278,7 +279,7 @@ impl Load {
             id,
             rules: Rules::of(&table, session.time_style()).map(Arc::new),
             columns: shown_columns(&table).collect(),
-            staging: staging::Staging::new(session, &table),
+            staging,
             table,
             style: session.time_style(),
             numbering,

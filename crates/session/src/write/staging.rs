@@ -9,6 +9,7 @@ use std::sync::Arc;
 use arrow::array::AsArray;
 use arrow::datatypes::{Int64Type, Schema};
 use parking_lot::Mutex;
+use trefoil_cluster::Snapshot;
 use trefoil_model::{ErrorKind, Result, Rows, Table, TableKind};
 use trefoil_plan::provenance::is_of_the_clock;
 use trefoil_sql::lexer::mentions;
@@ -16,11 +17,12 @@ use trefoil_sql::off_the_reactor;
 use trefoil_sql::statement::{Cell, Target, Values};
 
 use super::Load;
-use super::dating::may_read_clock;
+use super::dating::{about, may_read_clock};
 use super::waiting::key_hash;
 use crate::Session;
 
 const MOST_TIMES: usize = 1000;
+const SECOND: i64 = 1_000_000;
 
 /// The latest such times of one connection.
 pub(crate) type StagedTimes = Arc<Mutex<BTreeSet<i64>>>;
@@ -28,6 +30,7 @@ pub(crate) type StagedTimes = Arc<Mutex<BTreeSet<i64>>>;
 /// A load's part in that.
 pub(super) struct Staging {
     times: StagedTimes,
+    now: i64,
     /// The columns that could take such a time. There are none unless `now()` stands still.
     columns: Vec<TimeColumn>,
     /// Whether its rows are readings that may come from a staging table.
@@ -43,7 +46,7 @@ struct TimeColumn {
 }
 
 impl Staging {
-    pub fn new(session: &Session, table: &Table) -> Self {
+    pub fn new(session: &Session, table: &Table, snapshot: &Snapshot) -> Self {
         let column = |(value, &at): (usize, &usize)| {
             let declared = table.declaration.columns.get(&at)?.as_ref()?;
             matches!(&*declared.ty.name, "timestamptz" | "timestamp").then(|| TimeColumn {
@@ -56,6 +59,7 @@ impl Staging {
         let values = table.values.iter().enumerate().take_while(|_| session.has_one_time());
         Self {
             times: session.staged.clone(),
+            now: session.variables.settings.now(snapshot),
             columns: values.filter_map(column).collect(),
             copies: false,
         }
@@ -105,7 +109,7 @@ impl Load {
 
     /// Takes note of the times in its next rows. Fails if one would replace another of its batch for sharing such a time.
     pub(super) fn check_staged(&mut self, rows: &Rows) -> Result<()> {
-        let Staging { times, columns, copies } = &self.staging;
+        let Staging { times, now, columns, copies } = &self.staging;
         let (mut times, first) = (times.lock(), self.next_row());
         let is_taken = |&place: &(usize, usize)| {
             times.contains(&rows.keys.times[place.0]) && !self.keys.insert(key_hash(rows, place))
@@ -120,12 +124,15 @@ impl Load {
             return Err(self.numbering.locate(error, first + row));
         }
         let is_dated = |it: &&TimeColumn| {
-            it.is_dated_by_statement || it.has_dated_default && !self.columns.contains(&it.at)
+            let is_update = self.rounds.is_some();
+            it.is_dated_by_statement || if self.columns.contains(&it.at) { is_update } else { it.has_dated_default }
         };
+        // A column that reads the clock may also have rounded times, and others' own. Those have other microseconds.
+        let is_of_now = |time: &i64| about(*now).contains(time) || time.rem_euclid(SECOND) == now.rem_euclid(SECOND);
         let arrays = columns.iter().filter(is_dated).filter_map(|it| rows.values.get(it.value));
         for array in arrays.filter_map(|it| it.as_primitive_opt::<Int64Type>()) {
             off_the_reactor(rows.len(), || {
-                for time in array.iter().flatten() {
+                for time in array.iter().flatten().filter(is_of_now) {
                     if times.insert(time) && times.len() > MOST_TIMES {
                         times.pop_first();
                     }
