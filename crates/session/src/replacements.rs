@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use trefoil_catalog::{Catalog, Redefinition, TableEntry};
-use trefoil_cluster::turnstile::HOLD_LASTS;
+use trefoil_cluster::turnstile::{HOLD_LASTS, SERIAL_ORDER};
 use trefoil_cluster::{Cluster, Settings, Snapshot};
 use trefoil_model::{Author, ColumnEdit, Edit, Result, Stamp, TableId, ViewSource, cut_name};
 use trefoil_query::Engine;
@@ -268,6 +268,7 @@ impl Session {
     /// Has others' writes wait, since they could fail the commit of this transaction's deletion or update.
     pub(super) async fn take_turn(&mut self, table: TableId) {
         let (cluster, author) = (self.engine.cluster().clone(), self.sender.author);
+        let saver = (table == SERIAL_ORDER).then(|| self.sender.clone());
         let (turnstile, own) = (cluster.turnstile(), &mut self.current().replacements);
         own.first_turn.get_or_insert_with(Instant::now);
         if own.turns.contains_key(&table) {
@@ -291,6 +292,8 @@ impl Session {
                 || retreats == MOST_RETREATS
                 || began.elapsed() >= patience
             {
+                // A commit's saving can outlast its statement.
+                let holding = match saver { Some(it) => holding.until_settled(it), None => holding };
                 own.turns.insert(table, holding);
                 return;
             }
