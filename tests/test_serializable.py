@@ -107,6 +107,15 @@ def test_a_deletion_takes_no_row_that_its_transactions_refresh_has_missed(refres
     assert other.execute("SELECT v FROM t UNION ALL TABLE n").fetchall() == [(13,)]
 
 
+def test_a_later_refresh_of_another_view_does_not_excuse_such_a_deletion(refreshing):
+    one, other = refreshing
+    one.execute("REFRESH MATERIALIZED VIEW m")
+    other.execute("INSERT INTO t VALUES (7, 7)")
+    one.execute("REFRESH MATERIALIZED VIEW of_m")
+    with pytest.raises(errors.SerializationFailure):
+        one.execute("DELETE FROM t")
+
+
 def test_refreshes_that_follow_one_another_read_one_snapshot(refreshing):
     one, other = refreshing
     one.execute("REFRESH MATERIALIZED VIEW m")

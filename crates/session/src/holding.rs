@@ -71,24 +71,29 @@ impl Holding {
 }
 
 /// Sends a hold again and again, until its holder is gone or has kept tables for the `longest` time.
-async fn renew<F: Future>(hold: &Hold, mut busy: watch::Receiver<bool>, longest: Duration, send: impl Fn(Hold) -> F) {
-            let mut ended = busy.clone();
-            let renewing = async {
-                loop {
-                    let pause = tokio::time::sleep(HOLD_LASTS / 4);
-                    if busy.has_changed().unwrap_or(false) | *busy.borrow_and_update() {
-                        // A silent node must not make the others' holds lapse.
-                        let _ = tokio::time::timeout_at(pause.deadline(), send(hold.clone())).await;
-                    }
-                    pause.await;
-                }
-            };
-            // The turn to commit stops no ingest, and must last until all is saved.
-            let longest = if hold.tables == [SERIAL_ORDER] { Duration::MAX } else { longest };
-            tokio::select! {
-                _ = tokio::time::timeout(longest, renewing) => {}
-                _ = ended.wait_for(|_| false) => {}
+async fn renew<F: Future>(
+    hold: &Hold,
+    mut busy: watch::Receiver<bool>,
+    longest: Duration,
+    send: impl Fn(Hold) -> F,
+) {
+    let mut ended = busy.clone();
+    let renewing = async {
+        loop {
+            let pause = tokio::time::sleep(HOLD_LASTS / 4);
+            if busy.has_changed().unwrap_or(false) | *busy.borrow_and_update() {
+                // A silent node must not make the others' holds lapse.
+                let _ = tokio::time::timeout_at(pause.deadline(), send(hold.clone())).await;
             }
+            pause.await;
+        }
+    };
+    // The turn to commit stops no ingest, and must last until all is saved.
+    let longest = if hold.tables == [SERIAL_ORDER] { Duration::MAX } else { longest };
+    tokio::select! {
+        _ = tokio::time::timeout(longest, renewing) => {}
+        _ = ended.wait_for(|_| false) => {}
+    }
 }
 
 #[cfg(test)]
@@ -98,8 +103,15 @@ mod tests {
     #[tokio::test]
     async fn the_turn_to_commit_outlasts_the_longest_hold_on_a_table() {
         let holding = Holding::default();
-        let [table, turn] = [TableId(1), SERIAL_ORDER].map(|it| Hold { id: 0, author: Author(1), tables: vec![it], is_waiting: false });
-        let [table, mut turn] = [&table, &turn].map(|it| Box::pin(renew(it, holding.0.subscribe(), Duration::ZERO, std::future::ready)));
+        let [table, turn] = [TableId(1), SERIAL_ORDER].map(|it| Hold {
+            id: 0,
+            author: Author(1),
+            tables: vec![it],
+            is_waiting: false,
+        });
+        let [table, mut turn] = [&table, &turn].map(|it| {
+            Box::pin(renew(it, holding.0.subscribe(), Duration::ZERO, std::future::ready))
+        });
         table.await;
         assert!(tokio::time::timeout(Duration::from_millis(100), &mut turn).await.is_err());
         drop(holding);

@@ -293,7 +293,10 @@ impl Session {
                 || began.elapsed() >= patience
             {
                 // A commit's saving can outlast its statement.
-                let holding = match saver { Some(it) => holding.until_settled(it), None => holding };
+                let holding = match saver {
+                    Some(it) => holding.until_settled(it),
+                    None => holding,
+                };
                 own.turns.insert(table, holding);
                 return;
             }

@@ -14,7 +14,9 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use trefoil_catalog::{Change, Partition, table_was_dropped};
 use trefoil_cluster::{Cluster, Counted, Snapshot};
-use trefoil_model::{Content, Deletion, Error, ErrorKind, NodeId, Result, Stamp, TableId, Threshold};
+use trefoil_model::{
+    Content, Deletion, Error, ErrorKind, NodeId, Result, Stamp, TableId, Threshold,
+};
 
 use super::write::{Writer, outcome_of_statement};
 use crate::catalog::client::CatalogClient;

@@ -18,8 +18,8 @@ use crate::upkeep::sql_name;
 pub(super) struct Refreshed {
     /// That of the last, unless anything has been read or written since.
     pub snapshot: Option<SnapshotId>,
-    /// Each with the stamp at which it was last read.
-    sources: BTreeMap<TableId, Stamp>,
+    /// Each with the stamp at which each view last read it.
+    sources: BTreeMap<TableId, BTreeMap<TableId, Stamp>>,
 }
 
 impl Session {
@@ -34,7 +34,9 @@ impl Session {
             return Ok(());
         }
         let earlier = self.current().held.refreshed.snapshot.take();
-        let Some(sources) = self.sources_of_refresh(statement).await? else { return Ok(()) };
+        let Some((view, sources)) = self.sources_of_refresh(statement).await? else {
+            return Ok(());
+        };
         let (is_serializable, open) = (self.is_serializable(), self.current());
         let reads_new_table = sources.iter().any(|&it| open.definitions.creates(it));
         if open.held.has_read && reads_new_table && lacks {
@@ -52,7 +54,7 @@ impl Session {
         let held = &mut self.current().held;
         held.refreshed.snapshot = Some(snapshot.id());
         for table in sources {
-            held.refreshed.sources.insert(table, snapshot.stamp);
+            held.refreshed.sources.entry(table).or_default().insert(view, snapshot.stamp);
             if is_serializable {
                 held.reads.note_table(table, snapshot.stamp);
             }
@@ -60,7 +62,10 @@ impl Session {
         Ok(())
     }
 
-    async fn sources_of_refresh(&mut self, statement: &Statement) -> Result<Option<Vec<TableId>>> {
+    async fn sources_of_refresh(
+        &mut self,
+        statement: &Statement,
+    ) -> Result<Option<(TableId, Vec<TableId>)>> {
         let Command::Define(definition) = &*statement.0 else { return Ok(None) };
         let (Definition::Materialize { name, action: Materialization::Refresh(true) }, true) =
             (&**definition, self.defers())
@@ -72,7 +77,7 @@ impl Session {
         let view = self.find_as(&snapshot, name, None).ok();
         Ok(view.filter(|it| it.table.continuous().is_none()).map(|view| {
             let all = named_in(&sql_name(&view.table), &snapshot).into_iter();
-            all.filter(|it| it.1.is_none() && it.0 != view.id).map(|it| it.0).collect()
+            (view.id, all.filter(|it| it.1.is_none() && it.0 != view.id).map(|it| it.0).collect())
         }))
     }
 
@@ -81,7 +86,7 @@ impl Session {
         let deletes = matches!(&*statement.0, Command::Modify(it) if it.assignments.is_empty());
         let read = self.open().filter(|_| deletes).and_then(|open| {
             let table = self.written_by(&statement.0)?.id;
-            Some((table, *open.held.refreshed.sources.get(&table)?))
+            Some((table, *open.held.refreshed.sources.get(&table)?.values().min()?))
         });
         match read.filter(|it| self.deferred.has(it.0)) {
             Some(read) => self.engine.cluster().check_unwritten(self.sender.author, &[read]).await,

@@ -125,10 +125,13 @@ impl Load {
         }
         let is_dated = |it: &&TimeColumn| {
             let is_update = self.rounds.is_some();
-            it.is_dated_by_statement || if self.columns.contains(&it.at) { is_update } else { it.has_dated_default }
+            it.is_dated_by_statement
+                || if self.columns.contains(&it.at) { is_update } else { it.has_dated_default }
         };
         // A column that reads the clock may also have rounded times, and others' own. Those have other microseconds.
-        let is_of_now = |time: &i64| about(*now).contains(time) || time.rem_euclid(SECOND) == now.rem_euclid(SECOND);
+        let is_of_now = |time: &i64| {
+            about(*now).contains(time) || time.rem_euclid(SECOND) == now.rem_euclid(SECOND)
+        };
         let arrays = columns.iter().filter(is_dated).filter_map(|it| rows.values.get(it.value));
         for array in arrays.filter_map(|it| it.as_primitive_opt::<Int64Type>()) {
             off_the_reactor(rows.len(), || {

@@ -31,7 +31,8 @@ fn recount(seed: u64, refills: bool) -> bool {
     random.tag_values = 2;
     let (mut model, options) = (Model::new(&table), random.options());
     let dirs = [(); 9].map(|()| tempfile::tempdir().unwrap());
-    let replicas = Vec::from_iter((0..9).map(|at| open(dirs[at].path(), &table, at, &options).unwrap()));
+    let replicas =
+        Vec::from_iter((0..9).map(|at| open(dirs[at].path(), &table, at, &options).unwrap()));
     while model.log.len() < 4 || random.sent.len() < 20 {
         random.write_or_delete(&mut model);
     }

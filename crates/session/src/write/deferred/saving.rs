@@ -12,7 +12,8 @@ use parking_lot::Mutex;
 use trefoil_catalog::{TableEntry, table_was_dropped};
 use trefoil_cluster::{Cluster, Counted, Snapshot};
 use trefoil_model::{
-    Assignment, Error, ErrorKind, Gathered, OnConflict, PartitionId, Result, Rows, Sender, ShardMap, Stamp, TableId,
+    Assignment, Error, ErrorKind, Gathered, OnConflict, PartitionId, Result, Rows, Sender,
+    ShardMap, Stamp, TableId,
 };
 use trefoil_sql::off_the_reactor;
 
@@ -137,12 +138,21 @@ async fn save_in_turn(
 }
 
 impl Stage {
-    async fn save(self, cluster: &dyn Cluster, snapshot: &Snapshot, sender: &Sender, receipts: Option<&mut Receipts>) -> Result<()> {
+    async fn save(
+        self,
+        cluster: &dyn Cluster,
+        snapshot: &Snapshot,
+        sender: &Sender,
+        receipts: Option<&mut Receipts>,
+    ) -> Result<()> {
         let Self { table, mut rows, mut series, adds_keys, collision, .. } = self;
         let (stamped, shares) = std::sync::mpsc::channel();
         if let Some(counted) = &mut series {
-            let (bytes, saved) = (rows.earlier.size(), receipts.as_deref().map_or(&[][..], |it| it));
-            rows = off_the_reactor(bytes, || with_deletion((rows, saved), counted, (table, snapshot)))?;
+            let (bytes, saved) =
+                (rows.earlier.size(), receipts.as_deref().map_or(&[][..], |it| it));
+            rows = off_the_reactor(bytes, || {
+                with_deletion((rows, saved), counted, (table, snapshot))
+            })?;
         } else if receipts.is_some() {
             rows.stamped = Some(stamped);
         }
