@@ -14,9 +14,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use trefoil_catalog::{Change, Partition, table_was_dropped};
 use trefoil_cluster::{Cluster, Counted, Snapshot};
-use trefoil_model::{
-    Content, Deletion, Error, ErrorKind, NodeId, Result, Stamp, TableId, Threshold,
-};
+use trefoil_model::{Content, Deletion, Error, ErrorKind, Result, Stamp, TableId, Threshold};
 
 use super::write::{Writer, outcome_of_statement};
 use crate::catalog::client::CatalogClient;
@@ -83,10 +81,10 @@ impl ClusterHandle {
         loop {
             let now = self.catalog().partition(partition.key()).unwrap_or(&partition).clone();
             let mut replies: FuturesUnordered<_> =
-                now.nodes().map(|node| self.count_on(node, &now, &call)).collect();
+                now.nodes().map(|node| self.leaders.peers.call(node, &call)).collect();
             let (mut found, mut why) = (Vec::new(), None::<Error>);
             while let Some(reply) = replies.next().await {
-                match reply {
+                match reply.unwrap_or_else(|failure| Err(failure.into())) {
                     Ok(content) => {
                         found.push(content);
                         if 2 * found.iter().filter(|it| **it == content).count()
@@ -109,18 +107,6 @@ impl ClusterHandle {
             }
             tokio::time::sleep(RETRY_AFTER).await;
         }
-    }
-
-    /// Goes round a cut link. If that is the one to the leader, this node's own replica lags, and cannot count either.
-    async fn count_on(&self, node: NodeId, partition: &Partition, call: &Count) -> Result<Content> {
-        let peers = &self.leaders.peers;
-        let failure = match peers.call(node, call).await {
-            Ok(reply) => return reply,
-            Err(failure) => failure,
-        };
-        let can_relay = |it: &NodeId| ![node, peers.me.node].contains(it) && !peers.is_suspect(*it);
-        let Some(via) = partition.nodes().find(can_relay) else { return Err(failure.into()) };
-        peers.call_via(via, node, call).await.unwrap_or_else(|_| Err(failure.into()))
     }
 }
 

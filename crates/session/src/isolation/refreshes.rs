@@ -18,8 +18,8 @@ use crate::upkeep::sql_name;
 pub(super) struct Refreshed {
     /// That of the last, unless anything has been read or written since.
     pub snapshot: Option<SnapshotId>,
-    /// Each with the stamp at which each view last read it.
-    sources: BTreeMap<TableId, BTreeMap<TableId, Stamp>>,
+    /// Each with the stamp at which each view last read it. A refresh keeps a view's name, and not its id.
+    sources: BTreeMap<TableId, BTreeMap<String, Stamp>>,
 }
 
 impl Session {
@@ -65,7 +65,7 @@ impl Session {
     async fn sources_of_refresh(
         &mut self,
         statement: &Statement,
-    ) -> Result<Option<(TableId, Vec<TableId>)>> {
+    ) -> Result<Option<(String, Vec<TableId>)>> {
         let Command::Define(definition) = &*statement.0 else { return Ok(None) };
         let (Definition::Materialize { name, action: Materialization::Refresh(true) }, true) =
             (&**definition, self.defers())
@@ -77,7 +77,10 @@ impl Session {
         let view = self.find_as(&snapshot, name, None).ok();
         Ok(view.filter(|it| it.table.continuous().is_none()).map(|view| {
             let all = named_in(&sql_name(&view.table), &snapshot).into_iter();
-            (view.id, all.filter(|it| it.1.is_none() && it.0 != view.id).map(|it| it.0).collect())
+            (
+                sql_name(&view.table),
+                all.filter(|it| it.1.is_none() && it.0 != view.id).map(|it| it.0).collect(),
+            )
         }))
     }
 
