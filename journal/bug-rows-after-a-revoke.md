@@ -4,8 +4,12 @@ Found by an independent test of the clients. A user read rows that a transaction
 
 **Cause.** Rights waited for the commit, and rows did not. The commit put all rights after the rows, and all views before them.
 
-**Fix.** Such rows wait, and the commit narrows rights first. A granted view follows the deletions behind it. Where no order is safe, the transaction gets `0A000`. Dropping the old policy before the rows and adding the new one after them was tried: queries in between got no rows.
+**Open.** A fix had such rows wait, put narrower rights and replaced views before them, and put views after deletions. It was undone, since an independent test of it found five new bugs:
 
-**Open.** Nothing tells whether a view's new query is wider or narrower, so an `UPDATE` has no safe side. A view that is dropped, or that needs other definitions, cannot be moved ahead of the rows (`test_a_dropped_view_shows_no_later_row_of_its_transaction`).
+- A wider policy came before the `UPDATE` that scrubbed its rows, and a wider view before its `REVOKE`.
+- Once a view followed the rows, so did every definition. A commit that was cut off then lost a new column's values, a view missed rows that had moved to its new source, and another view was narrowed too late.
 
-**Test.** `test_rights_in_transactions.py`.
+Nothing tells whether a new query or policy is wider or narrower, and any write may overwrite. Dropping the old policy before the rows, and adding the new one after them, gave queries in between no rows.
+A smaller fix passed those five cases, but had no independent test. It moves ahead only what cannot show more: `REVOKE SELECT`, enabling row security, and dropping a policy without adding one. Views follow the rows only if the commit does nothing else but delete, and they gain no source.
+
+**Test.** `test_rows_that_follow_a_loss_of_rights_are_never_seen` is expected to fail.

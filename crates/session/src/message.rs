@@ -3,7 +3,6 @@
 //! Outside `BEGIN`, the statements of one message, or of a driver's pipeline, are a transaction too.
 
 mod commit;
-mod hiding;
 mod refreshes;
 
 use std::collections::BTreeSet;
@@ -73,20 +72,13 @@ impl Session {
         };
         self.defers_deletions(table)
             && (self.defers_all()
-                || self.may_hide_rows_of(table)
                 || self.open().is_some_and(|it| {
                     it.definitions.list().iter().any(|it| changes_columns(it) || keeps_longer(it))
                 }))
     }
 
-    /// Whether an `UPDATE` of a table should, provided that a deletion would.
-    pub(super) fn defers_updates(&self, table: TableId) -> bool {
-        self.defers_all() || self.narrows_rights_to(table)
-    }
-
     /// Saves all that waits, before the commit.
     pub(super) async fn save_deferred(&mut self) -> Result<()> {
-        self.check_may_save_early(None)?;
         let (cluster, author) = (self.engine.cluster().clone(), self.sender.author);
         self.current().replacements.take_turns_again(&cluster, author).await;
         self.current().held.give_up_unless_read();

@@ -156,7 +156,7 @@ impl Session {
             self.require_on(&entry.table, privilege_for(statement))?;
             self.finish_comparing(&snapshot.catalog, entry.id).await;
         }
-        if (statement.assignments.is_empty() || self.defers_updates(entry.id))
+        if (statement.assignments.is_empty() || self.defers_all())
             && self.defers_deletions(entry.id)
         {
             self.require_on(&entry.table, privilege_for(statement))?;

@@ -2,7 +2,7 @@
 //!
 //! New tables and longer retentions come before the rows, which may have been moved to them or need them. Drops and
 //! shorter retentions come after the rows, which may have been copied from what those remove. So do rights, which must
-//! not show anybody what was deleted, except those that [hide](super::hiding) the new rows.
+//! not show anybody what was deleted.
 //! The definitions are made at one stamp, unless some must come before and others after.
 
 use std::cmp::Ordering;
@@ -13,7 +13,6 @@ use trefoil_catalog::{Catalog, Change, Expected, Redefinition};
 use trefoil_cluster::Snapshot;
 use trefoil_model::{ColumnEdit, Edit, Result, TEMPORARY, TableId, cut_name};
 
-use super::hiding;
 use crate::definitions::Uncommitted;
 use crate::{Replacements, Session};
 
@@ -40,9 +39,7 @@ impl Session {
             shows_rows(it, &definitions, &catalog)
                 || drops(it, &definitions, &catalog) && deferred.adds_values()
         };
-        let effects = deferred.effects();
-        let views_follow = hiding::views_follow_rows(&changes, &catalog, &effects)?;
-        if deferred.is_empty() || !views_follow && !changes.iter().any(follows_rows) {
+        if deferred.is_empty() || !changes.iter().any(follows_rows) {
             if !definitions.is_empty() {
                 self.commit_definitions(definitions, Some(&replacements)).await?;
             }
@@ -62,13 +59,13 @@ impl Session {
         let mut filled = filled_tables(&changes, &catalog);
         filled.retain(|_| deferred.loses_values());
         let longer = changes.iter().filter(|it| new_retention(it, &catalog).is_gt());
-        let mut rest = changes.clone();
-        let mut early = hiding::take_early(&mut rest, &catalog, &effects)?;
-        early.extend(longer.filter(|it| it.table().is_some_and(|id| deferred.has(id))).cloned());
-        if !filled.is_empty() || !early.is_empty() {
-            let mut steps = in_two_steps(&rest, (&early, &filled), true);
+        let longer = Vec::from_iter(
+            longer.filter(|it| it.table().is_some_and(|id| deferred.has(id))).cloned(),
+        );
+        if !filled.is_empty() || !longer.is_empty() {
+            let mut steps = in_two_steps(&changes, (&longer, &filled), true);
             if rehearse(&steps.concat()).is_err() {
-                steps = in_two_steps(&rest, (&early, &filled), false);
+                steps = in_two_steps(&changes, (&longer, &filled), false);
                 rehearse(&steps.concat())?;
             }
             let first;
@@ -115,15 +112,15 @@ fn filled_tables(changes: &[Redefinition], catalog: &Catalog) -> BTreeSet<TableI
     filled.map(|it| it.id).filter(|&id| !changes.contains(&Redefinition::Drop(id))).collect()
 }
 
-/// The changes that are `early` or show the `first` tables, and all others. Unless those can have their
+/// The changes that set `longer` retentions or show the `first` tables, and all others. Unless those can have their
 /// `own_names` at once, they have stand-ins until the second step.
 fn in_two_steps(
     changes: &[Redefinition],
-    (early, first): (&[Redefinition], &BTreeSet<TableId>),
+    (longer, first): (&[Redefinition], &BTreeSet<TableId>),
     own_names: bool,
 ) -> [Vec<Redefinition>; 2] {
     use Redefinition::{CreateSchema, DropSchema, Expect, Show};
-    let (mut early, mut late) = (early.to_vec(), Vec::new());
+    let (mut early, mut late) = (longer.to_vec(), Vec::new());
     for change in changes.iter().cloned() {
         match change {
             CreateSchema(_) => {

@@ -120,12 +120,6 @@ impl Deferred {
         changed.filter(|it| are_several && it.1.adds_keys()).map(|it| *it.0).collect()
     }
 
-    /// What they will do to which tables.
-    pub fn effects(&self) -> Vec<Effect> {
-        let tables = self.tables.lock();
-        tables.iter().flat_map(|(id, it)| it.effects(*id)).map(|it| it.0).collect()
-    }
-
     /// Whether they do more than delete.
     pub fn adds_values(&self) -> bool {
         !self.tables.lock().values().all(Waiting::only_deletes)

@@ -241,8 +241,6 @@ pub(super) struct Load {
     /// Where its rows go instead, if they wait for their transaction's end, and how many of `saved` have gone there.
     deferred: Option<Arc<Deferred>>,
     waiting: usize,
-    /// The refusal, if what waits must not be saved before the commit.
-    early_saving: Result<()>,
     is_batch: bool,
     is_serializable: bool,
     /// Whether its rows are given up if it fails.
@@ -303,7 +301,6 @@ impl Load {
             skipped: 0,
             deferred: session.defers_rows(id).then(|| session.deferred.clone()),
             waiting: 0,
-            early_saving: session.check_may_save_early(Some(id)),
             is_batch: false,
             is_serializable: session.is_serializable(),
             is_unseen: false,
@@ -376,14 +373,10 @@ impl Load {
 
     /// The same, for an `UPDATE` or a `DELETE` of this session's.
     pub fn deferring_in(mut self, session: &Session) -> Self {
-        let waits = (matches!(self.effect(), Effect::Deleted(_))
-            || session.defers_updates(self.id))
+        let waits = (matches!(self.effect(), Effect::Deleted(_)) || session.defers_all())
             && self.table.query().is_none()
             && session.defers_deletions(self.id);
         self.deferred = waits.then(|| session.deferred.clone());
-        if matches!(self.effect(), Effect::Deleted(_)) {
-            self.early_saving = session.check_may_save_early(None);
-        }
         self
     }
 
@@ -731,7 +724,6 @@ impl Load {
     }
 
     async fn stop_deferring(&mut self, deferred: &Deferred) -> Result<()> {
-        self.early_saving.clone()?;
         deferred.save_early().await?;
         // A guard would take the transaction's own deletions for another's.
         (self.deferred, self.waiting, self.guard, self.is_batch) = (None, 0, None, false);
