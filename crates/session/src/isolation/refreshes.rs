@@ -54,7 +54,7 @@ impl Session {
         let held = &mut self.current().held;
         held.refreshed.snapshot = Some(snapshot.id());
         for table in sources {
-            held.refreshed.sources.entry(table).or_default().insert(view, snapshot.stamp);
+            held.refreshed.sources.entry(table).or_default().insert(view.clone(), snapshot.stamp);
             if is_serializable {
                 held.reads.note_table(table, snapshot.stamp);
             }
