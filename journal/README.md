@@ -129,6 +129,9 @@ Why things are as they are, with what was tried and what failed.
 - [The tail on small machines](tails.md)
 - [A heap in huge pages](huge-pages.md)
 - [Who gets the cores](who-gets-the-cores.md)
+- [The largest writes can still take a small node past its memory](bug-largest-writes-pass-the-memory.md)
+- [Losing a node stalls machines that are short of cores](bug-stall-on-starved-machines.md)
+- [A worker outran its watchdog](bug-worker-outran-its-watchdog.md)
 
 ### Scale and zones
 
@@ -151,6 +154,7 @@ Why things are as they are, with what was tried and what failed.
 - [Would our tests find the bugs of 860ddf4?](finding-the-bugs-again.md)
 - [Suspicions, and what came of them](suspicions.md)
 - [The fixes from 860ddf4 to 9b22ba1](fixes-after-860ddf4.md)
+- [Leads that nobody has followed](leads.md)
 
 ### The benchmark and the build
 
@@ -204,6 +208,16 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [A backup's prefix was percent-encoded](bug-backup-prefix-encoded.md)
 - [A second migration asked for `--overwrite` needlessly](bug-migrate-retention-receipt.md)
 - [`migrate` changed values that arrive as texts](bug-migrate-changed-texts.md)
+- [An aggregate followed a column of another type](bug-aggregate-followed-another-type.md)
+- [A restored aggregate missed late rows that had expired](bug-aggregate-missed-expired-late-rows.md)
+- [An aggregate summed another column of a restored table](bug-aggregate-trusted-any-restored-table.md)
+- [A deletion in the trash emptied final buckets](bug-deletion-in-the-trash-emptied-final-buckets.md)
+- [One series' file replaced another's, under a key that `--create` had guessed](bug-import-guessed-key.md)
+- [`import --create` crashed on a Parquet column of bytes](bug-import-of-parquet-bytes.md)
+- [A repeated `migrate` doubled rows with an `inet`](bug-migrate-doubled-addresses.md)
+- [`migrate` never verified a `numeric` such as 5.00](bug-migrate-doubled-round-numerics.md)
+- [Archiving purged expired rows before FINISH UPGRADE](bug-purge-before-the-upgrade.md)
+- [Views and clocks got round what expired windows had missed](bug-views-and-expired-rows.md)
 
 ### Failing disks and damaged files
 
@@ -258,6 +272,8 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [A leader whose links lose many packets stalls the others' writes](bug-lossy-links-stall-writes.md)
 - [One cut link took a running node's votes](bug-cut-link-costs-a-vote.md)
 - [A leader on a slow link failed others' large writes](bug-slow-link-fails-large-writes.md)
+- [A DELETE is refused behind one cut link](bug-deletion-behind-a-cut-link.md)
+- [A new window can take a dead node rather than one that has just left](bug-new-window-took-a-dead-node.md)
 
 ### Memory and overload
 
@@ -363,6 +379,8 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [A restore from copies showed a part of a swapped table, or of a final bucket](bug-filled-between-copies.md)
 - [A reboot beside a full disk stopped three running nodes](bug-reboot-beside-a-full-disk.md)
 - [A retired disk was deleted when its group could not compare it](bug-uncompared-disk-deleted.md)
+- [A snapshot that is pinned just after a restore can be refused](bug-pin-just-after-a-restore.md)
+- [A restore from copies empties a replaced column](bug-replaced-column-between-copies.md)
 
 ### Queries
 
@@ -435,6 +453,13 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [One view made every backup impossible to restore](bug-one-view-blocked-every-restore.md)
 - [A subquery failed for keys that no row asked for](bug-subquery-fails-for-other-keys.md)
 - [A new window took a dead node before one that was just cut off](bug-window-on-a-dead-node.md)
+- [An aggregate converted times by its reader's zone](bug-aggregate-at-local.md)
+- [An expression with a bpchar parameter missed a padded literal](bug-bpchar-expression-missed-a-literal.md)
+- [A mean of integers rounds as a double after CREATE TABLE AS](bug-mean-after-create-table-as.md)
+- [A view's respelt text can fail](bug-respelt-view-text-fails.md)
+- [A mean of integers rounded otherwise once it was stored](bug-stored-mean-rounded-otherwise.md)
+- [Expressions of a timestamp and of a timestamptz were taken for one](bug-times-of-two-types-merged.md)
+- [The catalog showed a view's text with the names from before a rename](bug-view-text-after-a-rename.md)
 
 ### Security
 
@@ -477,6 +502,10 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [An aggregate could depend on its reader](bug-quoted-user-in-an-aggregate.md)
 - [The log's reserve leaked away on a full disk](bug-reserve-leaked.md)
 - [The lesser limits of security](lesser-limits-of-security.md)
+- [A commit without UPDATE was told that its time was rounded](bug-commit-without-update.md)
+- [A view that 0.2.0 had filled was never locked](bug-old-view-never-locked.md)
+- [A view from a backup showed a renamed table's hidden rows](bug-restored-view-of-a-renamed-table.md)
+- [Rows that followed a REVOKE in its transaction were seen](bug-rows-after-a-revoke.md)
 
 ### Faulty tests
 
@@ -485,6 +514,7 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [Two more tests failed by chance](bug-tests-met-by-chance.md)
 - [The fault test excused tables that vanished](bug-checker-excused-vanished-tables.md)
 - [The demo's first question moved out of its history](bug-demo-asked-about-buffered-rows.md)
+- [Three checks were too lax](bug-checks-that-were-too-lax.md)
 
 ### Writes and clients
 
@@ -666,3 +696,26 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [A COMMIT got 40001 after it had saved its rows](bug-retry-after-saved-rows.md)
 - [Statements missed the expired rows that their own transaction brought back](bug-rows-that-a-transaction-brings-back.md)
 - [Does a node's memory level off?](soak-of-two-hours.md)
+- [A COMMIT brought back a schema that another had dropped](bug-commit-revived-a-schema.md)
+- [A copied table did not know its InfluxDB buckets](bug-copy-forgot-its-buckets.md)
+- [Line protocol refuses some corrections as another bucket's](bug-correction-taken-for-another-buckets.md)
+- [A cursor WITH HOLD failed once its temporary table was dropped](bug-cursor-lost-its-temporary-table.md)
+- [SERIALIZABLE did not count a row that DO NOTHING passed over as read](bug-do-nothing-was-no-read.md)
+- [A commit that fails can keep an update, and lose its new column](bug-grant-delays-a-new-column.md)
+- [A SERIALIZABLE statement without BEGIN neither checked nor counted](bug-lone-serializable-statement.md)
+- [now() moves within a message or a pipeline](bug-now-moves-in-a-message.md)
+- [READ ONLY outlived the release of its savepoint](bug-read-only-outlived-its-savepoint.md)
+- [A second reading that was dated through TABLE was refused](bug-reading-dated-through-table.md)
+- [Readings that were dated in a staging table replaced one another](bug-readings-dated-in-a-staging-table.md)
+- [A refresh was no read in REPEATABLE READ](bug-refresh-was-no-read.md)
+- [A large deletion took a row that was written during its commit](bug-reload-took-a-row-during-its-commit.md)
+- [A large reload undid others' changes to its new rows](bug-reload-undid-a-correction.md)
+- [REPEATABLE READ that wrote a row twice undid an update in between](bug-second-write-undid-an-update.md)
+- [A SERIALIZABLE commit lost its turn while it was being saved](bug-serializable-commit-lost-its-turn.md)
+- [SERIALIZABLE allowed write skew after a pause](bug-serializable-missed-a-hold.md)
+- [`trefoil sql --json` repeated a key](bug-shell-repeated-json-keys.md)
+- [A staged load was refused for times that were not now()](bug-staged-times-that-were-not-now.md)
+- [A sweep takes its marked rows once its transaction's time has moved](bug-sweep-after-two-readings.md)
+- [A truncation took a row that had got past its hold](bug-truncation-after-a-lapsed-hold.md)
+- [A write can land after its client has hung up](bug-write-lands-after-a-hang-up.md)
+- [Writes were dated by a stale snapshot](bug-writes-dated-by-a-stale-snapshot.md)
