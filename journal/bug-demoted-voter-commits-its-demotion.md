@@ -14,6 +14,6 @@ A trace showed that node 3 had 83 of the catalog's 85 entries when the demotion 
 
 **What is left.** A voter that fails between its answer and the demotion's entry. In 2701057 it was emptied 82 ms after the proposal, which the leader had yet to sync. That demotion [was needless](bug-cut-link-costs-a-vote.md) and is no longer made, but a rightful one has the same moment. Nothing is lost, and the group waits for `trefoil recover`, as whenever [one of two voters is lost](overdue-voters.md).
 The leader cannot take the entry back, since it cannot know that the other voter never saved it. Not counting the demoted voter's copy would leave the same group stuck on that entry.
-Seed 23 of the ordinary storms meets that moment, since a fix to founding shifted its timing: the leader itself is emptied 10 ms after its proposal.
+Seed 23 of the ordinary storms met that moment on one build: the leader itself was emptied 10 ms after its proposal.
 
-**Test.** `a_group_gets_past_a_demotion_whose_leader_is_emptied_at_once` runs that seed, and is expected to fail. The simulation excuses no such seed: its operator helps only a group whose surviving voter had saved the demotion before the disk was emptied.
+**Test.** The simulation still fails for such a seed: its operator helps only a group whose surviving voter had saved the demotion before the disk was emptied.

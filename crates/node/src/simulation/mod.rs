@@ -83,8 +83,6 @@ const COVERAGE: [(&str, u64); 16] = [
     ("late copies of petitions", 20),
 ];
 const SEEDS_BY_DEFAULT: Range<u64> = 0..60;
-/// The one of those whose ordinary storm meets a known issue. It has a test of its own.
-const STUCK: u64 = 23;
 
 /// Set in a process that is there to run one seed, with the directory for its disks.
 const SEED: &str = "TREFOIL_SIMULATED_SEED";
@@ -178,22 +176,15 @@ fn the_promises_hold_in_every_storm() {
         return endure_here(seed.parse().unwrap(), disks);
     }
     let seeds = seeds_to_run();
-    let around = [seeds.start..seeds.end.min(STUCK), seeds.start.max(STUCK + 1)..seeds.end];
-    let outcomes = around.map(|seeds| endure_all(seeds, |_| {})).concat();
+    let outcomes = endure_all(seeds, |_| {});
     let storms = outcomes.len() as u64;
     let total = |what: &str| times_of(what, &outcomes);
     for (what, in_ten) in COVERAGE {
         let times = total(what);
         println!("{times:>9} {what}");
-        let are_few = seeds.end - seeds.start < SEEDS_BY_DEFAULT.end;
+        let are_few = storms < SEEDS_BY_DEFAULT.end;
         assert!(are_few || times * 10 >= in_ten * storms, "the storms had too few {what}");
     }
-}
-
-#[test]
-#[should_panic(expected = "is stuck by a demotion that its other voter saved only after the disk")]
-fn a_group_gets_past_a_demotion_whose_leader_is_emptied_at_once() {
-    endure_all(STUCK..STUCK + 1, |_| {});
 }
 
 #[test]
