@@ -132,6 +132,7 @@ Why things are as they are, with what was tried and what failed.
 - [The largest writes can still take a small node past its memory](bug-largest-writes-pass-the-memory.md)
 - [Losing a node stalls machines that are short of cores](bug-stall-on-starved-machines.md)
 - [A worker outran its watchdog](bug-worker-outran-its-watchdog.md)
+- [A query got 53200 under faults](bug-query-short-of-memory-under-faults.md)
 
 ### Scale and zones
 
