@@ -294,10 +294,12 @@ impl Lead {
             // A new leader has none yet. The old voter of a swap could not end it, and would only hand over again.
             None => membership(raft).swap.is_none_or(|swap| swap.old != voter),
         };
+        // A member without room may stand, so two would hand the lead back and forth before either had told the other.
         let is_fit = |voter: &u64| {
+            let told = self.followers.told_condition(*voter);
             *voter != raft.id
                 && self.followers.presence(raft, *voter) == Presence::CaughtUp
-                && self.followers.condition(*voter).suits_a_leader()
+                && told.map_or(self.condition.has_room(), Condition::suits_a_leader)
         };
         let is_slow =
             |voter: &u64| self.followers.told_condition(*voter).is_none_or(|it| it.is_slow);

@@ -191,6 +191,23 @@ fn full_disks_refuse_proposals_but_not_fences_until_there_is_room() {
 }
 
 #[test]
+fn two_full_disks_do_not_hand_the_lead_back_and_forth() {
+    for roomy in 0..3 {
+        tell(|world| {
+            let term = |world: &World| world.status(roomy, THREE).unwrap().term.0;
+            let before = term(world);
+            (0..3).filter(|&it| it != roomy).for_each(|it| world.input(it, Input::Full(true)));
+            world.run_for(3 * SECOND).unwrap();
+            assert_eq!(world.leader(THREE), Some(roomy), "{}", world.statuses());
+            assert!(term(world) <= before + 2, "{}", world.statuses());
+
+            (0..3).for_each(|node| world.input(node, Input::Full(false)));
+            world.calm_down().unwrap();
+        });
+    }
+}
+
+#[test]
 fn a_log_stops_growing_behind_a_stuck_state_machine_and_two_of_those_refuse_proposals() {
     let stick = |world: &mut World, node: usize, is_stuck| {
         world.nodes[node].replicas.get_mut(&THREE).unwrap().is_copying = is_stuck;
