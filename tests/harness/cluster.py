@@ -121,8 +121,11 @@ class Node:
         self._cluster.processes.append(process)
 
         def has_started():
-            assert process.poll() is None, f"{self} exited with {process.returncode}"
-            return text_of(self.dir / "pid").strip() == str(process.pid)
+            # One that its peers turn away can write its pid and exit between two looks.
+            status = process.poll()
+            has_pid = text_of(self.dir / "pid").strip() == str(process.pid)
+            assert has_pid or status is None, f"{self} exited with {status}"
+            return has_pid
 
         wait_until(has_started, f"{self} has written its pid")
         return process
