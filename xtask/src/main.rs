@@ -117,7 +117,10 @@ fn test_everything() -> Result<()> {
     .into_iter()
     .unzip();
     eprintln!("\n{line}\n{}", lines.join("\n"));
-    outcomes.into_iter().collect()
+    let errors = outcomes.into_iter().filter_map(Result::err);
+    let errors = Vec::from_iter(errors.map(|error| format!("{error:#}")));
+    ensure!(errors.is_empty(), errors.join("\n"));
+    Ok(())
 }
 
 fn most_tests() -> Result<()> {
