@@ -4,11 +4,10 @@ Found by an independent test of clients' records. A column was widened by `ADD`,
 
 **Cause.** The latest catalog had the swap, and the partition lacked the `UPDATE`. The leader noted last writes only when a table took a name.
 
-**Open.** A fix was built, and gave `55000` both for this restore and for `recover --lost` with a survivor that was behind. It changes what the leader logs and how a recovery reads that, and came too late for format 17. All of it is in `catalog/src/fillings.rs`:
+**Fix.** It does so too when a column is replaced, and a recovery that lacks those writes refuses the table with `55000`. A column counts as replaced if its name has gone to another, or it was dropped and one that was added after it stays. Only format 17 logs such a note, so 0.2.0 sees nothing new. Before that, a restore compares its oldest and latest catalogs, and waits for an operator.
 
-- A column counts as replaced if its name has gone to another, or it was dropped and one that was added after it stays.
-- `times_counted_on_since` and `named_below_floor` treat that like a new name, so the change carries its last writes.
-- `do_without_fillings` and `may_lack_note_since` make the same comparison with the oldest copy's catalog.
-- `filling` does not call a table only renamed if a dropped column's stored name leads to another. `recover --lost` has no earlier catalog, so it would still miss a copy under a new name.
+At first `recover --lost`, which has no earlier catalog, went by the columns' stored names. That missed a copy under a new name, so the note itself now says that a column was replaced.
 
-**Test.** `test_a_column_that_was_replaced_between_the_copies_is_not_read_as_null` is expected to fail.
+**Cost.** The catalog cannot tell whether the later column was filled from the dropped one. So a table can be refused needlessly, but only if the recovery may have lost writes from before such a drop. Counting every drop would also cover values that were moved to an older column, but would refuse many more tables. Those are lost like any last writes.
+
+**Test.** `test_a_column_that_was_replaced_between_the_copies_is_not_read_as_null`, and those after it.

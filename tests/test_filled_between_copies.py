@@ -1,6 +1,5 @@
 """No recovery shows a part of what was filled between copies, or without the survivor, as if it were the whole."""
 
-import contextlib
 import re
 import shutil
 
@@ -8,7 +7,6 @@ import psycopg
 import pytest
 
 from harness import eventually, releases, trefoil, wait_until
-from test_known_issues_disks import StillBroken, known_issue
 from test_last_copies import recover
 from test_recovery import back_up, restore_all, until_whole
 
@@ -47,9 +45,9 @@ def start_unfinished(up, nodes):
     return cluster
 
 
-def lose_the_holders_of_a_swapped_table(cluster, swap=SWAP, is_behind=True):
+def lose_the_holders_of_a_swapped_table(cluster, swap=SWAP, is_behind=True, create=CREATE):
     """Returns the survivor. It has heard of the swap, but has none of its rows if it is behind."""
-    cluster.sql(f"CREATE TABLE t (k int PRIMARY KEY); {CREATE.format(1)}")
+    cluster.sql(f"CREATE TABLE t (k int PRIMARY KEY); {create.format(1)}")
     cluster.sql("INSERT INTO next VALUES (0)")
     wait_until(lambda: len(cluster.sql("SELECT 1 FROM system.nodes WHERE catalog_voter")) == 5, "all vote")
     until_whole(cluster)
@@ -255,15 +253,65 @@ def test_final_buckets_that_the_survivor_has_are_served_although_a_refresh_follo
     assert eventually(lambda: survivor.value("SELECT sum(n) FROM daily")) == 3
 
 
-@known_issue("the catalog notes no last writes when a column is replaced")
-def test_a_column_that_was_replaced_between_the_copies_is_not_read_as_null(up):
-    cluster = up(nodes=4)
-    cluster.sql("CREATE TABLE t (k int PRIMARY KEY, v int) WITH (shards = 1)")
-    cluster.sql("INSERT INTO t VALUES (1, 5)")
-    early, late = holders_and_others(cluster, "t")
+NARROW = "CREATE TABLE next (k int PRIMARY KEY, v int DEFAULT 5, w int) WITH (shards = 1)"
+WIDEN = ["ALTER TABLE next ADD wide bigint", "UPDATE next SET wide = v", "ALTER TABLE next DROP v", "ALTER TABLE next RENAME wide TO v"]
+HARMLESS = "ALTER TABLE next DROP w; ALTER TABLE next RENAME v TO u; ALTER TABLE next ADD x int; ALTER TABLE next DROP x"
+
+
+def copy_around(cluster, steps, earlier=()):
+    """Copies the holders of a table's one row before these steps, and the other node after them."""
+    for step in NARROW, "INSERT INTO next VALUES (1)", *earlier:
+        cluster.sql(step)
+    early, late = holders_and_others(cluster, "next")
     copy_disks(cluster, early)
-    late[0].sql("ALTER TABLE t ADD wide bigint; UPDATE t SET wide = v; ALTER TABLE t DROP v; ALTER TABLE t RENAME wide TO v")
+    for step in steps:
+        late[0].sql(step)
     copy_disks(cluster, late)
-    with contextlib.suppress(psycopg.errors.ObjectNotInPrerequisiteState):
-        if restored(cluster, "SELECT v FROM t") != 5:
-            raise StillBroken("a value from before the first copy is null")
+    return late[0]
+
+
+@pytest.mark.parametrize("steps", [["; ".join(WIDEN)], WIDEN[:3]], ids=["at once", "in steps, under a new name"])
+def test_a_column_that_was_replaced_between_the_copies_is_not_read_as_null(up, steps):
+    copy_around(cluster := up(nodes=4), steps)
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
+        restored(cluster, "SELECT count(*) FROM next")
+    partitions = re.search(r"--lost-partitions ([\d,]+)", warnings(cluster)[0].message)[1]
+    trefoil("recover", "--lost-partitions", partitions, "--url", cluster.url)
+    assert cluster.value("SELECT k FROM next") == 1
+
+
+def test_a_column_that_was_filled_before_the_copies_is_whole_although_it_was_swapped_later(up):
+    copy_around(cluster := up(nodes=4), WIDEN[2:], earlier=WIDEN[:2])
+    assert restored(cluster, "SELECT v FROM next") == 5
+
+
+@pytest.mark.parametrize("is_finished", [True, False])
+def test_other_changes_of_columns_between_the_copies_hold_up_no_restore(up, is_finished):
+    cluster = up(nodes=4) if is_finished else start_unfinished(up, 4)
+    copy_around(cluster, ["INSERT INTO next VALUES (2)", *HARMLESS.split(";")])
+    assert restored(cluster, "SELECT sum(u) FROM next") == 5
+
+
+def test_copies_from_before_the_upgrade_wait_for_an_operator_if_they_may_lack_a_replaced_column(up):
+    late = copy_around(cluster := start_unfinished(up, 4), WIDEN)
+    restore_all(cluster)
+    wait_until(lambda: re.search(r"tables next were filled .* --lost-partitions", late.log()), "it names the table")
+    with pytest.raises(psycopg.errors.CannotConnectNow):
+        late.sql("TABLE next")
+
+
+@pytest.mark.parametrize("steps", [WIDEN, WIDEN[:3]], ids=["under its name", "under a new name"])
+def test_a_survivor_that_lacks_a_replaced_column_does_not_read_it_as_null(up, steps):
+    survivor = lose_the_holders_of_a_swapped_table(up(nodes=5), "; ".join(steps), create=NARROW)
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
+        eventually(lambda: survivor.sql("TABLE next"))
+
+
+@pytest.mark.parametrize(
+    ("steps", "is_behind", "query", "total"),
+    [("; ".join(WIDEN), False, "SELECT sum(v) FROM next", 5005), (HARMLESS, True, "SELECT sum(u) FROM next", 5)],
+    ids=["it has the column", "none was replaced"],
+)
+def test_any_other_survivor_serves_a_table_whose_columns_have_changed(up, steps, is_behind, query, total):
+    survivor = lose_the_holders_of_a_swapped_table(up(nodes=5), steps, is_behind, NARROW)
+    assert eventually(lambda: survivor.value(query)) == total

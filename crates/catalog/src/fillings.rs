@@ -1,4 +1,4 @@
-//! The rows that the catalog counts on: those that a table has as it takes its name, and an aggregate's stored buckets.
+//! The rows that the catalog counts on: those that a table has as it takes its name or replaces a column, and an aggregate's stored buckets.
 //!
 //! A forced recovery may have a later catalog than it has rows for. So the leader notes each partition's last
 //! write with such a change, and the recovery compares. Buckets that it lacks are computed again from the trash. A
@@ -9,7 +9,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trefoil_model::{
-    Edit, ErrorKind, PartitionId, Problem, Result, Severity, Stamp, TableId, TimeSet,
+    ColumnEdit, Edit, ErrorKind, PartitionId, Problem, Result, Severity, Stamp, Table, TableId,
+    TimeSet,
 };
 
 use crate::{Catalog, Change, Partition, Phase, Redefinition, TableEntry, Window, WriteWatermarks};
@@ -21,7 +22,7 @@ pub struct Filling {
     pub noted: Stamp,
     /// No write that came before that is stamped above this.
     pub last_write: Stamp,
-    /// Whether its table was seen before, and has taken no other's place. It may then lose writes like any table.
+    /// Whether its table was seen before, and has replaced no table or column. It may then lose writes like any table.
     pub is_only_renamed: bool,
     /// Whether its table is a view, or has been swapped in. Any other goes on without a partition that no disk has.
     pub stands_in: bool,
@@ -72,7 +73,7 @@ impl Catalog {
         if writes.is_empty() { change } else { Change::Filled(writes, change.into()) }
     }
 
-    /// The partitions of the tables that a change names, of whose last writes the watermarks have only a bound.
+    /// The partitions of the tables that a change names or replaces a column in, of whose last writes the watermarks have only a bound.
     pub fn named_below_floor(
         &self,
         change: &Change,
@@ -83,7 +84,8 @@ impl Catalog {
         };
         let named = match change {
             Change::Redefine(all) => {
-                all.iter().filter(names).filter_map(Redefinition::table).collect()
+                let named = all.iter().filter(names).filter_map(Redefinition::table);
+                named.chain(self.replacing_columns(all)).collect()
             }
             Change::RestoreTable { table, .. } => BTreeSet::from([*table]),
             _ => BTreeSet::new(),
@@ -97,6 +99,28 @@ impl Catalog {
         tables.flat_map(|it| it.partitions()).filter(is_unknown).cloned().collect()
     }
 
+    /// The tables in which these changes put a column in another's place.
+    fn replacing_columns(&self, changes: &[Redefinition]) -> BTreeSet<TableId> {
+        let edited = changes.iter().filter_map(|change| match change {
+            Redefinition::Edit(id, Edit::Column(_, ColumnEdit::Drop | ColumnEdit::Rename(_))) => {
+                Some(*id)
+            }
+            _ => None,
+        });
+        let mut tables = BTreeSet::from_iter(edited);
+        if !tables.is_empty() {
+            let after = self.with_uncommitted(changes, self.changed);
+            tables.retain(|id| {
+                after
+                    .tables
+                    .get(id)
+                    .zip(self.tables.get(id))
+                    .is_some_and(|(new, old)| new.replaces_a_column_of(&old.table))
+            });
+        }
+        tables
+    }
+
     pub(crate) fn note_fillings(&mut self, noted: Stamp, writes: &LastWrites) {
         for (id, writes) in writes {
             let Some(entry) = self.tables.get(id) else { continue };
@@ -104,6 +128,8 @@ impl Catalog {
             let is_swap = (is_old || entry.lineage.restored.is_none())
                 && !self.has_replaced_none(entry, self);
             let stands_in = is_swap || entry.table.query().is_some();
+            let is_as_it_was =
+                is_old && !entry.replaces_a_column_of(&entry.table_as_of(Stamp(noted.0 - 1)));
             let entry = Arc::make_mut(self.tables.get_mut(id).expect("it has just been found"));
             let left = BTreeSet::from_iter(entry.all_partitions().map(|it| it.id));
             let all = Arc::make_mut(&mut entry.lineage.fillings.partitions);
@@ -111,7 +137,7 @@ impl Catalog {
             for &(id, last_write) in writes {
                 let stands_in = stands_in || all.get(&id).is_some_and(|it| it.stands_in);
                 let is_only_renamed =
-                    is_old && !stands_in && all.get(&id).is_none_or(|it| it.is_only_renamed);
+                    is_as_it_was && !stands_in && all.get(&id).is_none_or(|it| it.is_only_renamed);
                 all.insert(id, Filling { noted, last_write, is_only_renamed, stands_in });
             }
         }
@@ -129,9 +155,10 @@ impl Catalog {
             let new = aggregate.holdings.finals().without(&earlier.unwrap_or_default());
             return overlaps(&new, partition);
         }
-        old.is_none_or(|it| it.table.name != entry.table.name)
-            && (old.is_none() && !is_unwritten(partition, entry.created)
-                || !self.has_replaced_none(entry, then))
+        old.is_some_and(|it| entry.replaces_a_column_of(&it.table))
+            || old.is_none_or(|it| it.table.name != entry.table.name)
+                && (old.is_none() && !is_unwritten(partition, entry.created)
+                    || !self.has_replaced_none(entry, then))
     }
 
     /// Deals with the partitions that a restore has found `short` of their fillings, given the catalog of its
@@ -170,7 +197,8 @@ impl Catalog {
                 }
                 let wrong = after.finals().without(&earlier.unwrap_or_default());
                 own.retain(|it| !finals_in(it.time.into()).intersect(&wrong).is_empty());
-            } else if then.is_some_and(|it| it.restoring.is_none())
+            } else if then
+                .is_some_and(|it| it.restoring.is_none() && !entry.replaces_a_column_of(&it.table))
                 && self.has_replaced_none(&entry, oldest)
             {
                 // It has only lost its last writes, as any table may.
@@ -242,6 +270,22 @@ impl TableEntry {
         self.lineage.fillings.partitions.get(&partition).copied()
     }
 
+    /// Whether it may have the values of one of its `old` columns only in another. That is so if the name has gone
+    /// to another column, or the column has been dropped and one that was added after it stays.
+    fn replaces_a_column_of(&self, old: &Table) -> bool {
+        let table = &self.table;
+        if table.query().is_some() || table.declaration.columns == old.declaration.columns {
+            return false;
+        }
+        let first_added = table.columns.len().saturating_sub(self.columns_added.len());
+        let names = BTreeMap::from_iter(table.declared().into_iter().map(|(at, it)| (it.name, at)));
+        let last_added = names.values().max().filter(|&&at| at >= first_added);
+        old.declared().iter().any(|(at, column)| {
+            names.get(&column.name).is_some_and(|heir| heir != at)
+                || table.hides(*at) && last_added > Some(at)
+        })
+    }
+
     /// Those of its partitions that a restore has left short of that.
     pub fn short_partitions(&self) -> Vec<PartitionId> {
         let short = &self.lineage.fillings.short;
@@ -282,6 +326,7 @@ impl TableEntry {
         match (self.table.continuous(), old.table.continuous(), self.name_at(stamp)) {
             (.., name @ Some(_)) if name != old.name_at(stamp) => TimeSet::all(),
             (Some(new), Some(old), _) => new.holdings.held().without(&old.holdings.held()),
+            _ if self.replaces_a_column_of(&old.table) => TimeSet::all(),
             _ => TimeSet::default(),
         }
     }
