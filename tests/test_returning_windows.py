@@ -69,13 +69,51 @@ def test_nor_do_clocks_that_an_operator_accepts(unstarted):
     assert test_clocks.count(cluster) == test_clocks.DAYS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the buckets are computed again from what is left")
-def test_a_deletion_by_time_that_counts_no_row_costs_no_final_bucket(db):
+def expire_some_hours(db, bucket="1 hour"):
+    """Returns the aggregate's rows. One expired window has a row at 01:00, at 01:30 and at 05:00."""
     fill(db)
-    db.execute("INSERT INTO t VALUES ('2020-01-01 01:00Z', 'a', 0)")
-    db.execute("CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS SELECT time_bucket('1 day', time), count(*) FROM t GROUP BY 1")
+    db.execute("INSERT INTO t VALUES ('2020-01-01 01:00Z', 'a', 0), ('2020-01-01 01:30Z', 'b', 0), ('2020-01-01 05:00Z', 'a', 0)")
+    db.execute(f"""CREATE MATERIALIZED VIEW counts WITH (timescaledb.continuous) AS
+        SELECT time_bucket('{bucket}', time) AS bucket, count(*) FROM t GROUP BY 1""")
     expire(db)
-    before = set(rows(db, "TABLE daily"))
-    db.execute("DELETE FROM t WHERE time <= '2020-01-01 02:00Z'")
+    return set(rows(db, "TABLE counts"))
+
+
+def refreshed(db):
+    db.execute("CALL refresh_continuous_aggregate('counts', NULL, NULL)")
+    return set(rows(db, "TABLE counts"))
+
+
+@pytest.mark.parametrize(
+    ("bucket", "statements", "kept"),
+    [
+        ("1 day", ["DELETE FROM t WHERE time <= '2020-01-01 02:00Z'"], 1),
+        ("1 hour", ["DELETE FROM t WHERE time <= '2020-01-01 02:00Z'"], 1),
+        ("1 hour", ["BEGIN; DELETE FROM t WHERE time BETWEEN '2020-01-01 01:20Z' AND '2020-01-01 01:40Z'; COMMIT"], 2),
+        ("1 hour", ["DELETE FROM t WHERE time < '2020-01-01 06:00Z'", "RESTORE WINDOWS OF t"], 0),
+        ("1 hour", ["DROP MATERIALIZED VIEW counts", "DELETE FROM t WHERE time < '2020-01-01 02:00Z'", "RESTORE TABLE counts"], 1),
+        ("1 hour", ["DELETE FROM t WHERE time < '2020-01-01 02:00Z'", "DROP TABLE t CASCADE", "RESTORE TABLE t", "RESTORE TABLE counts"], 1),
+    ],
+)
+def test_a_deletion_by_time_that_counts_no_row_costs_no_final_bucket(db, bucket, statements, kept):
+    before = expire_some_hours(db, bucket)
+    for statement in statements:
+        db.execute(statement)
     db.execute("ALTER TABLE t RESET (retention)")
-    assert set(rows(db, "TABLE daily")) == before
+    assert set(rows(db, "TABLE counts")) == before == refreshed(db)
+    assert rows(db, "SELECT count(*) FROM t WHERE time < '2020-01-02Z'") == [(kept,)]
+
+
+def test_the_other_buckets_of_its_window_become_live_and_its_own_once_they_are_deleted(db):
+    day = "SELECT count FROM counts WHERE bucket < '2020-01-02Z' ORDER BY bucket"
+    before = expire_some_hours(db)
+    db.execute("DELETE FROM t WHERE time <= '2020-01-01 01:10Z'")
+    db.execute("ALTER TABLE t RESET (retention)")
+    expire(db)
+    db.execute("ALTER TABLE t RESET (retention)")
+    assert refreshed(db) == before
+    db.execute("INSERT INTO t VALUES ('2020-01-01 05:10Z', 'a', 0)")
+    assert rows(db, day) == [(2,), (2,)]
+    db.execute("DELETE FROM counts WHERE bucket = '2020-01-01 01:00Z'")
+    refreshed(db)
+    assert rows(db, day) == [(1,), (2,)]

@@ -20,7 +20,7 @@ use trefoil_model::{
 
 pub use self::copies::Original;
 pub(crate) use self::copies::Restored;
-use crate::{Catalog, TableEntry};
+use crate::{Catalog, Change, TableEntry};
 
 /// An hour, in microseconds.
 const OVERDUE: i64 = 3_600_000_000;
@@ -36,6 +36,9 @@ pub enum Upkeep {
     Finish(TableId, u64),
     /// Opens final buckets whose stored rows the raw rows gave at this stamp. Since format 17.
     Revive(TableId, Stamp, TimeSet),
+    /// Keeps the buckets of these times final, for a deletion of all rows that a raw table has there in its trash.
+    /// Since format 17.
+    KeepFinal(TableId, TimeSet),
 }
 
 /// Where a write or a deletion falls.
@@ -124,6 +127,13 @@ impl Catalog {
             Some(holdings.replaced_by(raw.id, &raw.live_times()))
         };
         self.has_format_17().then(found).flatten().unwrap_or_default()
+    }
+
+    /// The change that must come before a table's expired windows are emptied at some times, if it has such buckets.
+    pub fn keeping_final(&self, raw: TableId, times: TimeSet) -> Option<Change> {
+        let mut all = self.tables.values().filter_map(|it| it.table.continuous());
+        let is_needed = all.any(|it| !it.holdings.returned(raw, &times).is_empty());
+        is_needed.then_some(Change::Upkeep(Upkeep::KeepFinal(raw, times)))
     }
 
     /// The buckets of an aggregate that are within its own retention, or were stored in a window that still is.
@@ -221,6 +231,9 @@ impl Catalog {
                     it.holdings.revive(stamp, &buckets, &raw.live_times());
                 }
             }),
+            Upkeep::KeepFinal(raw, ref times) => {
+                self.change_aggregates(|_, _, it| it.holdings.forget_emptied(stamp, raw, times));
+            }
         }
     }
 

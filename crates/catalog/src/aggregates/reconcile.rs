@@ -72,7 +72,10 @@ impl Catalog {
         });
     }
 
-    fn change_aggregates(&mut self, change: impl Fn(&Self, &TableEntry, &mut Continuous)) {
+    pub(super) fn change_aggregates(
+        &mut self,
+        change: impl Fn(&Self, &TableEntry, &mut Continuous),
+    ) {
         let aggregates = self.tables.values().filter(|it| it.table.continuous().is_some());
         for id in Vec::from_iter(aggregates.map(|it| it.id)) {
             self.change_aggregate(id, |this, it| change(this, &this.tables[&id], it));

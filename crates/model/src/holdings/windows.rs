@@ -83,11 +83,17 @@ impl Holdings {
     pub fn forget_purged(&mut self, stamp: Stamp, windows_of: impl Fn(TableId) -> TimeSet) {
         for id in self.former_tables() {
             let purged = self.raw_times(Raw::Aside(id)).without(&windows_of(id));
-            if !purged.is_empty() {
-                self.raw.update(&purged, |(_, since)| (Raw::Gone, since));
-                self.bridge_gaps(stamp);
-                self.note_change(stamp);
-            }
+            self.forget_emptied(stamp, id, &purged);
+        }
+    }
+
+    /// Gives up some times of a table's expired windows, whose buckets then stay final if those come back.
+    pub fn forget_emptied(&mut self, stamp: Stamp, table: TableId, times: &TimeSet) {
+        let emptied = self.returned(table, times);
+        if !emptied.is_empty() {
+            self.raw.update(&emptied, |(_, since)| (Raw::Gone, since));
+            self.bridge_gaps(stamp);
+            self.note_change(stamp);
         }
     }
 

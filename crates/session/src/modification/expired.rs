@@ -165,7 +165,8 @@ async fn try_delete_series(cluster: &dyn Cluster, table: TableId, rows: &Deletio
     let covers = |it: TimeRange| rows.time.intersect(it) == it && !spared.contains(it.first);
     let mut covered = cluster.catalog().trash();
     covered.retain(|it| it.entry.id == table && it.window.iter().any(|it| covers(it.time)));
-    let purges = !covered.is_empty() && rows.tags.is_empty() && rows.listed.is_empty();
+    let takes_all_series = rows.tags.is_empty() && rows.listed.is_empty();
+    let purges = !covered.is_empty() && takes_all_series;
     if purges {
         cluster.change(Change::Purge(covered.iter().map(|it| it.key()).collect())).await?;
     }
@@ -175,6 +176,12 @@ async fn try_delete_series(cluster: &dyn Cluster, table: TableId, rows: &Deletio
     let kept = counted.partitions.extract_if(.., |it| spared.contains(it.0.time.first));
     let kept = TimeSet::from_iter(kept.map(|it| it.0.time));
     note(cluster, table, Missed::Deletion, &kept).await?;
+    // A part of a window goes as a whole one does, or its buckets would be computed again from what is left.
+    let emptied = counted.partitions.iter().filter_map(|it| takes_all_series.then_some(it.0.time));
+    let emptied = TimeSet::from_iter(emptied).intersect(&rows.time.into());
+    if let Some(change) = catalog.keeping_final(table, emptied) {
+        cluster.change(change).await?;
+    }
     let deletes = counted.total() > 0;
     cluster.delete(counted).await.map(|()| purges || deletes)
 }
