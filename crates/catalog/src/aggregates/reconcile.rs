@@ -40,9 +40,11 @@ impl Catalog {
             Some(id) => *id == raw.id && *switched <= expired,
             None => entry.lineage.restored.is_some_and(|it| it.time <= self.time.at(expired)),
         };
-        let unstored = self.retained_buckets(entry, stamp).without(&holdings.held());
+        let writable = holdings.buckets_of(&self.accepted_times(&raw.table, stamp).into());
+        let needed =
+            self.retained_buckets(entry, stamp).without(&holdings.held().without(&writable));
         let is_missed = |&(time, expired): &(TimeRange, Stamp)| {
-            was_away(expired) && !unstored.intersect(&time.into()).is_empty()
+            was_away(expired) && !needed.intersect(&time.into()).is_empty()
         };
         Some((raw.id, raw.trash.expiries().filter(is_missed).map(|it| it.0.first).collect()))
     }
@@ -109,7 +111,11 @@ impl Catalog {
         let last = source.and_then(|id| self.tables.get(&id)).filter(|_| !is_another);
         let expired =
             raw.filter(|_| !starts_over).map(|raw| self.expired_buckets(raw, holdings, stamp));
-        let left = last.map(|it| it.live_times()).unwrap_or_default();
+        let mut left = last.map(|it| it.live_times()).unwrap_or_default();
+        if let Some(last) = last.filter(|_| entry.dropped.is_some()) {
+            // These stay outdated, so that their windows come back with the aggregate.
+            left = left.iter().chain(holdings.renewable_from(&last.all_times()).iter()).collect();
+        }
         let windows = raw.map(|it| it.live_times()).unwrap_or_default();
         let former = source.unwrap_or(entry.id);
         holdings.lose_windows(stamp, former, &left, &expired.unwrap_or_default());

@@ -11,7 +11,7 @@
 //! A query reads the held buckets from the aggregate's partitions, and computes the others from the raw rows.
 //! Each step is a change of the catalog, and so has a stamp. A write to the raw table is logged only if its buckets
 //! were open at its own stamp. So the raw rows of a bucket that is held have not changed since its filling began.
-//! Whatever is stored for an open bucket is read only if it has no raw table, and the next filling deletes it.
+//! Whatever is stored for an open bucket is read only if it has no raw table, and the next filling replaces it.
 //!
 //! A final bucket is never filled. It is opened only when the very windows that it was computed from are back, or
 //! when others have been shown to give all its rows.
@@ -108,7 +108,8 @@ impl Holdings {
 
     /// The buckets that are stored, though a write may have come since.
     pub fn last_stored(&self) -> TimeSet {
-        self.buckets.times_where(|it| matches!(it.0, Bucket::Held | Bucket::Outdated))
+        self.buckets
+            .times_where(|it| matches!(it.0, Bucket::Held | Bucket::Outdated | Bucket::Filling(_)))
     }
 
     /// The buckets that can no longer be computed, since some of their raw rows have expired.
@@ -209,6 +210,18 @@ impl Holdings {
     pub fn is_filled_by(&self, job: u64, time: TimeRange) -> bool {
         let mut closed = self.buckets.within(time).filter(|it| !it.1.0.is_open()).peekable();
         closed.peek().is_some() && closed.all(|it| it.1.0 == Bucket::Filling(job))
+    }
+
+    /// The same, or whether writes have outdated them all. The job cannot hold those, but must not leave them half stored.
+    pub fn may_go_on(&self, job: u64, time: TimeRange) -> bool {
+        self.is_filled_by(job, time)
+            || self.buckets.within(time).all(|it| it.1.0 == Bucket::Outdated)
+                && self.finals().intersect(&time.into()).is_empty()
+    }
+
+    /// The buckets that a job still has.
+    pub fn given_to(&self, job: u64) -> TimeSet {
+        self.buckets.times_where(|it| it.0 == Bucket::Filling(job))
     }
 
     /// Gives a job those buckets of some time that can be stored, and are not yet.

@@ -43,18 +43,24 @@ impl Holdings {
             return;
         }
         let buckets = self.buckets_of(&lost);
-        let outdated = self.buckets.times_where(|it| it.0 == Bucket::Outdated);
+        let outdated = self.to_renew_in(&TimeSet::all());
         let outdated = outdated.intersect(&buckets).without(&self.buckets_of(left));
         if !outdated.is_empty() {
             self.keep_former(stamp);
             self.step(stamp, &outdated, |_| true, Bucket::Held);
         }
         self.step(stamp, &buckets, |it| it == Bucket::Shelved, Bucket::Held);
-        self.step(stamp, &buckets, |it| matches!(it, Bucket::Filling(_)), Bucket::Open);
+        self.step(stamp, &buckets, |it| matches!(it, Bucket::Filling(_)), Bucket::Outdated);
         let finals = lost.intersect(&self.held().iter().chain(expired.iter()).collect());
         self.raw.update(&lost, |_| (Raw::Absent, stamp));
         self.raw.update(&finals, |_| (Raw::Aside(table), stamp));
         self.note_change(stamp);
+    }
+
+    /// The times of the outdated buckets that could be computed again from these windows.
+    pub fn renewable_from(&self, windows: &TimeSet) -> TimeSet {
+        let incomplete = self.buckets_of(&self.raw_times(Raw::Kept).without(windows));
+        self.to_renew_in(&TimeSet::all()).without(&incomplete).intersect(windows)
     }
 
     /// The tables whose windows final buckets are known to come from.

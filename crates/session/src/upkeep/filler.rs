@@ -1,7 +1,10 @@
 //! Computes and stores buckets of one continuous aggregate.
 //!
-//! A *job* has the catalog give it some buckets, deletes what is stored for them, and stores its query's rows a
-//! piece at a time. Each piece may have a snapshot of its own, since a write in between takes its bucket from the job.
+//! A *job* has the catalog give it some buckets, and stores its query's rows a piece at a time. Each piece may have a
+//! snapshot of its own, since a write in between takes its bucket from the job.
+//!
+//! The stored rows are all that an aggregate has if it is parted from its table. So a job writes over them, and
+//! deletes them first only once it has found that some group has gone.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,7 +13,7 @@ use std::time::{Duration, Instant};
 use datafusion::common::ScalarValue;
 use futures::TryStreamExt;
 use trefoil_catalog::{Change, TableEntry, Upkeep};
-use trefoil_cluster::{Answer, Distribute, Settings, Snapshot, recency};
+use trefoil_cluster::{Answer, Counted, Distribute, Settings, Snapshot, recency};
 use trefoil_model::{
     AggregatePart, Buckets, Deletion, Error, ErrorKind, GroupKey, MAX_TAG_BYTES, Result, Table,
     TableId, TimeRange, TimeSet,
@@ -45,7 +48,8 @@ pub(crate) struct Filler {
 
 /// What is done with the groups of each piece.
 pub(super) enum Work<'a> {
-    Store(Job),
+    /// Stores them, and adds their number to this.
+    Store(Job, &'a mut u64),
     /// Takes the stored rows that are among them off these counts, by the start of their bucket.
     Compare(&'a mut BTreeMap<i64, i64>),
 }
@@ -117,8 +121,12 @@ impl Filler {
                 && self.look_for(job).await.err() != Some(taken_over())
             {
                 // A late row that opens one of its buckets fails a write that is under way.
-                if error.kind != ErrorKind::Conflict || tries.next().is_none() {
-                    return Err(error);
+                if error.kind == ErrorKind::Conflict && tries.next().is_some() {
+                    continue;
+                }
+                match self.look().await {
+                    Ok(Some(look)) if look.left_to(job).is_empty() => break,
+                    _ => return Err(error),
                 }
             }
             windows = if began.elapsed() < QUICK_JOB { MAX_WINDOWS.min(2 * windows) } else { 1 };
@@ -139,23 +147,50 @@ impl Filler {
     async fn look_for(&self, job: Job) -> Result<Look> {
         let is_own = |look: &Look| {
             let aggregate = look.aggregate.continuous();
-            aggregate.is_some_and(|it| it.holdings.is_filled_by(job.number, job.time))
+            aggregate.is_some_and(|it| it.holdings.may_go_on(job.number, job.time))
         };
         self.look().await?.filter(is_own).ok_or_else(taken_over)
     }
 
     async fn run(&self, job: Job) -> Result<()> {
+        let mut left = vec![job.time];
+        while let Some(time) = left.pop() {
+            left.extend(self.replace(Job { time, ..job }).await?.iter());
+        }
+        self.engine.cluster().change(Change::Upkeep(Upkeep::Finish(self.id, job.number))).await
+    }
+
+    /// Stores a job's buckets, and returns those of its own that may still have rows of a group that has gone.
+    async fn replace(&self, job: Job) -> Result<TimeSet> {
         let cluster = self.engine.cluster();
-        let look = self.look_for(job).await?;
-        let stale = Deletion { time: job.time, ..Deletion::default() };
-        cluster.delete(cluster.count_to_delete(&look.snapshot, self.id, stale).await?).await?;
-        self.in_pieces(&mut Work::Store(job), job.time).await?;
-        cluster.change(Change::Upkeep(Upkeep::Finish(self.id, job.number))).await
+        let mut old = self.stored(&self.look_for(job).await?, job).await?;
+        if old.total() > 0 && old.mends.is_empty() {
+            let mut written = 0;
+            self.in_pieces(&mut Work::Store(job, &mut written), job.time).await?;
+            let look = self.look_for(job).await?;
+            // Other jobs may have written to the buckets that it has lost, so the count would show nothing.
+            let own = look.left_to(job);
+            if own != job.time.into() {
+                return Ok(own);
+            }
+            old = self.stored(&look, job).await?;
+            if old.total() == written {
+                return Ok(TimeSet::default());
+            }
+        }
+        cluster.delete(old).await?;
+        self.in_pieces(&mut Work::Store(job, &mut 0), job.time).await?;
+        Ok(TimeSet::default())
+    }
+
+    async fn stored(&self, look: &Look, job: Job) -> Result<Counted> {
+        let rows = Deletion { time: job.time, ..Deletion::default() };
+        self.engine.cluster().count_to_delete(&look.snapshot, self.id, rows).await
     }
 
     async fn look_at(&self, work: &Work<'_>) -> Result<Look> {
         match *work {
-            Work::Store(job) => self.look_for(job).await,
+            Work::Store(job, _) => self.look_for(job).await,
             Work::Compare(_) => self.look().await?.ok_or_else(taken_over),
         }
     }
@@ -227,7 +262,11 @@ impl Filler {
                 true => {
                     let (look, time) = (self.look_at(work).await?, TimeRange { first, last });
                     most = most.max(match work {
-                        Work::Store(_) => self.store_piece(&look, time, values).await?,
+                        Work::Store(_, written) => {
+                            let rows = self.store_piece(&look, time, values).await?;
+                            **written += rows as u64;
+                            rows
+                        }
                         Work::Compare(unmet) => {
                             self.compare_piece(&look, time, values, unmet).await?
                         }
@@ -294,6 +333,12 @@ impl Filler {
 impl Look {
     pub fn grid(&self) -> &Buckets {
         &self.aggregate.continuous().expect("only aggregates are looked at").holdings.grid
+    }
+
+    /// Those of a job's buckets that it still has.
+    fn left_to(&self, job: Job) -> TimeSet {
+        let own = self.aggregate.continuous().map(|it| it.holdings.given_to(job.number));
+        own.unwrap_or_default().intersect(&job.time.into())
     }
 
     /// The first range of some buckets, as far as so many windows of the raw table reach.

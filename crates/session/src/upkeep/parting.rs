@@ -58,7 +58,7 @@ impl Filler {
             && let Some(buckets) = outdated(&look.aggregate)
             && let Some(time) = look.first_job(&buckets.intersect(&left.into()), windows)
         {
-            // A job begins by deleting the stored rows, so it must be known to work.
+            // A job is not cut short, and may delete the stored rows, so it must be known to work in time.
             let trial = timeout_at(deadline, self.irreplaceable(&look, time)).await;
             let late =
                 |_| trefoil_model::ErrorKind::Unavailable.error("they take too long to compute");
