@@ -1,5 +1,7 @@
 """Views and clocks neither cost expired rows, nor bring back unasked those that a deletion has passed over."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import psycopg
 import pytest
 
@@ -117,3 +119,19 @@ def test_the_other_buckets_of_its_window_become_live_and_its_own_once_they_are_d
     db.execute("DELETE FROM counts WHERE bucket = '2020-01-01 01:00Z'")
     refreshed(db)
     assert rows(db, day) == [(1,), (2,)]
+
+
+def test_a_deleted_series_stays_away_although_the_retention_is_raised_meanwhile(db, node):
+    fill(db)
+    expire(db)
+    (delay := node.node(1).data / "apply-delay").write_text("2500")
+    wait_until(lambda: "because of apply-delay" in node.node(1).log(), "it applies its logs late")
+    db.execute("INSERT INTO t VALUES (now(), 'a', 0), (now(), 'b', 0)")
+    with ThreadPoolExecutor() as pool:
+        deletion = pool.submit(node.sql, "DELETE FROM t WHERE tag = 'a'")
+        running = "SELECT 1 FROM system.queries WHERE starts_with(sql, 'DELETE')"
+        wait_until(lambda: deletion.done() or rows(db, running), "it is counting")
+        db.execute("ALTER TABLE t RESET (retention)")
+        delay.unlink()
+        deletion.result()
+    assert rows(db, "SELECT days FROM t WHERE tag = 'a'") == []

@@ -119,12 +119,13 @@ impl Catalog {
         items
     }
 
-    /// The same, as if a table had just the windows that are in its trash.
-    pub fn with_only_expired(&self, table: TableId) -> Self {
+    /// The same, as if a table had just the windows that are in its trash, or are `back` from it.
+    pub fn with_only_expired(&self, table: TableId, back: &TimeSet) -> Self {
         let mut catalog = self.clone();
         if let Some(entry) = catalog.tables.get_mut(&table).map(Arc::make_mut) {
             let expired = std::mem::take(&mut entry.trash).windows.into_iter();
-            entry.windows = expired.map(|(first, it)| (first, it.window)).collect();
+            entry.windows.retain(|&first, _| back.contains(first));
+            entry.windows.extend(expired.map(|(first, it)| (first, it.window)));
         }
         catalog
     }
@@ -296,6 +297,12 @@ impl TableEntry {
     /// The times of its windows that are in the trash.
     pub fn trashed_times(&self) -> TimeSet {
         self.trash.expiries().map(|it| it.0).collect()
+    }
+
+    /// The times of its live windows that were in the trash at `stamp`.
+    pub fn times_back_since(&self, stamp: Stamp) -> TimeSet {
+        let absent = self.trash.window_absences.iter().filter(|it| it.0.contains(&stamp));
+        absent.filter_map(|it| Some(self.windows.get(&it.1)?.time)).collect()
     }
 
     /// Fails if a snapshot at `stamp` would see rows that have been purged.

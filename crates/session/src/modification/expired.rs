@@ -20,6 +20,8 @@ pub(crate) struct Reach {
     pub times: TimeSet,
     /// Its rows, if they are whole series.
     series: Option<Arc<Deletion>>,
+    /// Whether it follows those windows if they come back. One that waits for its commit fails instead.
+    follows: bool,
 }
 
 impl Reach {
@@ -29,7 +31,7 @@ impl Reach {
         time: TimeRange,
         series: Option<Arc<Deletion>>,
     ) -> Self {
-        Self { times: times(catalog, table).intersect(&time.into()), series }
+        Self { times: times(catalog, table).intersect(&time.into()), series, follows: false }
     }
 
     /// Fails if one of those windows is back, with rows that the deletion has not seen.
@@ -109,7 +111,12 @@ impl Session {
         missed: &mut TimeRange,
     ) -> Result<()> {
         *missed = Deletion::of_nothing().time;
-        let reach = Reach::new(&self.engine.cluster().catalog(), table.0, rows.time, Some(rows));
+        let (catalog, time) = (self.engine.cluster().catalog(), rows.time);
+        let mut reach =
+            Reach { follows: !waits, ..Reach::new(&catalog, table.0, time, Some(rows)) };
+        let back = catalog.tables.get(&table.0).filter(|_| catalog.has_format_17());
+        let back = back.map(|it| it.times_back_since(table.1)).unwrap_or_default();
+        reach.times = reach.times.iter().chain(back.intersect(&time.into()).iter()).collect();
         self.deferred.delete_expired(table, reach, waits).await
     }
 }
@@ -143,19 +150,25 @@ pub(crate) async fn delete(cluster: &dyn Cluster, table: TableId, reach: &Reach)
         let noted = note(cluster, table, Missed::Deletion, &reach.times).await;
         return noted.map(|()| false).map_err(may_be_left);
     };
+    let back = if reach.follows { reach.times.clone() } else { TimeSet::default() };
     loop {
         let trashed = times(&cluster.catalog(), table).intersect(&rows.time.into());
-        if trashed.is_empty() {
+        if trashed.is_empty() && back.is_empty() {
             return Ok(false);
         }
-        match Box::pin(try_delete_series(cluster, table, rows)).await {
+        match Box::pin(try_delete_series(cluster, table, rows, &back)).await {
             Err(_) if has_lost(cluster, table, &trashed) => {}
             outcome => return outcome.map_err(may_be_left),
         }
     }
 }
 
-async fn try_delete_series(cluster: &dyn Cluster, table: TableId, rows: &Deletion) -> Result<bool> {
+async fn try_delete_series(
+    cluster: &dyn Cluster,
+    table: TableId,
+    rows: &Deletion,
+    back: &TimeSet,
+) -> Result<bool> {
     // Format 15 does not note which windows have missed a copy.
     if !cluster.catalog().has_format_17() {
         return Ok(false);
@@ -171,7 +184,7 @@ async fn try_delete_series(cluster: &dyn Cluster, table: TableId, rows: &Deletio
         cluster.change(Change::Purge(covered.iter().map(|it| it.key()).collect())).await?;
     }
     let Snapshot { stamp, catalog } = cluster.snapshot(None).await?;
-    let expired = Snapshot { stamp, catalog: catalog.with_only_expired(table).into() };
+    let expired = Snapshot { stamp, catalog: catalog.with_only_expired(table, back).into() };
     let mut counted = cluster.count_to_delete(&expired, table, rows.clone()).await?;
     let kept = counted.partitions.extract_if(.., |it| spared.contains(it.0.time.first));
     let kept = TimeSet::from_iter(kept.map(|it| it.0.time));
