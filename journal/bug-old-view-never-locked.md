@@ -4,8 +4,10 @@ Found by an independent test of the operator's tools. A materialized view's inne
 
 **Cause.** Origins begin at the upgrade, from what the names then lead to.
 
-**Fix.** Enabling row security locks each such view that is younger than the table, reads a plain view, and no longer leads to the table. That locks some needlessly. The catalog's former declarations would be exact, but last only 15 minutes.
+**Fix.** Enabling row security locks each such view that is younger than the table, reads a plain view, and no longer leads to the table. That locks some needlessly.
 
-**Open.** Row security from before the upgrade locks nothing, or the upgrade would lock every such view in any cluster with a policy (`test_an_old_view_is_locked_by_row_security_from_before_the_upgrade`).
+**A second fix.** That left row security from before the upgrade, and views in the trash. The catalog's former declarations were thought to last only 15 minutes, but format 15 forgets them only at that view's next change. So the upgrade traces the queries that they show.
 
-**Test.** `test_a_view_that_an_earlier_query_may_have_filled_is_locked`.
+**Open.** A later change of the inner view, or a new name of the table, loses that trace. Locking every view that may have lost it would lock most in any cluster with a policy (`the_upgrade_knows_what_a_replaced_view_read_although_it_was_changed_again`).
+
+**Test.** `tests/test_views_filled_before_upgrade.py`.

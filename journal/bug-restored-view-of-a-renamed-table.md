@@ -8,6 +8,6 @@
 
 **Fix.** It records all. A backup of 0.2.0 records none, so in its own cluster any older table counts that has the same stored columns, unless the backup has it under another name.
 
-**What stays.** A copy of that table from a backup has another id, and is not traced. Nothing was built for that.
+A copy of that table from a backup has another id, and was missed at first. But it knows its original, so it counts too once that has been dropped.
 
 **Test.** `test_a_restored_view_is_locked_although_another_table_has_taken_the_name_of_its_own`.

@@ -1,9 +1,11 @@
 """Rows that a deletion covers do not come back from the trash."""
 
+import contextlib
+
 import psycopg
 import pytest
 
-from harness import wait_until
+from harness import releases, wait_until
 from test_filled_between_copies import start_unfinished
 from test_identities import rows
 
@@ -229,3 +231,28 @@ def test_rows_that_a_copy_has_missed_are_kept_before_the_upgrade_is_finished(up,
         db.execute(deletion)
         db.execute("RESTORE WINDOWS OF t")
         assert set(rows(db, "SELECT days, tag FROM t UNION ALL SELECT days, tag FROM archive")) == ALL
+
+
+def test_rows_that_a_copy_before_the_upgrade_has_missed_are_kept_after_it(up):
+    cluster = start_unfinished(lambda nodes: up(nodes, keep_free="0"), 3)
+    with cluster.connect() as db:
+        fill(db)
+        expire(db)
+        db.execute("CREATE TABLE archive AS TABLE t")
+        releases.finish_upgrade(cluster)
+        db.execute("TRUNCATE t")
+        db.execute("RESTORE WINDOWS OF t")
+        assert set(rows(db, "SELECT days, tag FROM t UNION ALL SELECT days, tag FROM archive")) == ALL
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="format 15 has no record of the deletion")
+def test_rows_that_were_deleted_before_the_upgrade_do_not_come_back_after_it(up):
+    cluster = start_unfinished(lambda nodes: up(nodes, keep_free="0"), 3)
+    with cluster.connect() as db:
+        fill(db)
+        expire(db)
+        db.execute("DELETE FROM t WHERE tag = 'a'")
+        releases.finish_upgrade(cluster)
+        with contextlib.suppress(psycopg.errors.ObjectNotInPrerequisiteState):
+            db.execute("ALTER TABLE t SET (retention = '1 year')")
+        assert rows(db, "SELECT days FROM t WHERE tag = 'a'") == []

@@ -6,12 +6,9 @@ import pytest
 from harness import releases, trefoil
 from test_final_buckets import LATE, READINGS, upgrade
 
-UNTRACED = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the view knows only the original")
 
-
-@pytest.mark.parametrize(
-    ("release", "is_copy"), [(releases.current, False), (releases.previous, False), pytest.param(releases.current, True, marks=UNTRACED)]
-)
+@pytest.mark.parametrize("release", [releases.current, releases.previous])
+@pytest.mark.parametrize("is_copy", [False, True])
 def test_a_restored_view_is_locked_although_another_table_has_taken_the_name_of_its_own(up, tmp_path, release, is_copy):
     with release():
         cluster = up()

@@ -1,11 +1,8 @@
 """A materialized view of 0.2.0 shows no rows that a later policy hides, although nothing says where they came from."""
 
-import contextlib
-
 import pytest
 from psycopg import errors
 
-from test_known_issues_disks import StillBroken, known_issue
 from test_known_issues_upgrades import upgraded
 
 
@@ -31,14 +28,23 @@ def test_a_view_that_an_earlier_query_may_have_filled_is_locked(up):
         assert eve.execute("TABLE stale").fetchall() == [(7,)]
 
 
-@known_issue("nothing tells it from a view that has always read other tables")
-def test_an_old_view_is_locked_by_row_security_from_before_the_upgrade(up):
+@pytest.mark.parametrize("from_trash", [False, True])
+def test_an_old_view_is_locked_by_row_security_from_before_the_upgrade(up, from_trash):
+    hide = "ALTER TABLE r ENABLE ROW LEVEL SECURITY"
     cluster = upgraded(
         up,
         "CREATE USER eve PASSWORD 'a long phrase' IN ROLE reader",
-        "CREATE TABLE r AS SELECT 7 AS k; CREATE VIEW v AS TABLE r",
+        "CREATE TABLE r AS SELECT 7 AS k; CREATE VIEW v AS TABLE r; CREATE VIEW w AS SELECT 2 AS k",
         "CREATE MATERIALIZED VIEW stale AS TABLE v",
-        "CREATE OR REPLACE VIEW v AS SELECT 1 AS k; ALTER TABLE r ENABLE ROW LEVEL SECURITY",
+        "CREATE MATERIALIZED VIEW apart AS TABLE w",
+        "CREATE OR REPLACE VIEW v AS SELECT 1 AS k; CREATE OR REPLACE VIEW w AS SELECT 3 AS k",
+        "CREATE MATERIALIZED VIEW later AS TABLE v",
+        "DROP MATERIALIZED VIEW stale" if from_trash else hide,
     )
-    with cluster.connect(user="eve", password="a long phrase") as eve, contextlib.suppress(errors.InsufficientPrivilege):
-        raise StillBroken(f"a reader gets {eve.execute('TABLE stale').fetchall()}")
+    for statement in [hide, "RESTORE TABLE stale"] * from_trash:
+        cluster.sql(statement)
+    with cluster.connect(user="eve", password="a long phrase") as eve:
+        with pytest.raises(errors.InsufficientPrivilege):
+            eve.execute("TABLE stale")
+        if not from_trash:
+            assert eve.execute("SELECT * FROM later, apart").fetchall() == [(1, 2)]

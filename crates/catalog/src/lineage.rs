@@ -117,6 +117,13 @@ impl Catalog {
         for entry in self.tables.values_mut().map(Arc::make_mut) {
             entry.lineage.ties = presumed_ties(entry, &before, stamp);
             entry.lineage.upgraded = Some(stamp);
+            // Format 15 has no record of copies, so any window in the trash may have missed one.
+            let expired = entry.trash.expiries();
+            entry.lineage.missed = expired.map(|it| (it.0.first, it.1, Missed::Copy)).collect();
+        }
+        for (view, origins) in former_origins(&before) {
+            let view = self.tables.get_mut(&view).expect("it has just been found");
+            Arc::make_mut(view).lineage.origins.extend(origins);
         }
     }
 
@@ -174,15 +181,26 @@ impl Catalog {
     }
 
     /// The change which gives that record to a view that is being restored. Each table is sought in the
-    /// same restore, then as itself, and then by its name.
+    /// same restore, then as itself, and then by its name. Once it has been dropped, its copies from backups count too.
     pub fn retracing(&self, view: &TableEntry, sources: &[FormerSource]) -> Option<Redefinition> {
         let find = |FormerSource { name, request, id }: &FormerSource| {
             let restored = self.tables_of_restore(view.request).find(|it| it.table.name == *name);
             let same = self.tables.get(id).filter(|it| it.request == *request);
             Some(restored.or(same).or_else(|| self.table_at(name, Stamp(i64::MAX)))?.first_id())
         };
-        (!sources.is_empty())
-            .then(|| Redefinition::Trace(view.id, sources.iter().filter_map(find).collect()))
+        let is_gone = |FormerSource { name, request, id }: &&FormerSource| {
+            self.tables_of_restore(view.request).all(|it| it.table.name != *name)
+                && self
+                    .tables
+                    .get(id)
+                    .is_none_or(|it| it.request != *request || it.dropped.is_some())
+        };
+        let copies = sources.iter().filter(is_gone).flat_map(|source| {
+            let all = self.tables.values().filter(|it| it.is_copy_of((source.request, source.id)));
+            all.map(|it| it.first_id())
+        });
+        let origins = sources.iter().filter_map(find).chain(copies).collect();
+        (!sources.is_empty()).then_some(Redefinition::Trace(view.id, origins))
     }
 
     /// Notes what each materialized view's names lead to now, and locks those that policies no longer reach.
@@ -222,6 +240,27 @@ impl Catalog {
             }
         }
     }
+}
+
+/// What materialized views read before a view of theirs got another query. Format 15 has that view's former
+/// declarations for as long as it is not changed again.
+fn former_origins(tables: &BTreeMap<TableId, Arc<TableEntry>>) -> Vec<(TableId, Vec<TableId>)> {
+    let mut origins = Vec::new();
+    for (inner, query) in tables.values().filter_map(|it| Some((it, it.table.view()?))) {
+        let is_other =
+            |&then: &Stamp| inner.table_as_of(then).view().is_some_and(|it| it.text != query.text);
+        for then in inner.former_declarations.iter().map(|it| Stamp(it.0.0 - 1)).filter(is_other) {
+            let named = by_name(tables, then);
+            for view in tables.values().filter(|it| it.created <= then) {
+                let Some(own) = view.table_as_of(then).materialized().cloned() else { continue };
+                let reached = behind(&own.view, &named, then);
+                if reached.contains_key(&inner.id) {
+                    origins.push((view.id, reached.into_keys().collect()));
+                }
+            }
+        }
+    }
+    origins
 }
 
 /// All that a query reads, through any views, by their first ids.

@@ -387,10 +387,10 @@ pub fn was_lost() -> Error {
 
 #[cfg(test)]
 mod tests {
-    use trefoil_model::{Declared, SqlType, TableDefinition, View, ViewSource};
+    use trefoil_model::{Declared, Materialized, SqlType, TableDefinition, View, ViewSource};
 
     use super::*;
-    use crate::example::{TABLE, at, catalog_with_windows};
+    use crate::example::{TABLE, at, catalog_with_windows, create_table};
     use crate::{Change, RestoreStep};
 
     const VIEW: TableId = TableId(2);
@@ -447,6 +447,49 @@ mod tests {
     #[should_panic(expected = "it would lose its grants")]
     fn a_view_that_was_dropped_alone_long_before_the_upgrade_knows_its_table() {
         assert!(is_tied_after(&[VIEW]), "it would lose its grants");
+    }
+
+    /// Whether the upgrade finds the table that filled a materialized view, whose inner view was replaced an hour
+    /// before these edits.
+    fn is_traced_after(edits: &[Edit]) -> bool {
+        let (mut catalog, show) = with_a_view();
+        catalog.format = 15;
+        let inner = catalog.tables[&VIEW].table.clone();
+        let mut view = inner.view().unwrap().clone();
+        let other = View { text: "other".into(), sources: Vec::new(), ..view.clone() };
+        let replace = Edit::Query(other, inner.declared().into_iter().map(|it| it.1).collect());
+        view.sources[0].table = "v".into();
+        let Change::CreateTable { mut table, request } = create_table("m", 1, None) else {
+            panic!()
+        };
+        Arc::make_mut(&mut Arc::make_mut(&mut table).declaration).materialized =
+            Some(Materialized { view, is_populated: true, continuous: None });
+        let edit = |all: &[Edit]| {
+            Change::Redefine(all.iter().map(|it| Redefinition::Edit(VIEW, it.clone())).collect())
+        };
+        for (second, change) in [
+            (2, Change::Redefine(vec![show])),
+            (3, Change::CreateTable { table, request }),
+            (4, edit(&[replace])),
+            (3600, edit(edits)),
+            (7200, Change::Expire),
+            (7201, Change::SetFormat { format: 17, nodes_version: catalog.nodes_version }),
+        ] {
+            catalog.apply(at(second), &change).unwrap();
+        }
+        catalog.table_at("m", at(7201)).unwrap().lineage.origins.contains(&TABLE)
+    }
+
+    #[test]
+    fn the_upgrade_knows_what_a_view_read_before_it_was_replaced_long_ago() {
+        assert!(is_traced_after(&[]));
+    }
+
+    /// A known issue: format 15 keeps only a view's last changes.
+    #[test]
+    #[should_panic(expected = "it would not be locked")]
+    fn the_upgrade_knows_what_a_replaced_view_read_although_it_was_changed_again() {
+        assert!(is_traced_after(&[Edit::Comment(Some("why".into()))]), "it would not be locked");
     }
 
     #[test]

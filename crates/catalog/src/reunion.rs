@@ -24,6 +24,8 @@ struct Meeting<'a> {
     is_stranger: bool,
     /// Whether the view has just found its columns by their names, as an aggregate can.
     is_matched: bool,
+    /// Whether it is from a backup of a view that reads just the same of that table.
+    is_vouched_for: bool,
 }
 
 impl Change {
@@ -135,7 +137,19 @@ impl Catalog {
                 };
                 let is_matched =
                     view.table.continuous().is_some() && source.stored != former.stored;
-                meetings.push(Meeting { view, source, table, is_stranger, is_matched });
+                let is_vouched_for = is_from_backup
+                    && before.values().filter(|it| view.is_copy_of(it.identity())).any(|it| {
+                        it.lineage.ties.get(&at) == Some(&table.first_id())
+                            && it.table.query().and_then(|it| it.sources.get(at)) == Some(source)
+                    });
+                meetings.push(Meeting {
+                    view,
+                    source,
+                    table,
+                    is_stranger,
+                    is_matched,
+                    is_vouched_for,
+                });
             }
         }
         meetings
@@ -209,6 +223,7 @@ impl Meeting<'_> {
                 let is_taken = || table.declared().iter().any(|it| it.1.name == *name);
                 let noted = view.declaration.notes.read.get(at);
                 !self.is_stranger
+                    || self.is_vouched_for
                     || noted.is_none_or(|it| is_alike(&it.1, &column.ty))
                         && (column.name == *name
                             || was_renamed && self.may_be_a_copy() && !is_taken())

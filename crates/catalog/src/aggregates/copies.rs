@@ -49,8 +49,15 @@ pub(crate) struct Restored {
 }
 
 impl TableEntry {
-    fn identity(&self) -> Identity {
+    pub(crate) fn identity(&self) -> Identity {
         (self.request, self.id)
+    }
+
+    /// Whether it has come from a backup of that table, or of a copy of it.
+    pub(crate) fn is_copy_of(&self, table: Identity) -> bool {
+        let original = self.lineage.restored.and_then(|it| it.original);
+        self.table.continuous().is_none()
+            && original.is_some_and(|it| [it.table, it.first].contains(&table))
     }
 
     /// An id up to which none of its windows has taken the place of one that a backup saw, given a `known` one.
