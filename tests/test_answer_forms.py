@@ -84,6 +84,11 @@ def test_a_query_fails_where_postgres_does(both, sql):
         "SELECT -price AS a, price + 1 AS b, upper(code), price::numeric(9, 1) AS c, 'a'::varchar(7), 1::numeric(3) FROM prices",
         "WITH p AS (SELECT DISTINCT price, code FROM prices) SELECT price, code, max(n) FROM p, scada GROUP BY 1, 2",
         "SELECT price, price AS other FROM prices UNION ALL SELECT price, 1.234 FROM prices",
+        # With data, PostgreSQL 18 takes the left side's from its plan. Its earlier releases do not.
+        "SELECT price, code FROM prices EXCEPT SELECT price::numeric(9, 4), code FROM prices WITH NO DATA",
+        "SELECT price, code FROM prices INTERSECT ALL SELECT price + 1, code FROM prices WITH NO DATA",
+        "SELECT price FROM prices EXCEPT (SELECT price FROM prices INTERSECT SELECT 1.234) WITH NO DATA",
+        "WITH p AS (TABLE prices) SELECT * FROM p, (SELECT price AS o FROM p EXCEPT SELECT 1.234) q WITH NO DATA",
         "SELECT max(price), (SELECT code FROM prices) FROM prices",
         "SELECT price::numeric, code::text, seen::timestamptz FROM prices",
     ],

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 
 use arrow::datatypes::{Field, Schema};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, ScalarValue};
+use datafusion::common::{Column, NullEquality, ScalarValue};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
 use trefoil_dialect::called;
 use trefoil_model::SqlType;
@@ -91,6 +91,8 @@ fn table_of(plan: &LogicalPlan) -> Option<&UserTable> {
 #[derive(Default)]
 struct Definitions {
     computed: HashMap<Column, Vec<Expr>>,
+    /// For a column of an `INTERSECT` or an `EXCEPT`, its counterpart, which has a say in its type but gives no values.
+    compared: HashMap<Expr, Vec<Expr>>,
     /// The stored columns that have another type in SQL.
     stored: HashMap<Column, SqlType>,
     /// Those of materialized views, which may hold quotients.
@@ -148,6 +150,11 @@ impl Definitions {
             }
             LogicalPlan::Aggregate(_) => define_last(&node.expressions()),
             LogicalPlan::Values(it) => it.values.iter().for_each(|row| define_last(row)),
+            LogicalPlan::Join(it) if it.null_equality == NullEquality::NullEqualsNull => {
+                for (own, other) in it.on.clone() {
+                    self.compared.entry(own).or_default().push(other);
+                }
+            }
             LogicalPlan::Union(_)
             | LogicalPlan::SubqueryAlias(_)
             | LogicalPlan::RecursiveQuery(_) => {
@@ -171,9 +178,10 @@ impl Definitions {
         self.computed.get(&column).map(|exprs| if seen.insert(column) { &exprs[..] } else { &[] })
     }
 
-    /// As in PostgreSQL, only a column and a cast have any, and a union if its branches agree.
+    /// As in PostgreSQL, only a column and a cast have any, and a set operation if its sides agree.
     fn modifiers(&self, expr: &Expr) -> Option<Vec<i32>> {
         let (mut left, mut seen, mut found) = (vec![expr], HashSet::new(), None);
+        let mut met = HashSet::new();
         let stored = |expr: &Expr| self.stored.get(expr.try_as_col()?);
         // No query can name what is stored for another type than text, so any function of that is its conversion.
         let converted = |expr| stored(expr).filter(|it| it.name != "varchar");
@@ -182,6 +190,7 @@ impl Definitions {
             _ => None,
         };
         while let Some(expr) = left.pop() {
+            left.extend(self.compared.get(expr).filter(|_| met.insert(expr)).into_iter().flatten());
             let own = match (expr, called(expr)) {
                 (Expr::Alias(alias), _) => {
                     left.push(&alias.expr);
