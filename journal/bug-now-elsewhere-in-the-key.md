@@ -8,6 +8,6 @@ Found by an independent test of the clients.
 
 **Fix.** All of the key is watched. The first two get their statement's time, and the others `23505`, as in PostgreSQL.
 
-**Tests.** `test_so_is_each_that_has_the_time_elsewhere_in_its_key` and its neighbours.
+**Tests.** `test_so_is_each_that_has_the_time_elsewhere_in_its_key` and its neighbours. 0.2.0 saved both rows of two `EXECUTE`s, so `test_a_second_execute_with_now_gets_its_own_time` is expected to fail.
 
 Rows that get `now()` in a staging table are [another bug](bug-readings-dated-in-a-staging-table.md).

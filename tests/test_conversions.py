@@ -364,6 +364,16 @@ def test_a_flight_batch_that_looks_values_up_is_one_write_unless_it_reads_its_ow
     assert node.sql("TABLE looking ORDER BY 1, 2") == [(0, 1), (0, 1), (1, 2), (1, 3), (2, 4), (2, 5)]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each row is saved so that the next can read it")
+@pytest.mark.parametrize("source", ["{}", "of_{}"])
+def test_a_flight_batch_that_reads_its_own_rows_saves_all_or_nothing(node, source):
+    node.sql(f"CREATE TABLE {(table := next(_names))} (code smallint, n bigint); CREATE VIEW of_{table} AS TABLE {table}")
+    insert = f"INSERT INTO {table} VALUES (?, (SELECT count(*) FROM {source.format(table)}))"
+    with flight.connect(node) as connection, connection.cursor() as cursor, pytest.raises(adbc.Error, match="22003"):
+        cursor.executemany(insert, [(1,), (2,), (70000,)])
+    assert node.sql(f"TABLE {table}") == []
+
+
 class Unfit(Exception):
     """An answer was refused since no double holds it."""
 

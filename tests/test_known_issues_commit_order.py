@@ -27,16 +27,3 @@ def test_rows_that_follow_a_loss_of_rights_are_never_seen(db, acme, closing):
     db.execute("COMMIT")
     if seen:
         raise StillBroken("the row was saved while the user could still read it")
-
-
-@known_issue("a change of rights puts all definitions after the rows")
-def test_a_commit_that_fails_loses_no_value_that_it_moves_to_a_new_column(node, acme):
-    node.sql("GRANT admin TO acme")
-    acme.execute("BEGIN; ALTER TABLE t ADD w int; DELETE FROM t WHERE k = 2; UPDATE t SET w = v, v = NULL")
-    acme.execute("GRANT SELECT ON t TO PUBLIC")
-    # This fails its definitions, as a timeout would by a race.
-    node.sql("REVOKE admin FROM acme")
-    with pytest.raises((errors.InsufficientPrivilege, errors.StatementCompletionUnknown)):
-        acme.execute("COMMIT")
-    if 1 not in node.sql("SELECT * FROM t WHERE k = 1")[0][1:]:
-        raise StillBroken("the update stays, and its column does not")

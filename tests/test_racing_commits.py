@@ -109,3 +109,36 @@ def test_a_deletion_takes_no_row_that_has_got_past_an_earlier_hold(one, second, 
     one.execute("ROLLBACK")
     one.execute(f"BEGIN; CREATE TABLE inbox AS TABLE t; {lock}; {emptying}; COMMIT")
     assert [shared_cluster.value(f"SELECT count(*) FROM {it}") for it in ("inbox", "t")] == [4, 0]
+
+
+@pytest.mark.parametrize(
+    ("condition", "write", "is_refused"),
+    [
+        ("k = 1", put((7, 7)), False),
+        ("k = 1 AND v > 0", "UPDATE t SET v = 7 WHERE k = 2", False),
+        ("k = 1", put((1, 7)), True),
+        ("k IN (1, 7)", put((7, 7)), True),
+        ("k % 2 = 1", put((7, 7)), True),
+        ("k = 1 OR v = 7", put((8, 7)), True),
+        ("k = 1 AND v = 7", "UPDATE t SET v = 7 WHERE k = 1", True),
+        ("k = (SELECT count(*) - 3 FROM t)", put((7, 7)), True),
+    ],
+)
+def test_such_a_deletion_minds_only_the_series_that_it_reads(one, second, condition, write, is_refused):
+    one.execute(f"CREATE TABLE t {KINDS['series']}; {FILL}")
+    one.execute("BEGIN; ALTER TABLE t ADD w int")
+    second.execute(write)
+    with pytest.raises(errors.SerializationFailure) if is_refused else contextlib.nullcontext():
+        one.execute(f"DELETE FROM t WHERE {condition}")
+    one.execute("COMMIT")
+    assert second.execute("SELECT count(*) FROM t WHERE k = 1").fetchone() == (int(is_refused),)
+    assert second.execute("SELECT count(*) FROM t WHERE v = 7").fetchone() == (1,)
+
+
+def test_rollback_to_forgets_only_the_holds_since_its_savepoint(one, second):
+    one.execute(f"CREATE TABLE t {KINDS['series']}; {FILL}; CREATE TABLE u {KINDS['series']}")
+    one.execute("BEGIN; ALTER TABLE u ADD w int; SAVEPOINT s; ALTER TABLE t ADD w int; ROLLBACK TO s")
+    second.execute(f"{put((7, 7))}; INSERT INTO u VALUES (7, 7)")
+    assert one.execute("DELETE FROM t").rowcount == 4
+    with pytest.raises(errors.SerializationFailure):
+        one.execute("DELETE FROM u")

@@ -74,6 +74,50 @@ def test_a_statement_outside_begin_counts_as_a_serializable_transaction(both, sh
         both[0].execute("COMMIT")
 
 
+@pytest.mark.parametrize(
+    ("copy", "change", "commits"),
+    [
+        ("k + 2, v FROM t WHERE k = 1", "INSERT INTO t VALUES (7, 7)", True),
+        ("k + 2, v FROM of_t WHERE k = 1", "UPDATE t SET v = 0 WHERE k = 2", True),
+        ("3, sum(v) FROM t WHERE k = 1 AND now() > '2020-01-01'", "DELETE FROM t WHERE k = 2", True),
+        ("3, 1 WHERE NOT EXISTS (SELECT FROM t WHERE k = 8)", "INSERT INTO t VALUES (7, 7)", True),
+        ("3, 1 WHERE NOT EXISTS (SELECT FROM t WHERE k = 7)", "INSERT INTO t VALUES (7, 7)", False),
+        ("k + 2, v FROM t WHERE k = 1", "UPDATE t SET v = 0 WHERE k = 1", False),
+        ("k + 2, v FROM t WHERE k <> 2", "INSERT INTO t VALUES (7, 7)", False),
+        ("k + 2, 1 FROM t ORDER BY v", "UPDATE t SET v = 0 WHERE k = 2", False),
+        ("k + 2, 1 / v FROM t WHERE k <> 2", "INSERT INTO t VALUES (7, 0)", False),
+    ],
+)
+def test_a_copy_conflicts_only_with_writes_that_change_its_answer(both, copy, change, commits):
+    both[0].execute(f"{BEGIN}; INSERT INTO u SELECT {copy}")
+    both[1].execute(f"{BEGIN}; {change}; TABLE u; COMMIT")
+    with contextlib.nullcontext() if commits else pytest.raises(errors.SerializationFailure):
+        both[0].execute("COMMIT")
+    assert both[1].execute("SELECT v FROM u WHERE k > 2").fetchall() == [(1,)] * commits
+
+
+def test_so_does_one_without_begin(both):
+    both[0].execute("SET default_transaction_isolation = serializable")
+    both[0].pgconn.enter_pipeline_mode()
+    # Its commit waits for the end of the pipeline.
+    both[0].pgconn.send_query_params(b"INSERT INTO u SELECT k + 2, v FROM t WHERE k = $1", [b"1"])
+    both[0].pgconn.send_flush_request()
+    both[0].pgconn.flush()
+    assert both[0].pgconn.get_result().command_tuples == 1
+    both[1].execute(f"{BEGIN}; INSERT INTO t VALUES (7, 7); COMMIT")
+    both[0].pgconn.pipeline_sync()
+    assert both[0].pgconn.get_result() is None
+    assert both[0].pgconn.get_result().error_message == b""
+    assert both[1].execute("SELECT v FROM u WHERE k > 2").fetchall() == [(1,)]
+
+
+def test_a_query_after_a_copy_still_reads_its_whole_table(both):
+    both[0].execute(f"{BEGIN}; INSERT INTO u SELECT k + 2, v FROM t WHERE k = 1; TABLE t")
+    both[1].execute(f"{BEGIN}; INSERT INTO t VALUES (7, 7); TABLE u; COMMIT")
+    with pytest.raises(errors.SerializationFailure):
+        both[0].execute("COMMIT")
+
+
 def test_such_statements_are_saved_by_the_time_that_they_are_answered(both):
     both[0].execute("SET default_transaction_isolation = serializable")
     for statement, total in [

@@ -151,6 +151,14 @@ def test_a_time_that_is_passed_on_twice_is_refused(one, time):
     assert values(one) == [1]
 
 
+@pytest.mark.xfail(strict=True, raises=errors.UniqueViolation, reason="an argument is a value, and keeps its time")
+def test_a_second_execute_with_now_gets_its_own_time(one):
+    one.execute("PREPARE p (timestamptz, int) AS INSERT INTO t VALUES ($1, 'a', $2)")
+    one.execute("BEGIN; EXECUTE p(now(), 1)")
+    one.execute("EXECUTE p(now(), 2); COMMIT")
+    assert values(one) == [1, 2]
+
+
 def test_no_reading_lies_in_its_transactions_future(one):
     with one.transaction():
         one.cursor().executemany(STATEMENTS[1], [[1], [2], [3]])

@@ -29,7 +29,7 @@ pub enum Fit {
     Exact,
     /// Just those, once its combinations have been filled in.
     Listed,
-    /// Some that lie within its time.
+    /// Some of those.
     Loose,
 }
 

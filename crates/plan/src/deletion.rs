@@ -57,7 +57,10 @@ pub fn of(plan: &LogicalPlan, target: &Arc<dyn TableSource>) -> Result<(Deletion
     for name in above.chain(in_residual) {
         match table.column(name) {
             Some(column) if table.tags.contains(&column) => _ = listed.insert(column),
-            _ => return Ok((Deletion { time: filter.time, ..Deletion::default() }, Fit::Loose)),
+            _ => {
+                let (time, tags) = (filter.time, filter.tags);
+                return Ok((Deletion { time, tags, ..Deletion::default() }, Fit::Loose));
+            }
         }
     }
     let (time, tags, listed) = (filter.time, filter.tags, Vec::from_iter(listed));

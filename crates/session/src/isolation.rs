@@ -4,6 +4,7 @@
 //! Whatever would have to is refused. Writes that come before any table has been read are no trouble,
 //! since the snapshot is taken after them and [checked](FirstWrites), or they [wait](super::message) and queries see them on top of it.
 
+mod copies;
 mod refreshes;
 mod serial;
 
@@ -16,6 +17,7 @@ use trefoil_model::{ErrorKind, Result, SnapshotId, TableId, cut_name};
 use trefoil_sql::modes::Isolation;
 use trefoil_sql::statement::{Command, Definition, Statement};
 
+pub(crate) use self::copies::Copied;
 use super::Session;
 use super::write::{FirstWrites, Guard};
 
@@ -138,8 +140,13 @@ impl Session {
         // Once it has read, it can write no more.
         let writes = copies || !self.deferred.is_empty();
         if let Some(guard) = self.guard().filter(|_| writes && self.is_serializable()) {
+            let is_copy = copies && matches!(*statement.0, Command::InsertQuery(..));
             for (table, _) in self.sources_of(statement, &self.fresh_snapshot().await?).await {
-                self.current().held.reads.note_table(table, guard.read_at);
+                let reads = &mut self.current().held.reads;
+                match is_copy {
+                    true => reads.note_copied(table, guard.read_at),
+                    false => reads.note_table(table, guard.read_at),
+                }
             }
         }
         Ok(())

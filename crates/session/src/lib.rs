@@ -649,6 +649,7 @@ impl Session {
             Command::InsertQuery(target, query) => {
                 let load = self.load(&target.table, Some(statement)).await?;
                 let settings = &self.at_held_snapshot(Cow::Borrowed(&self.variables.settings));
+                let mut copy = None;
                 let rows = insert::query(
                     load,
                     engine,
@@ -656,8 +657,13 @@ impl Session {
                     target,
                     query,
                     coerce(parameters, types, &self.variables.settings)?,
+                    self.compares_copy().then_some(&mut copy),
                 );
-                Outcome::Inserted(rows.await?)
+                let rows = rows.await?;
+                if let Some(copy) = copy {
+                    self.note_answer(copy);
+                }
+                Outcome::Inserted(rows)
             }
             Command::CopyIn(target, format, attempt) => {
                 let load = self.load(&target.table, Some(statement)).await?;

@@ -2,6 +2,7 @@
 //!
 //! Outside `BEGIN`, the statements of one message, or of a driver's pipeline, are a transaction too.
 
+mod columns;
 mod commit;
 mod refreshes;
 
@@ -10,9 +11,9 @@ use std::sync::Arc;
 
 use trefoil_catalog::{Redefinition, TableEntry};
 use trefoil_cluster::Snapshot;
-use trefoil_model::{ColumnEdit, Edit, Privilege, Result, TEMPORARY, TableId, cut_name};
+use trefoil_model::{ColumnEdit, Edit, Privilege, Result, TEMPORARY, Table, TableId, cut_name};
 use trefoil_sql::lexer::{Lexer, Token};
-use trefoil_sql::statement::{Command, Definition, Materialization, Statement};
+use trefoil_sql::statement::{Command, Definition, Materialization, Modification, Statement};
 
 pub(super) use self::refreshes::Refreshes;
 use super::Session;
@@ -63,6 +64,14 @@ impl Session {
         !self.deferred.is_empty() || self.commits_in_turn()
     }
 
+    /// Whether an `UPDATE` or a `DELETE` should.
+    pub(super) fn defers_change(&self, (id, table): (TableId, &Table), change: &Modification) -> bool {
+        self.defers_deletions(id)
+            && (change.assignments.is_empty()
+                || self.defers_all()
+                || self.may_overwrite_moved((id, table), change))
+    }
+
     /// Whether any new rows for a table should.
     pub(super) fn defers_rows(&self, table: TableId) -> bool {
         let changes_columns = |change: &Redefinition| matches!(change, Redefinition::Edit(id, Edit::Show(..) | Edit::Column(_, ColumnEdit::Drop)) if *id == table);
@@ -72,6 +81,7 @@ impl Session {
         };
         self.defers_deletions(table)
             && (self.defers_all()
+                || self.has_moved_from(table)
                 || self.open().is_some_and(|it| {
                     it.definitions.list().iter().any(|it| changes_columns(it) || keeps_longer(it))
                 }))

@@ -76,7 +76,7 @@ impl Session {
             Box::pin(self.settings_to_modify(statement, &parameters)).await?;
         if !is_update {
             // It may be saved early, and so before the check at its end.
-            Box::pin(self.check_lock(before.0)).await?;
+            Box::pin(self.check_lock(statement, &parameters, (&settings, before.0))).await?;
         }
         // One that reads its transaction's snapshot must delete no row that came later.
         let mut by_series = !is_update && self.guard().is_none();
@@ -123,7 +123,7 @@ impl Session {
         };
         let waits = settings.aggregate_part.is_none() && self.defers_deletions(before.0);
         if !is_update && rows > 0 {
-            Box::pin(self.check_lock(before.0)).await?;
+            Box::pin(self.check_lock(statement, &parameters, (settings, before.0))).await?;
             let reach =
                 expired::Reach::new(&self.engine.cluster().catalog(), before.0, missed, None);
             self.deferred.delete_expired((before.0, before.1.stamp), reach, waits).await?;
@@ -156,9 +156,7 @@ impl Session {
             self.require_on(&entry.table, privilege_for(statement))?;
             self.finish_comparing(&snapshot.catalog, entry.id).await;
         }
-        if (statement.assignments.is_empty() || self.defers_all())
-            && self.defers_deletions(entry.id)
-        {
+        if self.defers_change((entry.id, &entry.table), statement) {
             self.require_on(&entry.table, privilege_for(statement))?;
             self.take_turn(entry.id).await;
         }
@@ -210,7 +208,7 @@ impl Session {
         let (query, columns) = new_rows(&statement, load.table())?;
         let load = load.of_stored_rows(&columns, statement.assignments.is_empty());
         let settings = &self.at_held_snapshot(std::borrow::Cow::Borrowed(settings));
-        let load = load.deferring_in(self);
+        let load = load.deferring_in(self, &statement);
         insert::of_stored_rows(load, &self.engine, settings, columns, &query, parameters).await
     }
 

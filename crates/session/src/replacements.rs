@@ -34,6 +34,8 @@ pub(super) struct Replacements {
     has_copied: bool,
     /// A stamp from before its first statement that may have copied a table, or just one of its columns.
     copied: BTreeMap<(TableId, Option<usize>), Stamp>,
+    /// For each table, what the statements have read that may have filled its [new columns](super::message).
+    pub moved: BTreeMap<TableId, Sources>,
     /// Whether its client may have been told of a change before the commit.
     pub is_interactive: bool,
     holding: Holding,
@@ -94,7 +96,7 @@ fn may_replace(change: &Redefinition) -> bool {
 }
 
 /// Tables that are read, also through views of any kind, and their columns.
-type Sources = BTreeSet<(TableId, Option<usize>)>;
+pub(super) type Sources = BTreeSet<(TableId, Option<usize>)>;
 
 /// All that a query may read, to go by its words.
 pub(super) fn named_in(query: &str, Snapshot { stamp, catalog }: &Snapshot) -> Sources {
@@ -235,6 +237,10 @@ impl Session {
         }
         if let Some(target) = self.written_by(&statement.0) {
             self.deferred.note_copy(known.iter().map(|it| it.0), target.id);
+            if self.may_fill_new_column(&target, &statement.0) {
+                let moved = self.current().replacements.moved.entry(target.id).or_default();
+                moved.extend(known.into_iter().filter(is_copied));
+            }
         }
         Ok(())
     }

@@ -55,6 +55,7 @@ struct Savepoint {
     cursors: u64,
     /// How many of the transaction's `definitions` came before it.
     definitions: usize,
+    locks: crate::modification::locks::Locks,
     at: Moment,
 }
 
@@ -270,6 +271,7 @@ impl Session {
             after_commit: transaction.after_commit.clone(),
             read_only: transaction.modes.read_only,
             definitions: transaction.definitions.len(),
+            locks: transaction.locks.clone(),
             cursors: self.cursors,
             at: self.progress.lock().effects.advance(),
         });
@@ -303,6 +305,7 @@ impl Session {
         transaction.after_commit = savepoint.after_commit.clone();
         (transaction.modes.read_only, transaction.failed) = (savepoint.read_only, false);
         transaction.definitions.truncate(savepoint.definitions);
+        transaction.locks.clone_from(&savepoint.locks);
         self.deferred.roll_back(savepoint.at);
         Ok("ROLLBACK")
     }

@@ -3,6 +3,7 @@
 //! Their writes wait, and they commit one at a time. If another has committed meanwhile, what one has read must still be
 //! so. A query counts as reading its tables whole. An `UPDATE` or a `DELETE` reads only the rows that meet its
 //! condition. Their partitions refuse it if one of those has changed, so it is enough that no more rows meet it now.
+//! An `INSERT ... SELECT` reads only [its query's answer](super::copies).
 
 use std::collections::BTreeMap;
 
@@ -15,6 +16,7 @@ use trefoil_sql::Query;
 use trefoil_sql::modes::Isolation;
 use trefoil_sql::statement::{Command, Modification, Statement};
 
+use super::Copied;
 use crate::Session;
 use crate::upkeep::rows_of;
 
@@ -30,6 +32,9 @@ pub(crate) struct Reads {
     /// Each with the first stamp at which it was read whole.
     tables: BTreeMap<TableId, Stamp>,
     conditions: Vec<Condition>,
+    /// Those of its `INSERT ... SELECT`, which no write can follow. They count as read whole unless it has the `copy`.
+    copied: BTreeMap<TableId, Stamp>,
+    copy: Option<Box<Copied>>,
     /// Whether a statement outside `BEGIN` writes by what it reads.
     pub decide_writes: bool,
 }
@@ -51,6 +56,10 @@ impl Reads {
     pub fn note_table(&mut self, table: TableId, stamp: Stamp) {
         self.tables.entry(table).or_insert(stamp);
     }
+
+    pub fn note_copied(&mut self, table: TableId, stamp: Stamp) {
+        self.copied.entry(table).or_insert(stamp);
+    }
 }
 
 impl Session {
@@ -70,6 +79,15 @@ impl Session {
         };
         self.current().held.reads.decide_writes |= reads;
         Ok(reads && !std::mem::replace(&mut self.is_in_message, true))
+    }
+
+    /// Whether the answer of the `INSERT ... SELECT` that is about to run is to be compared at the commit.
+    pub(crate) fn compares_copy(&self) -> bool {
+        self.open().is_some_and(|it| !it.held.reads.copied.is_empty())
+    }
+
+    pub(crate) fn note_answer(&mut self, copy: Box<Copied>) {
+        self.current().held.reads.copy = Some(copy);
     }
 
     /// Takes note of an `UPDATE` or a `DELETE` that is about to run.
@@ -118,7 +136,7 @@ impl Session {
             return Ok(());
         }
         self.take_turn(SERIAL_ORDER).await;
-        let Reads { began, tables, conditions, .. } =
+        let Reads { began, tables, conditions, copied, copy, .. } =
             &self.open().expect("it has its turn").held.reads;
         let follows_another =
             cluster.confirm_serial_turn(author, began.unwrap_or_else(Instant::now)).await?;
@@ -127,6 +145,12 @@ impl Session {
         }
         let mut has_missed = self.was_written(Vec::from_iter(tables.clone())).await?;
         let now = cluster.snapshot(None).await?;
+        if !has_missed && !copied.is_empty() {
+            has_missed = self.was_written(Vec::from_iter(copied.clone())).await?;
+            if let Some(copy) = copy.as_ref().filter(|_| has_missed) {
+                has_missed = !Box::pin(copy.is_the_same_at(&now, &self.engine)).await;
+            }
+        }
         for condition in conditions {
             has_missed = has_missed
                 || self.was_written(vec![condition.read]).await?

@@ -1,8 +1,8 @@
 //! The order of a commit's definitions and rows: whatever it adds comes before whatever it takes away.
 //!
-//! New tables and longer retentions come before the rows, which may have been moved to them or need them. Drops and
-//! shorter retentions come after the rows, which may have been copied from what those remove. So do rights, which must
-//! not show anybody what was deleted.
+//! New tables, [new columns](super::columns) and longer retentions come before the rows, which may have been moved
+//! to them or need them. Drops and shorter retentions come after the rows, which may have been copied from what those
+//! remove. So do rights, which must not show anybody what was deleted.
 //! The definitions are made at one stamp, unless some must come before and others after.
 
 use std::cmp::Ordering;
@@ -62,17 +62,19 @@ impl Session {
         let longer = Vec::from_iter(
             longer.filter(|it| it.table().is_some_and(|id| deferred.has(id))).cloned(),
         );
-        if !filled.is_empty() || !longer.is_empty() {
-            let mut steps = in_two_steps(&changes, (&longer, &filled), true);
+        let columns = self.columns_to_show_first(&changes, &replacements, &catalog)?;
+        let early = [&longer[..], &columns].concat();
+        if !filled.is_empty() || !early.is_empty() {
+            let mut steps = in_two_steps(&changes, (&early, &filled), true);
             if rehearse(&steps.concat()).is_err() {
-                steps = in_two_steps(&changes, (&longer, &filled), false);
+                steps = in_two_steps(&changes, (&early, &filled), false);
                 rehearse(&steps.concat())?;
             }
             let first;
             [first, definitions] = definitions.in_steps(steps);
             self.commit_definitions(first, Some(&Replacements::default())).await?;
         }
-        deferred.save(|_| false).await?;
+        deferred.save(|table| columns.iter().any(|it| it.table() == Some(table))).await?;
         self.commit_definitions(definitions, Some(&replacements)).await
     }
 }
@@ -112,15 +114,20 @@ fn filled_tables(changes: &[Redefinition], catalog: &Catalog) -> BTreeSet<TableI
     filled.map(|it| it.id).filter(|&id| !changes.contains(&Redefinition::Drop(id))).collect()
 }
 
-/// The changes that set `longer` retentions or show the `first` tables, and all others. Unless those can have their
-/// `own_names` at once, they have stand-ins until the second step.
+/// The changes that are made `twice` or show the `first` tables, and all others. Unless new tables and columns can have
+/// their `own_names` at once, they have stand-ins until the second step.
 fn in_two_steps(
     changes: &[Redefinition],
-    (longer, first): (&[Redefinition], &BTreeSet<TableId>),
+    (twice, first): (&[Redefinition], &BTreeSet<TableId>),
     own_names: bool,
 ) -> [Vec<Redefinition>; 2] {
     use Redefinition::{CreateSchema, DropSchema, Expect, Show};
-    let (mut early, mut late) = (longer.to_vec(), Vec::new());
+    let (mut early, mut late) = (twice.to_vec(), Vec::new());
+    for change in early.iter_mut().filter(|_| !own_names) {
+        if let Redefinition::Edit(_, Edit::Show(stored, column)) = change {
+            column.name = cut_name(&format!("unfinished_{stored}")).into();
+        }
+    }
     for change in changes.iter().cloned() {
         match change {
             CreateSchema(_) => {

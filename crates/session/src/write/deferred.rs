@@ -102,6 +102,21 @@ impl Deferred {
             .for_each(|it| _ = copies.entry(it).or_default().insert(target));
     }
 
+    pub fn writes_column(&self, table: TableId, at: usize) -> bool {
+        self.has(table) && self.tables.lock()[&table].columns.contains(&at)
+    }
+
+    /// The columns that a catalog shows and whose values they may overwrite, and the tables from which they delete.
+    pub fn losses(&self, catalog: &Catalog) -> Result<BTreeSet<(TableId, Option<usize>)>> {
+        let mut all = BTreeSet::new();
+        for (&id, waiting) in self.tables.lock().iter() {
+            let table = &catalog.tables.get(&id).ok_or_else(table_was_dropped)?.table;
+            let lost = off_the_reactor(waiting.bytes, || waiting.losses(table))?;
+            all.extend(lost.into_iter().map(|it| (id, it)));
+        }
+        Ok(all)
+    }
+
     /// A table's changes for a statement to read, unless they are too many.
     pub fn show(&self, table: TableId, scope: Option<&Scope>) -> Result<Option<Unsaved>> {
         let show = |it: &mut Waiting| off_the_reactor(it.bytes, || it.shown(table, scope));
@@ -413,7 +428,7 @@ impl Deferred {
     }
 
     /// Fails if the deletion would now remove other rows than those that it has reported.
-    async fn count_again(
+    pub async fn count_again(
         &self,
         table: TableId,
         counted: Counted,

@@ -26,6 +26,7 @@ use super::ingest::{Ingest, batch_bytes};
 use super::rounding::nanoseconds_in;
 use super::{BATCH_BYTES, Load, find_table, target_columns};
 use crate::coerce;
+use crate::isolation::Copied;
 
 /// Planning takes more than linear time in a query's columns, so expressions go in groups.
 const EXPRESSIONS_PER_QUERY: usize = 256;
@@ -329,7 +330,7 @@ pub(super) fn push_value(
 /// Runs `INSERT ... SELECT`, and returns the number of rows.
 ///
 /// An answer that is too long to hold is computed twice at one snapshot, which gives the same rows:
-/// once to check them all, and once to save them in batches.
+/// once to check them all, and once to save them in batches. It is noted in `copy` if that is given.
 pub(crate) async fn query(
     load: Load,
     engine: &Arc<Engine>,
@@ -337,8 +338,15 @@ pub(crate) async fn query(
     target: &Target,
     query: &Query,
     parameters: Vec<ScalarValue>,
+    copy: Option<&mut Option<Box<Copied>>>,
 ) -> Result<usize> {
     let settings = at_snapshot_of(&load, settings);
+    let mut noted = None;
+    if copy.is_some() {
+        let time = settings.now(&engine.cluster().snapshot(settings.snapshot).await?);
+        let settings = Settings { transaction_time: Some(time), ..settings.clone() };
+        noted = Some(Box::new(Copied::new(query, &parameters, settings)));
+    }
     let mut described = None;
     if load.may_be_dated() || load.staging.may_be_dated_by(&query.text) {
         let types = Vec::from_iter(parameters.iter().map(|it| Some(it.data_type())));
@@ -356,7 +364,12 @@ pub(crate) async fn query(
     ingest.load.copies_to(target);
     ingest.keeps_whole = !ingest.load.is_unseen;
     Box::pin(ingest.load.inherit_feeds(engine, query, &settings)).await?;
-    save(ingest, answer, || Box::pin(engine.run(query, parameters.clone(), &settings))).await
+    let again = || engine.run(query, parameters.clone(), &settings);
+    let rows = save(ingest, answer, noted.as_deref_mut(), || Box::pin(again())).await?;
+    if let Some(copy) = copy {
+        *copy = noted;
+    }
+    Ok(rows)
 }
 
 /// Runs the query of an `UPDATE` or a `DELETE`, which gives these columns of the table, and saves its rows in [rounds](super::rounds).
@@ -385,17 +398,21 @@ pub(crate) async fn of_stored_rows(
 async fn save<'a>(
     mut ingest: Ingest,
     mut answer: Answer,
+    mut noted: Option<&mut Copied>,
     again: impl Fn() -> BoxFuture<'a, Result<Answer>>,
 ) -> Result<usize> {
     let mut too_long = false;
     while let Some(batch) = answer.batches.try_next().await? {
         let bytes = batch_bytes(&batch);
+        noted.iter_mut().for_each(|it| it.add(&batch));
         if !too_long && ingest.would_save(bytes) {
             too_long = true;
             ingest.check_and_forget().await?;
         }
         if too_long { ingest.check(&batch).await? } else { ingest.append(&batch, bytes).await? }
     }
+    // What is saved then comes from another run.
+    noted.iter_mut().for_each(|it| it.finish(!too_long));
     if too_long {
         while ingest.needs_another_pass() {
             answer = again().await?;

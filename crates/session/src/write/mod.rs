@@ -372,10 +372,8 @@ impl Load {
     }
 
     /// The same, for an `UPDATE` or a `DELETE` of this session's.
-    pub fn deferring_in(mut self, session: &Session) -> Self {
-        let waits = (matches!(self.effect(), Effect::Deleted(_)) || session.defers_all())
-            && self.table.query().is_none()
-            && session.defers_deletions(self.id);
+    pub fn deferring_in(mut self, session: &Session, change: &trefoil_sql::statement::Modification) -> Self {
+        let waits = self.table.query().is_none() && session.defers_change((self.id, &self.table), change);
         self.deferred = waits.then(|| session.deferred.clone());
         self
     }

@@ -142,6 +142,23 @@ impl Waiting {
         self.series.is_some() || self.steps.iter().any(loses)
     }
 
+    /// The columns that SQL sees and whose stored values it may overwrite. None stands for whole rows.
+    pub fn losses(&self, table: &Table) -> Result<BTreeSet<Option<usize>>> {
+        let mut lost = BTreeSet::from_iter(self.series.as_ref().map(|_| None));
+        for step in &self.steps {
+            match step.rows.decode()?.on_conflict {
+                OnConflict::Fail => {}
+                OnConflict::DeleteAsRead(_) => _ = lost.insert(None),
+                rule => {
+                    let values = table.values.iter().enumerate().filter(|it| !table.hides(*it.1));
+                    let changed = values.filter(|it| !rule.of(it.0).keeps(false, false));
+                    lost.extend(changed.map(|it| Some(*it.1)));
+                }
+            }
+        }
+        Ok(lost)
+    }
+
     pub fn meaning(&self) -> Meaning {
         Meaning { seen: self.seen.clone(), columns: self.columns.iter().copied().collect() }
     }
