@@ -118,6 +118,41 @@ def test_a_query_after_a_copy_still_reads_its_whole_table(both):
         both[0].execute("COMMIT")
 
 
+@pytest.mark.parametrize("level", ["REPEATABLE READ", "SERIALIZABLE"])
+@pytest.mark.parametrize("rows", ["(VALUES ({}, 7))", "(SELECT unnest(ARRAY[{}]), 7)"])
+def test_a_join_that_reads_no_table_can_come_in_pages(both, level, rows):
+    both[0].execute(f"BEGIN ISOLATION LEVEL {level}")
+    for page in 1, 2:
+        both[0].execute(f"UPDATE t SET v = x.v FROM {rows.format(page)} x (k, v) WHERE t.k = x.k")
+    both[1].execute(f"{BEGIN}; INSERT INTO u VALUES (7, 7); COMMIT")
+    both[0].execute("COMMIT")
+    assert both[1].execute("SELECT sum(v) FROM t").fetchone() == (14,)
+
+
+@pytest.mark.parametrize("key", [7, 8])
+def test_such_a_join_does_not_miss_a_row_that_it_would_meet(both, key):
+    both[0].execute(f"{BEGIN}; UPDATE t SET v = 0 FROM (VALUES (1), (7)) x (k) WHERE t.k = x.k; INSERT INTO u VALUES (7, 7)")
+    both[1].execute(f"{BEGIN}; INSERT INTO t VALUES ({key}, 7); TABLE u; COMMIT")
+    with pytest.raises(errors.SerializationFailure) if key == 7 else contextlib.nullcontext():
+        both[0].execute("COMMIT")
+
+
+def test_rows_can_be_put_back_after_a_deletion_that_reads_another_table(both):
+    both[0].execute("UPDATE u SET v = 7; DELETE FROM u WHERE k = 2")
+    both[0].execute(f"{BEGIN}; DELETE FROM t WHERE k IN (SELECT k FROM u); INSERT INTO t TABLE u; COMMIT")
+    assert both[1].execute("TABLE t ORDER BY k").fetchall() == [(1, 7), (2, 2)]
+
+
+@pytest.mark.parametrize("first", ["DELETE FROM t WHERE k IN (SELECT k FROM u)", "UPDATE t SET v = 0 FROM u WHERE u.k = 9"])
+@pytest.mark.parametrize("table", ["u", "s.other"])
+def test_what_either_of_them_reads_is_checked(both, first, table):
+    both[0].execute("CREATE TABLE s.other AS SELECT 1 AS k, 1 AS v")
+    both[0].execute(f"{BEGIN}; {first}; INSERT INTO t SELECT 7, count(*) FROM s.other")
+    both[1].execute(f"{BEGIN}; INSERT INTO {table} VALUES (7, 7); TABLE t; COMMIT")
+    with pytest.raises(errors.SerializationFailure):
+        both[0].execute("COMMIT")
+
+
 def test_such_statements_are_saved_by_the_time_that_they_are_answered(both):
     both[0].execute("SET default_transaction_isolation = serializable")
     for statement, total in [

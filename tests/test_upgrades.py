@@ -188,3 +188,15 @@ def test_a_new_cluster_has_that_format_although_its_founder_cannot_save_it(unsta
             admin.execute("COMMIT")
     assert node.value("SELECT count(*) FROM t WHERE v IS NULL") == 0
     releases.until_current_format(cluster)
+
+
+def test_a_reload_by_a_staging_table_loses_no_row_before_the_upgrade_is_finished(cluster):
+    node = cluster.node(1)
+    node.sql("CREATE TABLE t (time timestamptz PRIMARY KEY, v int); CREATE TABLE staged (time timestamptz, v int)")
+    node.sql("INSERT INTO t VALUES ('2026-03-01Z', 0); INSERT INTO staged VALUES ('2026-03-01Z', 7)")
+    restart(node, current)
+    for level in "REPEATABLE READ", "SERIALIZABLE":
+        with node.connect() as connection:
+            connection.execute(f"BEGIN ISOLATION LEVEL {level}; DELETE FROM t WHERE time IN (SELECT time FROM staged)")
+            connection.execute("INSERT INTO t TABLE staged; COMMIT")
+        assert node.sql("SELECT v FROM t") == [(7,)]

@@ -14,8 +14,9 @@ use std::sync::Arc;
 
 use trefoil_cluster::{Settings, Snapshot, recency};
 use trefoil_model::{ErrorKind, Result, SnapshotId, TableId, cut_name};
+use trefoil_sql::lexer::Lexer;
 use trefoil_sql::modes::Isolation;
-use trefoil_sql::statement::{Command, Definition, Statement};
+use trefoil_sql::statement::{Command, Definition, Modification, Statement};
 
 pub(crate) use self::copies::Copied;
 use super::Session;
@@ -31,6 +32,8 @@ pub(super) struct HeldSnapshot {
     guard: Option<Arc<Guard>>,
     /// Whether a table has been read at it, so that no later one can take its place.
     has_read: bool,
+    /// Whether its first read was an `UPDATE` or a `DELETE`, and no query has followed. Its commit checks all such reads.
+    reads_only_to_write: bool,
     written: BTreeSet<String>,
     reads: serial::Reads,
     refreshed: refreshes::Refreshed,
@@ -74,6 +77,7 @@ impl HeldSnapshot {
         let written = match &*statement.0 {
             Query(_) | CopyOut(..) | Declare(..) => {
                 self.has_read = self.has_read || may_read(statement);
+                self.reads_only_to_write &= !may_read(statement);
                 return Ok(());
             }
             Modify(_) if self.has_read => return refuse("an update or a deletion after a read"),
@@ -90,7 +94,11 @@ impl HeldSnapshot {
         match written {
             _ if !self.has_read && !copies => self.id = None,
             // Nothing could tell whether the rows that were read have changed since.
-            Some(_) if self.has_read && level == Isolation::Serializable => {
+            Some(_)
+                if self.has_read
+                    && level == Isolation::Serializable
+                    && !self.reads_only_to_write =>
+            {
                 return refuse("a write after a read");
             }
             Some(table) if self.written.len() < MAX_WRITTEN => {
@@ -99,12 +107,17 @@ impl HeldSnapshot {
             _ => self.lacks_more = true,
         }
         self.has_read |= copies;
+        self.reads_only_to_write |= copies && matches!(*statement.0, Modify(_));
         Ok(())
     }
 }
 
 pub(super) fn may_read(statement: &Statement) -> bool {
     statement.has_name(|word| matches!(word, "from" | "table"))
+}
+
+fn table_names(Snapshot { stamp, catalog }: &Snapshot) -> BTreeSet<String> {
+    catalog.tables_at(*stamp).map(|it| cut_name(it.table_as_of(*stamp).own_name()).into()).collect()
 }
 
 impl Session {
@@ -128,17 +141,18 @@ impl Session {
         transaction.held.admit(statement, transaction.modes.isolation, copies)?;
         let is_query = copies || statement.is_query() && statement.query().is_some();
         if transaction.held.id.is_none() && is_query {
-            self.current().held.unsaved = self.deferred_names();
-            self.current().held.reads.begin();
-            let snapshot = recency::snapshot(&**self.engine.cluster(), &self.variables.settings);
-            let snapshot = snapshot.await?;
-            let held = &mut self.current().held;
-            (held.id, held.guard) = (Some(snapshot.id()), Some(Guard::new(snapshot.stamp).into()));
+            self.take_snapshot().await?;
+        }
+        if let Some(guard) = self.guard().filter(|_| self.batch.is_none())
+            && let Some(target) = self.written_by(&statement.0)
+        {
+            Box::pin(guard.account_for(target.id, &**self.engine.cluster(), self.sender.author))
+                .await?;
         }
         Box::pin(self.check_first_writes(statement)).await?;
         Box::pin(self.isolate_refresh(statement, lacks_definitions)).await?;
-        // Once it has read, it can write no more.
-        let writes = copies || !self.deferred.is_empty();
+        // Once it has been shown what it reads, it can write no more.
+        let writes = copies || !self.deferred.is_empty() || self.current().held.reads_only_to_write;
         if let Some(guard) = self.guard().filter(|_| writes && self.is_serializable()) {
             let is_copy = copies && matches!(*statement.0, Command::InsertQuery(..));
             for (table, _) in self.sources_of(statement, &self.fresh_snapshot().await?).await {
@@ -202,7 +216,7 @@ impl Session {
     /// Whether it is a write whose rows may depend on others.
     async fn inserts_from_table(&self, statement: &Statement) -> Result<bool> {
         if let Command::Modify(change) = &*statement.0 {
-            return Ok(change.reads_more());
+            return self.reads_other_rows(change).await;
         }
         let inserts = matches!(
             *statement.0,
@@ -211,10 +225,37 @@ impl Session {
         if !inserts || !may_read(statement) {
             return Ok(false);
         }
-        let Snapshot { stamp, catalog } = self.fresh_snapshot().await?;
-        let tables = Vec::from_iter(catalog.tables_at(stamp).map(|it| it.table_as_of(stamp)));
-        let names = BTreeSet::from_iter(tables.iter().map(|it| cut_name(it.own_name())));
+        let names = table_names(&self.fresh_snapshot().await?);
         Ok(statement.has_name(|name| names.contains(name)))
+    }
+
+    /// Whether an `UPDATE` or a `DELETE` has a join or a subquery of a table. Before format 17 none counts: a deletion
+    /// is then saved at once, and to refuse the rows that should follow it would lose them.
+    async fn reads_other_rows(&self, change: &Modification) -> Result<bool> {
+        if !change.reads_more() {
+            return Ok(false);
+        }
+        let (snapshot, own) = (self.fresh_snapshot().await?, cut_name(&change.table));
+        let names = table_names(&snapshot);
+        let is_other = |name: &str| name != own && names.contains(name);
+        Ok(snapshot.catalog.has_format_17()
+            && (change.names_again(own)
+                || Lexer::new(&change.rows.text).names().any(|it| is_other(cut_name(&it)))))
+    }
+
+    /// Gives a later snapshot to an `UPDATE` or a `DELETE` that is the transaction's first read, and begins again.
+    pub(super) async fn renew_first_read(&mut self) -> Result<()> {
+        if self.guard().is_some() { self.take_snapshot().await } else { Ok(()) }
+    }
+
+    async fn take_snapshot(&mut self) -> Result<()> {
+        self.current().held.unsaved = self.deferred_names();
+        self.current().held.reads.begin();
+        let snapshot =
+            recency::snapshot(&**self.engine.cluster(), &self.variables.settings).await?;
+        let held = &mut self.current().held;
+        (held.id, held.guard) = (Some(snapshot.id()), Some(Guard::new(snapshot.stamp).into()));
+        Ok(())
     }
 
     /// The settings, with the transaction's snapshot unless the client has pinned one itself.

@@ -65,7 +65,11 @@ impl Session {
     }
 
     /// Whether an `UPDATE` or a `DELETE` should.
-    pub(super) fn defers_change(&self, (id, table): (TableId, &Table), change: &Modification) -> bool {
+    pub(super) fn defers_change(
+        &self,
+        (id, table): (TableId, &Table),
+        change: &Modification,
+    ) -> bool {
         self.defers_deletions(id)
             && (change.assignments.is_empty()
                 || self.defers_all()

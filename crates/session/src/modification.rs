@@ -12,6 +12,8 @@
 pub(crate) mod expired;
 pub(crate) mod locks;
 
+use std::borrow::Cow;
+
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type};
@@ -27,7 +29,7 @@ use trefoil_scalar::Type;
 use trefoil_sql::Query;
 use trefoil_sql::statement::{ASSIGN, Modification, Noun};
 
-use super::write::{check_not_materialized, insert};
+use super::write::{check_not_materialized, follows_unsaved, insert};
 use super::{Access, Outcome, Session};
 
 /// How often a statement reads its rows before it gives way to those who keep changing them.
@@ -36,6 +38,8 @@ const TRIES: usize = 10;
 const MAX_COMBINATIONS: usize = 100_000;
 const MAX_COMBINATION_BYTES: usize = 8 << 20;
 const MAX_LISTED_ROWS: u64 = 100_000;
+/// After other deletions it lists more, since a second deletion of series would have the first saved early.
+const MAX_LATER_LISTED_ROWS: u64 = 1_000_000;
 
 impl Session {
     pub(super) async fn modify(
@@ -104,12 +108,19 @@ impl Session {
             true => self.delete_series(statement, &parameters, settings, &mut missed).await?,
             false => None,
         };
-        let mut tries = 1;
+        let (mut tries, mut settings) = (1, Cow::Borrowed(settings));
         let rows = loop {
             if let Some(rows) = rows {
                 break rows;
             }
-            match Box::pin(self.modify_rows(statement, parameters.clone(), settings)).await {
+            let began = self.progress.lock().effects.advance();
+            match Box::pin(self.modify_rows(statement, parameters.clone(), &settings)).await {
+                Err(error) if error == follows_unsaved() => {
+                    self.deferred.roll_back(began);
+                    Box::pin(self.save_deferred()).await?;
+                    Box::pin(self.renew_first_read()).await?;
+                    settings.to_mut().unsaved.clear();
+                }
                 // It then takes into account what came meanwhile.
                 Err(error)
                     if error.kind == ErrorKind::Conflict
@@ -121,6 +132,7 @@ impl Session {
                 count => rows = Some(count? as u64),
             }
         };
+        let settings = &*settings;
         let waits = settings.aggregate_part.is_none() && self.defers_deletions(before.0);
         if !is_update && rows > 0 {
             Box::pin(self.check_lock(statement, &parameters, (settings, before.0))).await?;
@@ -207,7 +219,7 @@ impl Session {
         }
         let (query, columns) = new_rows(&statement, load.table())?;
         let load = load.of_stored_rows(&columns, statement.assignments.is_empty());
-        let settings = &self.at_held_snapshot(std::borrow::Cow::Borrowed(settings));
+        let settings = &self.at_held_snapshot(Cow::Borrowed(settings));
         let load = load.deferring_in(self, &statement);
         insert::of_stored_rows(load, &self.engine, settings, columns, &query, parameters).await
     }
@@ -248,14 +260,9 @@ impl Session {
                 self.deferred.delete((table, now), counted).await.map(|()| Some(total))
             }
             Ok(((_, counted), true)) if counted.partitions.is_empty() => Ok(Some(0)),
-            Ok(((table, counted), true))
-                if self.deferred.has(table) || self.can_list(table, &counted) =>
-            {
-                Ok(None)
-            }
+            Ok(((table, counted), true)) if self.goes_by_keys(table, &counted) => Ok(None),
             Ok(((table, counted), true)) => {
-                let total = counted.total();
-                self.deferred.add_series(table, counted).map(|()| Some(total))
+                self.deferred.add_series(table, counted).await.map(Some)
             }
             Err(error) if matches!(error.kind, ErrorKind::Unsupported | ErrorKind::TooLarge) => {
                 Ok(None)
@@ -315,6 +322,16 @@ impl Session {
                 Ok(())
             }
             Err(error) => Err(error),
+        }
+    }
+
+    /// Whether a deletion of series that waits is to list its rows' keys instead.
+    fn goes_by_keys(&self, table: TableId, counted: &Counted) -> bool {
+        match self.deferred.has(table) {
+            true => {
+                counted.total() <= MAX_LATER_LISTED_ROWS || !self.deferred.only_deletes_keys(table)
+            }
+            false => self.can_list(table, counted),
         }
     }
 

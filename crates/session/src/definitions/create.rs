@@ -206,7 +206,8 @@ impl Session {
         // The query must not see the new table, which could hide one that it reads.
         let load = self.load_unseen(&name, created.list()).await?;
         let target = Target { table: name, columns: Vec::new(), conflict: None };
-        let rows = insert::query(load, &self.engine, settings, &target, query, parameters, None).await;
+        let rows =
+            insert::query(load, &self.engine, settings, &target, query, parameters, None).await;
         Ok(rows.map_err(super::uncommitted::never_seen)? as u64)
     }
 

@@ -82,7 +82,8 @@ impl Copied {
             all + Content { rows: 1, digest: high << 64 | low }
         };
         // One long value can stand for many rows, and takes its full room in each once converted.
-        let bytes: usize = batch.columns().iter().map(trefoil_dialect::bounded::expanded_bytes).sum();
+        let bytes: usize =
+            batch.columns().iter().map(trefoil_dialect::bounded::expanded_bytes).sum();
         (bytes <= MOST_BATCH_BYTES).then_some(())?;
         off_the_reactor(bytes, || {
             Some(converter.convert_columns(batch.columns()).ok()?.iter().fold(earlier, add))

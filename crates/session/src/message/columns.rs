@@ -29,7 +29,9 @@ impl Session {
 
     pub(crate) fn may_fill_new_column(&self, entry: &TableEntry, write: &Command) -> bool {
         match write {
-            Command::Modify(update) => self.sets_new_columns((entry.id, &entry.table), update).contains(&true),
+            Command::Modify(update) => {
+                self.sets_new_columns((entry.id, &entry.table), update).contains(&true)
+            }
             _ => !self.new_columns(entry.id).is_empty(),
         }
     }
@@ -37,11 +39,17 @@ impl Session {
     /// Whether a new column may have values from a table.
     pub(super) fn has_moved_from(&self, table: TableId) -> bool {
         let mut moved = self.open().into_iter().flat_map(|it| &it.replacements.moved);
-        moved.any(|(&to, from)| from.iter().any(|it| it.0 == table) && !self.new_columns(to).is_empty())
+        moved.any(|(&to, from)| {
+            from.iter().any(|it| it.0 == table) && !self.new_columns(to).is_empty()
+        })
     }
 
     /// Whether an `UPDATE` may overwrite values that have been moved. One that only fills new columns does not.
-    pub(super) fn may_overwrite_moved(&self, table: (TableId, &Table), update: &Modification) -> bool {
+    pub(super) fn may_overwrite_moved(
+        &self,
+        table: (TableId, &Table),
+        update: &Modification,
+    ) -> bool {
         (!self.new_columns(table.0).is_empty() || self.has_moved_from(table.0))
             && self.sets_new_columns(table, update).contains(&false)
     }

@@ -44,7 +44,9 @@ impl Session {
         parameters: &[ScalarValue],
         (settings, table): (&Settings, TableId),
     ) -> Result<()> {
-        let Some(&(since, id)) = self.open().and_then(|it| it.locks.get(&table)) else { return Ok(()) };
+        let Some(&(since, id)) = self.open().and_then(|it| it.locks.get(&table)) else {
+            return Ok(());
+        };
         let cluster = self.engine.cluster();
         let conflict = match cluster.check_unwritten(self.sender.author, &[(table, since)]).await {
             Err(error) if error.kind == ErrorKind::Conflict && !delete.reads_more() => error,
@@ -55,7 +57,8 @@ impl Session {
             let now = self.fresh_snapshot().await?;
             let stored =
                 Settings { snapshot: Some(now.id()), unsaved: Vec::new(), ..settings.clone() };
-            let planned = self.engine.plan_deletion(running.part(), &delete.rows, parameters, &stored);
+            let planned =
+                self.engine.plan_deletion(running.part(), &delete.rows, parameters, &stored);
             // All the series that its plan reads, whatever else the condition asks of them.
             let rows = Deletion { listed: Vec::new(), ..planned.await?.0 };
             let then = cluster.snapshot(Some(id)).await?;

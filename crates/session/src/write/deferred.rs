@@ -47,6 +47,8 @@ pub(crate) struct Deferred {
     tables: Mutex<BTreeMap<TableId, Waiting>>,
     /// For each table, those that the transaction has written from it.
     copies: Mutex<BTreeMap<TableId, BTreeSet<TableId>>>,
+    /// For each table whose changes were saved early, a stamp that follows them.
+    saved_early: Mutex<BTreeMap<TableId, Stamp>>,
     /// Held while the columns of a transaction that was rolled back are on their way back to the catalog.
     pub giving_back: Arc<tokio::sync::RwLock<()>>,
 }
@@ -67,6 +69,7 @@ impl Deferred {
             memory,
             tables: Mutex::default(),
             copies: Mutex::default(),
+            saved_early: Mutex::default(),
         }
     }
 
@@ -150,6 +153,12 @@ impl Deferred {
         self.tables.lock().get(&table).is_some_and(|it| it.first_change().is_some())
     }
 
+    /// Whether any came before the statement that is running.
+    pub(super) fn had_changes(&self, table: TableId) -> bool {
+        let now = self.progress.lock().effects.now;
+        self.tables.lock().get(&table).and_then(Waiting::first_change).is_some_and(|it| it < now)
+    }
+
     /// Whether the table's rows are the stored ones, but for some whose keys are listed.
     pub fn only_deletes_keys(&self, table: TableId) -> bool {
         self.tables.lock().get(&table).is_none_or(|it| it.series.is_none() && it.only_deletes())
@@ -164,6 +173,7 @@ impl Deferred {
     pub fn roll_back(&self, to: Moment) {
         if to == Moment::default() {
             self.copies.lock().clear();
+            self.saved_early.lock().clear();
         }
         self.tables.lock().retain(|_, it| {
             if it.began < to {
@@ -205,11 +215,18 @@ impl Deferred {
         })
     }
 
-    /// Keeps the deletion of whole series from a table for which nothing waits yet.
-    pub fn add_series(&self, table: TableId, counted: Counted) -> Result<()> {
+    /// Keeps the deletion of whole series from a table for which [only deletions](Self::only_deletes_keys) wait.
+    /// Returns how many of its rows those have left.
+    pub async fn add_series(&self, table: TableId, counted: Counted) -> Result<u64> {
+        if self.has(table) {
+            // Their rows must have been there to be counted.
+            Box::pin(self.verify()).await?;
+        }
         self.change((table, counted.stamp), |waiting, now| {
+            let gone = off_the_reactor(waiting.bytes, || waiting.keys_within(&counted.rows))?;
+            let left = counted.total().saturating_sub(gone as u64);
             waiting.series = Some((now, counted));
-            Ok(())
+            Ok(left)
         })
     }
 
@@ -398,7 +415,15 @@ impl Deferred {
     /// Saves all before the commit. What stays after a failure must be the first statements, and no others.
     pub async fn save_early(&self) -> Result<()> {
         Box::pin(self.verify()).await?;
-        Box::pin(self.save(|_| false)).await
+        let changed = Vec::from_iter(self.tables().into_iter().filter(|&it| self.has(it)));
+        Box::pin(self.save(|_| false)).await?;
+        let stamp = self.cluster.snapshot(None).await?.stamp;
+        self.saved_early.lock().extend(changed.into_iter().map(|it| (it, stamp)));
+        Ok(())
+    }
+
+    pub(super) fn saved_early(&self, table: TableId) -> Option<Stamp> {
+        self.saved_early.lock().get(&table).copied()
     }
 
     /// Deletes whole series at once, for the statement of this moment.

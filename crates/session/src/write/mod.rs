@@ -61,6 +61,7 @@ use parking_lot::Mutex;
 pub use refusals::Refusals;
 pub use repeat::{Argument, Repeat};
 pub use rounding::{RoundedOff, nanoseconds_in};
+pub(super) use rounds::follows_unsaved;
 pub(super) use staging::StagedTimes;
 use trefoil_catalog::Redefinition;
 use trefoil_cluster::turnstile::{DRAIN_PATIENCE, Pass};
@@ -78,6 +79,7 @@ use self::builder::RowsBuilder;
 use self::collisions::Trace;
 use self::declared::Rules;
 use self::rounds::Rounds;
+
 use super::Session;
 use super::effects::{Effect, Effects, Moment};
 
@@ -263,6 +265,10 @@ impl Load {
         let (id, table) =
             find_table(&snapshot, session.variables.settings.conventions.search_path, name)?;
         progress.lock().unfinished = Some(Tally::default());
+        if let Some((guard, stamp)) = session.guard().zip(session.deferred.saved_early(id)) {
+            // It would take the transaction's own deletions for another's, and refuse the rows that replace theirs.
+            guard.catch_up(id, stamp);
+        }
         let staging = staging::Staging::new(session, &table, &snapshot);
         let (snapshot_taken, numbering, saved) = (Instant::now(), Numbering::Rows, 0);
         Ok(Self {
@@ -372,8 +378,13 @@ impl Load {
     }
 
     /// The same, for an `UPDATE` or a `DELETE` of this session's.
-    pub fn deferring_in(mut self, session: &Session, change: &trefoil_sql::statement::Modification) -> Self {
-        let waits = self.table.query().is_none() && session.defers_change((self.id, &self.table), change);
+    pub fn deferring_in(
+        mut self,
+        session: &Session,
+        change: &trefoil_sql::statement::Modification,
+    ) -> Self {
+        let waits =
+            self.table.query().is_none() && session.defers_change((self.id, &self.table), change);
         self.deferred = waits.then(|| session.deferred.clone());
         self
     }
@@ -716,6 +727,10 @@ impl Load {
         self.waiting += count;
         self.skipped += added.gone;
         if !added.has_room {
+            // To save the earlier changes now would make them look like another's to the rounds that follow.
+            if self.rounds.as_ref().is_some_and(Rounds::has_more) && deferred.had_changes(self.id) {
+                return Err(follows_unsaved());
+            }
             self.stop_deferring(deferred).await?;
         }
         Ok(())
@@ -763,6 +778,7 @@ impl Load {
         self.collisions.iter_mut().for_each(|all| all.merge(collisions.clone()));
         self.record(0);
         // A row that `DO NOTHING` has passed over may be another's.
+        guard.iter().filter(|_| rows != count).for_each(|it| it.note_unlisted(self.id));
         if let Some((guard, shares)) = guard.zip(shares).filter(|_| rows == count) {
             for (stamp, parts) in shares.try_iter() {
                 off_the_reactor(parts.decoded_bytes(), || guard.note(self.id, &parts, stamp))?;

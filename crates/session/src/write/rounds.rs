@@ -70,13 +70,23 @@ impl Rounds {
         Ok(())
     }
 
+    /// Whether another round follows the one that has ended.
+    pub fn has_more(&self) -> bool {
+        self.from.is_some()
+    }
+
     /// Ends a round. Returns its rows, and whether another must follow.
     pub fn end(&mut self) -> Result<(Gathered, bool)> {
         let mut all = Gathered::default();
         std::mem::take(&mut self.held).into_values().try_for_each(|rows| all.append(rows))?;
         self.from = self.until.take();
-        Ok((all, self.from.is_some()))
+        Ok((all, self.has_more()))
     }
+}
+
+/// Has a statement run again, once the changes that wait before it are saved. No client sees it.
+pub(crate) fn follows_unsaved() -> trefoil_model::Error {
+    ErrorKind::Internal.error("a statement's later rounds would meet its transaction's changes")
 }
 
 fn with_advice(error: trefoil_model::Error) -> trefoil_model::Error {

@@ -56,7 +56,7 @@ pub(super) struct Waiting {
     /// The stored rows that it changes were as it had read them until this stamp at least.
     pub verified: Stamp,
     pub columns: BTreeSet<usize>,
-    /// A deletion of too many rows to list their keys. It comes before the steps.
+    /// A deletion of too many rows to list their keys. It counts as coming before the steps, and follows only deletions.
     pub series: Option<(Moment, Counted)>,
     steps: Vec<Step>,
     /// The deletions that have yet to reach its expired windows.
@@ -164,7 +164,18 @@ impl Waiting {
     }
 
     pub fn first_change(&self) -> Option<Moment> {
-        self.series.as_ref().map(|it| it.0).or(self.steps.first().map(|it| it.at))
+        self.series.iter().map(|it| it.0).chain(self.steps.first().map(|it| it.at)).min()
+    }
+
+    /// How many of the steps' keys a deletion covers.
+    pub fn keys_within(&self, deletion: &Deletion) -> Result<usize> {
+        let mut keys = HashSet::default();
+        for step in &self.steps {
+            let rows = step.rows.decode()?;
+            let covers = deletion.coverage(&self.seen.1, &rows.keys);
+            keys.extend(rows.keys.rows().filter(|&it| covers(it)).map(|it| key_hash(&rows, it)));
+        }
+        Ok(keys.len())
     }
 
     pub fn effects(&self, table: TableId) -> Vec<(Effect, Moment)> {

@@ -252,8 +252,11 @@ impl Modification {
     /// A query for these columns of each row, which are its key, and then for these expressions.
     pub fn keys_and(&self, key: &[String], expressions: &[String]) -> Query {
         let key = Vec::from_iter(key.iter().map(|name| format!("{}.{}", self.alias, quoted(name))));
-        let distinct =
-            if self.is_join { format!("DISTINCT ON ({}) ", key.join(", ")) } else { String::new() };
+        let distinct = if self.is_join && !key.is_empty() {
+            format!("DISTINCT ON ({}) ", key.join(", "))
+        } else {
+            String::new()
+        };
         let columns =
             key.iter().chain(expressions).enumerate().map(|(at, it)| format!("{it} AS \"{at}\""));
         Query::new(&format!(
