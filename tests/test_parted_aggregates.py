@@ -1,12 +1,14 @@
 """An aggregate loses no bucket by being parted from its table, and a view from a backup finds its own again."""
 
+import contextlib
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
 
-from harness import trefoil, wait_until
+from harness import releases, trefoil, wait_until
+from test_filled_between_copies import start_unfinished
 from test_final_buckets import rows, run
 
 TABLE = "CREATE TABLE r (time timestamptz PRIMARY KEY, v bigint) WITH (time_window = '1 day', trash_retention = '1 day')"
@@ -132,3 +134,49 @@ def test_a_view_is_restored_onto_its_own_table_whose_column_was_replaced_before_
     if "dropped or moved" in restored.stderr:
         raise psycopg.errors.InvalidTableDefinition(restored.stderr)
     assert rows(db, "TABLE m_before") == [(1, 5)]
+
+
+SUMS = "CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS SELECT time_bucket('1 day', time), sum(v) AS s FROM r GROUP BY 1"
+
+
+@pytest.mark.parametrize(("from_trash", "columns"), [(False, "old bigint, v bigint"), (True, "v bigint, old bigint")])
+def test_an_aggregate_of_the_previous_format_sums_its_renamed_column_in_a_new_table(up, tmp_path, from_trash, columns):
+    cluster = start_unfinished(lambda nodes: up(nodes, keep_free="0"), 3)
+    with cluster.connect() as db:
+        run(db, TABLE, SUMS, "ALTER TABLE r RENAME v TO old", "ALTER TABLE r ADD v bigint")
+        trefoil("backup", tmp_path / "backups", "--url", cluster.url)
+        db.execute("DROP TABLE r CASCADE")
+        releases.finish_upgrade(cluster)
+        db.execute(TABLE.replace("v bigint", columns))
+        db.execute("RESTORE TABLE daily" if from_trash else f"RESTORE FROM '{tmp_path}/backups' WITH (table = 'daily')")
+        db.execute("INSERT INTO r (time, old, v) VALUES (now(), 1, -1)")
+        assert rows(db, "SELECT s FROM daily") == [(1,)]
+
+
+@pytest.mark.parametrize("since", ["ADD power bigint", "RENAME other TO power"])
+def test_an_aggregate_from_a_backup_keeps_to_its_column_of_its_own_table(node, db, tmp_path, since):
+    run(db, TABLE, put(1, 3), "ALTER TABLE r ADD other bigint", SUMS, "ALTER TABLE r RENAME v TO power")
+    trefoil("backup", tmp_path / "backups", "--url", node.url)
+    run(db, "ALTER TABLE r RENAME power TO old", f"ALTER TABLE r {since}")
+    db.execute(f"RESTORE FROM '{tmp_path}/backups' WITH (table = 'daily', as = 'before')")
+    assert rows(db, "SELECT s FROM before") == rows(db, "SELECT s FROM daily") == [(3,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it takes the windows in the trash for purged")
+def test_an_aggregate_from_a_backup_follows_its_own_windows_that_have_come_back(node, db, tmp_path):
+    run(db, TABLE, put(1, 3), SUMS)
+    expire(db)
+    trefoil("backup", tmp_path / "backups", "--url", node.url)
+    run(db, "ALTER TABLE r RESET (retention)", "UPDATE r SET v = 0", "DROP MATERIALIZED VIEW daily")
+    db.execute(f"RESTORE FROM '{tmp_path}/backups' WITH (table = 'daily')")
+    assert rows(db, "SELECT s FROM daily") == [(0,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no UPDATE reaches the trash")
+def test_a_replaced_column_is_not_null_in_windows_that_come_back(db):
+    run(db, TABLE, put(1, 3))
+    expire(db)
+    db.execute("ALTER TABLE r ADD w numeric; UPDATE r SET w = v; ALTER TABLE r DROP v; ALTER TABLE r RENAME w TO v")
+    with contextlib.suppress(psycopg.errors.ObjectNotInPrerequisiteState):
+        db.execute("ALTER TABLE r RESET (retention)")
+    assert not rows(db, "SELECT 1 FROM r WHERE v IS NULL")

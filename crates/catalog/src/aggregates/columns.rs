@@ -23,9 +23,8 @@ impl Catalog {
             let raw = self.raw_table_of(&it.table, stamp)?;
             // A table that was made anew has yet to be held against the names.
             let is_stranger = it.table.continuous()?.source != Some(raw.id)
-                && (raw.lineage.restored.is_none()
-                    || differs_from_notes(&it.table, &raw.table)
-                        && self.shares_past(it, raw) != Some(true));
+                && (raw.lineage.restored.is_none() || differs_from_notes(&it.table, &raw.table))
+                && self.shares_past(it, raw) != Some(true);
             (!is_stranger || it.table.declaration.notes.read.is_empty()).then_some(())?;
             let read = columns_at(&raw.table, &it.table.query()?.sources[0].used);
             (read != it.table.declaration.notes.read).then_some((it.id, read))
@@ -34,6 +33,26 @@ impl Catalog {
         for (id, read) in Vec::from_iter(aggregates.filter_map(news)) {
             let entry = Arc::make_mut(self.tables.get_mut(&id).expect("it has just been found"));
             Arc::make_mut(&mut Arc::make_mut(&mut entry.table).declaration).notes.read = read;
+        }
+    }
+
+    /// An aggregate of format 15, with notes of what it reads of its `raw` table.
+    pub fn noting_columns(aggregate: &Table, raw: &Table) -> Option<Arc<Table>> {
+        let source = aggregate.continuous().and(aggregate.query())?.sources.first()?;
+        raw.columns.starts_with(&source.stored).then_some(())?;
+        let mut noted = aggregate.clone();
+        Arc::make_mut(&mut noted.declaration).notes.read = columns_at(raw, &source.used);
+        Some(noted.into())
+    }
+
+    /// Runs as format 17 begins, so that one in the trash has notes too.
+    pub(super) fn upgrade_columns(&mut self) {
+        let noted = |it: &Arc<TableEntry>| {
+            let raw = self.tables.get(&it.table.continuous()?.source?)?;
+            Some((it.id, Self::noting_columns(&it.table, &raw.table)?))
+        };
+        for (id, table) in Vec::from_iter(self.tables.values().filter_map(noted)) {
+            Arc::make_mut(self.tables.get_mut(&id).expect("it has just been found")).table = table;
         }
     }
 
@@ -56,10 +75,9 @@ impl Catalog {
                 .filter(is_read)
                 .all(|(at, it)| table.columns[*at].name == it.name)
         };
-        let is_made_anew = || {
-            lineage.restored.is_none()
-                || differs_from_notes(aggregate, table)
-                    && self.shares_past(entry, raw) == Some(false)
+        let is_made_anew = || match (lineage.restored, self.shares_past(entry, raw)) {
+            (None, is_shared) => is_shared != Some(true),
+            (_, is_shared) => is_shared == Some(false) && differs_from_notes(aggregate, table),
         };
         (is_plain && (!fits || is_new && is_made_anew() && is_as_created())).then_some(())?;
 

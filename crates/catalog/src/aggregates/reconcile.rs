@@ -58,6 +58,7 @@ impl Catalog {
 
     /// Runs once, as format 17 begins.
     pub(crate) fn upgrade_aggregates(&mut self, stamp: Stamp) {
+        self.upgrade_columns();
         self.change_aggregates(|this, entry, aggregate| {
             let Some(raw) = aggregate.source.and_then(|id| this.tables.get(&id)) else { return };
             for (window, expired) in raw.trash.expiries() {

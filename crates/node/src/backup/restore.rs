@@ -90,10 +90,19 @@ impl Job<'_> {
             it.original =
                 found.or((own.is_none() || is_renamed).then(|| Original::by_name(&it.table)));
         }
-        if let Some(snapshot) = own.filter(|_| backup.format < 17) {
+        if backup.format < 17 {
             let all = Vec::from_iter(backup.tables.iter().map(|it| it.table.clone()));
-            for it in &mut backup.tables {
-                it.former_sources.extend(known.former_sources_then(&it.table, &all, snapshot));
+            for TableBackup { table, former_sources, .. } in &mut backup.tables {
+                if let Some(snapshot) = own {
+                    former_sources.extend(known.former_sources_then(table, &all, snapshot));
+                }
+                if known.has_format_17()
+                    && table.continuous().is_some_and(|it| it.is_following)
+                    && let Some(raw) = all.iter().find(|it| table.reads(&it.name))
+                    && let Some(noted) = trefoil_catalog::Catalog::noting_columns(table, raw)
+                {
+                    *table = noted;
+                }
             }
         }
         if let Some((table, new_name)) = only {
