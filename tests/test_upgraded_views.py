@@ -1,6 +1,7 @@
 """Views and snapshots of 0.2.0 keep their meaning, and their grants, through FINISH UPGRADE."""
 
 import pytest
+from psycopg import errors
 
 from harness import releases, trefoil, wait_until
 
@@ -94,3 +95,27 @@ def test_a_default_keeps_the_bucket_that_it_had_when_it_was_written(old):
         old.sql(f"INSERT INTO {name} VALUES (2), (3); UPDATE {name} SET c0 = DEFAULT, c6 = DEFAULT WHERE k = 3")
         for stored in old.sql(f"TABLE {name}"):
             assert dict(zip(rests, stored[1:])) == dict(zip(rests, row)), (name, stored.k)
+
+
+@pytest.mark.parametrize("is_finished", [False, True])
+@pytest.mark.parametrize("is_own", [False, True])
+def test_a_view_that_came_back_first_keeps_its_grants_only_for_its_own_table(up, is_finished, is_own):
+    with releases.previous():
+        cluster = up(keep_free="0")
+    cluster.sql("CREATE USER eve PASSWORD 'a long phrase'")
+    for statement in "CREATE TABLE t AS SELECT 7 AS k", "CREATE VIEW v AS TABLE t", "GRANT SELECT ON v TO eve":
+        cluster.sql(statement)
+    for node in cluster.nodes:
+        releases.restart(node, releases.current)
+    for statement in "DROP TABLE t CASCADE", "RESTORE TABLE v":
+        cluster.sql(statement)
+    if is_finished:
+        releases.finish_upgrade(cluster)
+    with cluster.connect(user="eve", password="a long phrase") as eve:
+        if is_own:
+            cluster.sql("RESTORE TABLE t")
+            assert eve.execute("TABLE v").fetchall() == [(7,)]
+            return
+        with pytest.raises(errors.InsufficientPrivilege if is_finished else errors.FeatureNotSupported):
+            cluster.sql("CREATE TABLE t AS SELECT 8 AS k")
+            eve.execute("TABLE v")

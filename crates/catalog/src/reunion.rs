@@ -175,7 +175,7 @@ impl Catalog {
     }
 }
 
-/// The tables that a view in the trash was dropped from, as far as a catalog of format 15 shows that. It remembers
+/// The tables that a view was last dropped from, as far as a catalog of format 15 shows that. It remembers
 /// names only up to the horizon. Before that, only one that was dropped with the view is sure to have kept its name.
 pub(crate) fn presumed_ties(
     view: &TableEntry,
@@ -183,10 +183,11 @@ pub(crate) fn presumed_ties(
     now: Stamp,
 ) -> BTreeMap<usize, TableId> {
     let own = |(at, source): (usize, &ViewSource)| {
-        let then = Stamp(view.dropped?.0 - 1);
+        let dropped = view.dropped.or(view.trash.last_drop());
+        let then = Stamp(dropped?.0 - 1);
         let mut named = tables.values().filter(|it| it.name_at(then) == Some(&source.table));
-        let table = named.find(|it| now.horizon() < then || it.dropped == view.dropped)?;
-        let is_certain = named.all(|it| it.dropped != view.dropped)
+        let table = named.find(|it| now.horizon() < then || it.dropped == dropped)?;
+        let is_certain = named.all(|it| it.dropped != dropped)
             && view.table_as_of(then).query() == view.table.query();
         is_certain.then(|| (at, table.first_id()))
     };

@@ -228,6 +228,11 @@ impl Trash {
         self.windows.values().map(|it| (it.window.time, it.at))
     }
 
+    /// When a table that has lately been restored was dropped.
+    pub(crate) fn last_drop(&self) -> Option<Stamp> {
+        self.table_absences.iter().rfind(|it| !it.0.is_empty()).map(|it| it.0.start)
+    }
+
     /// The starts of the windows that were restored at just this stamp.
     pub(crate) fn restored_at(&self, stamp: Stamp) -> impl Iterator<Item = i64> {
         self.window_absences.iter().filter(move |it| it.0.end == stamp).map(|it| it.1)
