@@ -47,3 +47,10 @@ def test_a_worker_keeps_to_its_memory_while_its_node_stands_still(up):
             wait([answer], 1)
         with pytest.raises(psycopg.errors.OutOfMemory):
             answer.result()
+
+
+def test_a_worker_of_a_large_node_may_hold_both_shares(up):
+    cluster = up(nodes=1, memory="16GiB", query_memory="1GiB")
+    # About 1,440 MiB. Workers may hold 1,544 here, and 1,311 on a node of 4 GiB.
+    texts = ", ".join(f"repeat((i + {it})::text, {12 * MIB})" for it in range(22))
+    assert cluster.value(f"SELECT length(greatest({texts})) FROM generate_series(10000, 10000) AS x(i)") == 60 * MIB

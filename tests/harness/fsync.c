@@ -72,6 +72,7 @@ static int obey(const char *rule, const char *call, const char *path) {
         kill(getpid(), SIGKILL);
         for (;;) pause();
     }
+    if (!strcmp(action, "slow")) usleep(10000);
     if (!strcmp(action, "hang"))
         while (readlink(rule, later, sizeof later) == length && !memcmp(text, later, length)) usleep(20000);
     if (error) dprintf(STDERR_FILENO, "failing the %s of %s\n", call, path);

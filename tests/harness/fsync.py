@@ -34,6 +34,10 @@ class Fsyncs:
     def hanging(self, files, threads="*", calls="fsync", **when):
         return self._rule("hang", files, calls, threads=threads, **when)
 
+    def slowing(self, files, calls="read", **when):
+        """Each call takes 10 ms longer."""
+        return self._rule("slow", files, calls, **when)
+
     def killing(self, files, calls="fsync", **when):
         """The process dies just before the call."""
         return self._rule("kill", files, calls, **when)

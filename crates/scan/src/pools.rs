@@ -28,12 +28,27 @@ use crate::meter::Meter;
 const ITEMS_AHEAD: usize = 2;
 
 thread_local! {
-    static CLASS: Cell<Class> = const { Cell::new(Class::Panel) };
+    static TIER: Cell<Option<Tier>> = const { Cell::new(None) };
 }
 
 /// The class of the work on this thread.
 pub fn class() -> Class {
-    CLASS.get()
+    if TIER.get() == Some(Tier::Lowest) { Class::Analyst } else { Class::Panel }
+}
+
+/// Threads of the caller's priority that only wait for the disk.
+///
+/// A runtime's own blocking threads will not do. It hands its tasks to each in turn, whenever one goes
+/// [off the reactor](trefoil_sql::off_the_reactor), so that none ends and each comes to keep a scan's scratch space.
+pub(crate) fn fetchers() -> &'static Runtime {
+    static ALL: [OnceLock<Runtime>; 4] = [const { OnceLock::new() }; 4];
+    let tier = TIER.get();
+    ALL[tier.map_or(0, |it| 1 + it as usize)].get_or_init(|| {
+        let mut builder = Builder::new_current_thread();
+        let priority = tier.map_or(Priority::Queries, priority_of);
+        builder.thread_name("fetch").on_thread_start(move || priority.take());
+        builder.build().expect("it starts no thread yet")
+    })
 }
 
 /// A runtime for each tier of large work, so that the operating system, and not a queue of tasks,
@@ -102,8 +117,12 @@ impl ScanPools {
 }
 
 fn serve(tier: Tier) {
-    CLASS.set(if tier == Tier::Lowest { Class::Analyst } else { Class::Panel });
-    [Priority::Bulk, Priority::Dear, Priority::Lowest][tier as usize].take();
+    TIER.set(Some(tier));
+    priority_of(tier).take();
+}
+
+fn priority_of(tier: Tier) -> Priority {
+    [Priority::Bulk, Priority::Dear, Priority::Lowest][tier as usize]
 }
 
 impl Drop for ScanPools {

@@ -19,7 +19,8 @@ impl Supervisor {
         name: &'static str,
         task: impl Future<Output = Result<()>> + Send + 'static,
     ) {
-        let supervisor = self.clone();
+        // Unboxed, it would take its room three times over: once in each future that passes it on.
+        let (supervisor, task) = (self.clone(), Box::pin(task));
         tokio::spawn(async move {
             if let Err(error) = failing_on_panic(task).await {
                 supervisor.fail(error.context(name));

@@ -20,6 +20,9 @@ const JOBS_PER_CORE: usize = 4;
 /// which often has only 32,768 ids for threads.
 const IDLE_LIFE: Duration = Duration::from_secs(10);
 const IDLE_LIFE_ON_ONE_CORE: Duration = Duration::from_millis(600);
+/// Each piece of long work hands the queries' tasks to the thread that has waited longest, which then keeps a megabyte or
+/// two for them. With a longer life, all the threads that one burst has started would take turns for ever.
+const IDLE_LIFE_OF_QUERIES: Duration = Duration::from_millis(100);
 
 pub(crate) struct Threads {
     /// Peers, stamps and fences: many small tasks that never compute for long. One thread is
@@ -55,6 +58,7 @@ impl Threads {
         };
         let control = runtime("control", 1).max_blocking_threads(JOBS_PER_CORE * cores).build()?;
         let queries = runtime("query", cores)
+            .thread_keep_alive(IDLE_LIFE_OF_QUERIES)
             .thread_stack_size(STACK_BYTES)
             .on_thread_start(|| Priority::Queries.take())
             .build()?;

@@ -27,7 +27,6 @@ use trefoil_wire::Service;
 use super::messages::{Order, Report, SETUP_VARIABLE, Setup, decode, encode};
 use super::planning;
 use super::remote::{Remote, Uplink};
-use super::watchdog::memory_limit;
 use crate::sockets;
 
 /// How long a statement's tasks have to end after it has, if the worker is to be used again.
@@ -108,11 +107,11 @@ fn confine(setup: &Setup) {
     };
     // This counts what is mapped, which includes stacks and the allocator's reserve.
     let unused = (4 << 30) + (4 * setup.threads * STACK_BYTES) as u64;
-    limit(Resource::Data, 2 * memory_limit(setup.memory_bytes) + unused);
+    limit(Resource::Data, 2 * setup.memory_limit + unused);
     limit(Resource::Core, 0);
     #[cfg(target_os = "linux")]
     let _ = trefoil_resources::exit_above(
-        memory_limit(setup.memory_bytes) + super::watchdog::OWN_BYTES,
+        setup.memory_limit + super::watchdog::OWN_BYTES,
         super::process::OVER_THE_LIMIT,
     );
     // If the whole machine runs short, the kernel is to kill a worker and not a node.

@@ -23,6 +23,8 @@ pub(super) const SETUP_VARIABLE: &str = "TREFOIL_WORKER";
 pub(super) struct Setup {
     pub node: NodeId,
     pub memory_bytes: usize,
+    /// The most that all workers may hold. That depends on the node's budget, which a worker does not have.
+    pub memory_limit: u64,
     pub threads: usize,
     /// A folder of its own, which the node removes when the worker has gone.
     pub spill_dir: PathBuf,

@@ -203,8 +203,13 @@ impl Pool {
         let EngineOptions { memory_bytes, threads, .. } = &self.options;
         let folder = format!("worker-{}", self.last_number.fetch_add(1, Relaxed));
         let spill_dir = self.options.spill_dir.join(folder);
-        let setup =
-            Setup { node: self.node, memory_bytes: *memory_bytes, threads: *threads, spill_dir };
+        let setup = Setup {
+            node: self.node,
+            memory_bytes: *memory_bytes,
+            memory_limit: memory_limit(*memory_bytes),
+            threads: *threads,
+            spill_dir,
+        };
         Process::start(&self.command, setup, &self.processes, &self.runtimes, |control, watched| {
             NodeService::new(self.dispatcher.clone(), self.memory.clone(), control, watched)
         })

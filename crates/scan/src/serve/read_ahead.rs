@@ -124,7 +124,7 @@ impl ReadAhead {
                 let (_permit, next) = (permit, || left.upgrade()?.lock().next());
                 Waits::of(|| std::iter::from_fn(next).for_each(|part| part.run())).1
             };
-            tokio::task::spawn_blocking(run).await.unwrap_or_default()
+            crate::pools::fetchers().spawn_blocking(run).await.unwrap_or_default()
         };
         let waits: Waits = join_all((0..threads).map(thread)).await.into_iter().sum();
         self.gauge.note(waits);

@@ -52,7 +52,9 @@ impl Fetch {
     /// Waits until the ranges are at hand. Whoever then reads them will find out about any failure.
     pub fn run(&self) {
         const STEP: u64 = 1 << 20;
-        let (Ok(file), mut bytes) = (File::open(&self.path), Vec::new()) else { return };
+        let Ok(file) = File::open(&self.path) else { return };
+        // The allocator would keep smaller buffers for this thread, a few of each size.
+        let mut bytes = Vec::with_capacity(STEP as usize);
         for range in &self.ranges {
             for start in range.clone().step_by(STEP as usize) {
                 bytes.resize((range.end - start).min(STEP) as usize, 0);
