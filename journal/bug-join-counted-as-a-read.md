@@ -4,7 +4,7 @@ Found by an independent test of the clients. psycopg2's `execute_values` saved t
 
 **Cause.** [Any join or subquery counted as a read](bug-serializable-updates.md), and `SERIALIZABLE` took no write after a read.
 
-**Fix.** It counts only if it names a table, and only in format 17, in which a deletion waits. Inserts may follow it, since the commit checks all that either has read.
+**Fix.** It counts only if it names a table, and only in format 17, in which a deletion waits. Inserts may follow it, since the commit checks all that either has read. One that has no room to wait is still refused, unless a deletion is saved already: an independent test showed write skew and lost rows without that.
 
 **Cost.** Until the upgrade is finished, two such statements read two snapshots, as in 0.2.0.
 

@@ -8,7 +8,7 @@ Found by an independent test of the clients. All three held on 0.2.0.
 | An `UPDATE` of over 64 MiB stopped half-way with `40003`, after a small one. | Its first round had the small one saved, and the second expected rows from before that. | The earlier changes are saved, and the statement begins again. |
 | In `REPEATABLE READ`, writing a row again gave `40001`. | The transaction lists 100,000 of its keys, and none of a `DO NOTHING` that passed over rows. | If nobody else has written to the table, all its rows so far count as the transaction's own. |
 
-**Cost.** After an early saving, a write to one of those tables can overwrite what others changed between the snapshot and that saving. To refuse it would lose the reload's rows whenever the table has ingest. The large `UPDATE` reads its rows once more.
+**Cost.** A first fix did that for every table of an early saving, and an independent test lost an update by it. So up to 100,000 deleted keys are listed. Beyond that, a write to the table can overwrite what others changed between the snapshot and that saving. To refuse it would lose the reload's rows whenever the table has ingest. The large `UPDATE` reads its rows once more.
 
 **Still open.** The third remains beside other writers, and within one long `COPY`. The partitions would have to know each row's author.
 

@@ -56,17 +56,36 @@ def test_a_deletion_of_many_series_after_a_small_one_lists_no_keys_and_waits(one
         assert node.sql("SELECT count(*), max(v) FROM t") == [left]
 
 
-@pytest.mark.parametrize("level", ["REPEATABLE READ", "SERIALIZABLE"])
-def test_a_reload_puts_its_rows_back_although_its_deletion_was_saved_early(one, node, level):
-    one.execute(f"CREATE TABLE t {KINDS['series']}; {FILL}; CREATE TABLE factor AS SELECT k, 7 AS v FROM t")
+@pytest.fixture
+def too_much(one):
+    """A statement whose rows take too much room to wait."""
+    one.execute(f"CREATE TABLE t {KINDS['series']}; {FILL}; CREATE TABLE factor AS SELECT k, 7 AS v FROM t WHERE k > 1")
     one.execute(f"CREATE TABLE bulky ({', '.join(f'{it} float8' for it in VALUES)})")
-    one.execute(f"BEGIN ISOLATION LEVEL {level}; DELETE FROM t WHERE k IN (SELECT k FROM factor)")
-    # These take too much room to wait.
-    one.execute(f"INSERT INTO bulky SELECT {', '.join(['random()'] * len(VALUES))} FROM generate_series(1, 240000)")
-    assert node.sql("TABLE t") == []
-    node.sql(put((9, 7)))
-    one.execute("INSERT INTO t (k, v) TABLE factor; COMMIT")
-    assert node.sql("SELECT count(*), min(v), max(v) FROM t") == [(4, 7, 7)]
+    return f"INSERT INTO bulky SELECT {', '.join(['random()'] * len(VALUES))} FROM generate_series(1, 240000)"
+
+
+JOINED = "DELETE FROM t WHERE k IN (SELECT k FROM factor)"
+
+
+def test_a_reload_puts_its_rows_back_although_its_deletion_was_saved_early(one, node, too_much):
+    one.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; {JOINED}")
+    node.sql(put((1, 8)))
+    one.execute(too_much)
+    assert node.sql("SELECT k FROM t") == [(1,)]
+    one.execute("INSERT INTO t (k, v) TABLE factor")
+    # Another's change to a row that it has not deleted still counts.
+    with pytest.raises(errors.SerializationFailure), one.transaction():
+        one.execute(put((1, 7)))
+    one.execute("COMMIT")
+    assert node.sql("SELECT k, v FROM t ORDER BY k") == [(1, 8), (2, 7), (3, 7)]
+
+
+def test_a_serializable_one_is_refused_before_that(one, node, too_much):
+    one.execute(f"BEGIN ISOLATION LEVEL SERIALIZABLE; {JOINED}")
+    with pytest.raises(errors.FeatureNotSupported):
+        one.execute(too_much)
+    one.execute("ROLLBACK")
+    assert node.sql("SELECT count(*) FROM t UNION ALL SELECT count(*) FROM bulky ORDER BY 1") == [(0,), (3,)]
 
 
 UNLISTED = [f"{put((1, 0), (7, 0))} ON CONFLICT DO NOTHING", "INSERT INTO t (k, v) SELECT generate_series(-100100, 7), 0"]

@@ -109,6 +109,12 @@ def test_a_backfill_is_not_refused_for_what_else_its_migration_changes(one, clos
     assert one.execute("TABLE t").fetchall() == [(1, 0, 11, 1)]
 
 
+def test_nor_for_deleting_the_rows_that_a_join_has_left_unfilled(one):
+    one.execute("BEGIN; ALTER TABLE t ADD w int; UPDATE t SET w = side.v FROM side WHERE side.k = t.k AND t.k = 1")
+    one.execute(f"DELETE FROM t WHERE w IS NULL; {CLOSINGS[1]}; COMMIT")
+    assert one.execute("TABLE t").fetchall() == [(1, 10, 11)]
+
+
 @known_issue("nothing tells a client's own copy from new values, and the column must not precede the REVOKE")
 def test_values_that_a_client_carries_to_a_new_column_outlast_a_failed_commit_with_a_revoke(one, shared_cluster):
     move = f"ALTER TABLE t ADD w int; UPDATE t SET w = 10, v = NULL WHERE k = 1; {CLOSINGS[0]}"

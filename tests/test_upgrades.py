@@ -200,3 +200,15 @@ def test_a_reload_by_a_staging_table_loses_no_row_before_the_upgrade_is_finished
             connection.execute(f"BEGIN ISOLATION LEVEL {level}; DELETE FROM t WHERE time IN (SELECT time FROM staged)")
             connection.execute("INSERT INTO t TABLE staged; COMMIT")
         assert node.sql("SELECT v FROM t") == [(7,)]
+
+
+def test_repeatable_read_asks_the_previous_release_nothing_new_after_do_nothing(cluster):
+    node = cluster.node(1)
+    node.sql("CREATE TABLE t (time timestamptz DEFAULT '2026-03-01Z', k int, v int, PRIMARY KEY (time, k)) WITH (shards = 6)")
+    restart(node, current)
+    insert = "INSERT INTO t (k) SELECT generate_series(1, {}) ON CONFLICT DO NOTHING".format
+    eventually(lambda: node.sql(insert(30)))
+    with node.connect() as connection:
+        connection.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t; {insert(60)}")
+        connection.execute("INSERT INTO t (k, v) VALUES (61, 7); COMMIT")
+    assert node.value("SELECT count(*) FROM t") == 61

@@ -20,6 +20,7 @@ use trefoil_sql::statement::{Command, Definition, Modification, Statement};
 
 pub(crate) use self::copies::Copied;
 use super::Session;
+use super::effects::{Effect, Moment};
 use super::write::{FirstWrites, Guard};
 
 /// Once a transaction has written more tables than this, it counts as having written all.
@@ -143,6 +144,9 @@ impl Session {
         if transaction.held.id.is_none() && is_query {
             self.take_snapshot().await?;
         }
+        if let Some(guard) = self.guard() {
+            self.deferred.take_saved_early().into_iter().for_each(|it| guard.note_saved(it));
+        }
         if let Some(guard) = self.guard().filter(|_| self.batch.is_none())
             && let Some(target) = self.written_by(&statement.0)
         {
@@ -206,6 +210,15 @@ impl Session {
     pub(super) fn commits_in_turn(&self) -> bool {
         let has_asked = self.open().is_some_and(|it| it.held.reads.decide_writes);
         self.is_serializable() && (self.transaction.is_some() || has_asked)
+    }
+
+    /// Whether to save new rows early would escape the commit's check of what it has read. Once a deletion is saved, to
+    /// refuse them would lose rows.
+    pub(super) fn inserts_must_wait(&self) -> bool {
+        let is_deletion = |it| matches!(it, Effect::Deleted(_));
+        self.is_serializable()
+            && self.open().is_some_and(|it| it.held.reads_only_to_write)
+            && !self.progress.lock().effects.since(Moment::default()).any(is_deletion)
     }
 
     /// What protects others' rows from the transaction's writes, once it has read a table.

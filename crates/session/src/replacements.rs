@@ -238,6 +238,11 @@ impl Session {
         if let Some(target) = self.written_by(&statement.0) {
             self.deferred.note_copy(known.iter().map(|it| it.0), target.id);
             if self.may_fill_new_column(&target, &statement.0) {
+                // A row's new values go with it, unless other rows have got them.
+                let name = cut_name(target.table.own_name());
+                if matches!(&*statement.0, Command::Modify(it) if !it.names_again(name)) {
+                    known.remove(&(target.id, None));
+                }
                 let moved = self.current().replacements.moved.entry(target.id).or_default();
                 moved.extend(known.into_iter().filter(is_copied));
             }

@@ -22,6 +22,7 @@ use trefoil_model::{
 };
 use trefoil_sql::off_the_reactor;
 
+use super::guard::{MAX_OWN_KEYS, SavedEarly};
 use super::waiting::{Waiting, only};
 use super::{Budget, Progress, collisions, passed_over};
 use crate::effects::{Effect, Moment};
@@ -47,8 +48,8 @@ pub(crate) struct Deferred {
     tables: Mutex<BTreeMap<TableId, Waiting>>,
     /// For each table, those that the transaction has written from it.
     copies: Mutex<BTreeMap<TableId, BTreeSet<TableId>>>,
-    /// For each table whose changes were saved early, a stamp that follows them.
-    saved_early: Mutex<BTreeMap<TableId, Stamp>>,
+    /// What the transaction's guard has yet to hear of.
+    saved_early: Mutex<Vec<SavedEarly>>,
     /// Held while the columns of a transaction that was rolled back are on their way back to the catalog.
     pub giving_back: Arc<tokio::sync::RwLock<()>>,
 }
@@ -415,15 +416,19 @@ impl Deferred {
     /// Saves all before the commit. What stays after a failure must be the first statements, and no others.
     pub async fn save_early(&self) -> Result<()> {
         Box::pin(self.verify()).await?;
-        let changed = Vec::from_iter(self.tables().into_iter().filter(|&it| self.has(it)));
+        let changed = self.tables().into_iter().filter(|&it| self.has(it));
+        let deleted = |it| (it, self.tables.lock()[&it].deleted_keys(MAX_OWN_KEYS));
+        let changed = Vec::from_iter(changed.map(deleted));
         Box::pin(self.save(|_| false)).await?;
         let stamp = self.cluster.snapshot(None).await?.stamp;
-        self.saved_early.lock().extend(changed.into_iter().map(|it| (it, stamp)));
+        let saved =
+            changed.into_iter().map(|(table, deleted)| SavedEarly { table, stamp, deleted });
+        self.saved_early.lock().extend(saved);
         Ok(())
     }
 
-    pub(super) fn saved_early(&self, table: TableId) -> Option<Stamp> {
-        self.saved_early.lock().get(&table).copied()
+    pub fn take_saved_early(&self) -> Vec<SavedEarly> {
+        std::mem::take(&mut self.saved_early.lock())
     }
 
     /// Deletes whole series at once, for the statement of this moment.

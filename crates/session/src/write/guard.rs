@@ -9,7 +9,16 @@ use trefoil_model::{Author, ErrorKind, OnConflict, Parts, Result, Rows, Stamp, T
 use super::waiting::key_hash;
 
 /// To write a key again that came after so many is taken for a conflict, if others write to its table.
-const MAX_OWN_KEYS: usize = 100_000;
+pub(super) const MAX_OWN_KEYS: usize = 100_000;
+
+/// One table's changes that were saved before their commit.
+pub(crate) struct SavedEarly {
+    pub(super) table: TableId,
+    /// It follows them.
+    pub(super) stamp: Stamp,
+    /// The keys that they have deleted, unless those are too many.
+    pub(super) deleted: Option<Vec<u64>>,
+}
 
 /// A transaction's snapshot, and the keys that it has written since.
 pub(crate) struct Guard {
@@ -33,9 +42,18 @@ impl Guard {
     }
 
     /// Has all changes to a table up to a stamp count as the transaction's own.
-    pub(super) fn catch_up(&self, table: TableId, stamp: Stamp) {
+    fn catch_up(&self, table: TableId, stamp: Stamp) {
         let stamp = stamp.max(self.since(table));
         self.caught_up.lock().insert(table, stamp);
+    }
+
+    /// It must not take a deletion for another's, and refuse the rows that replace those.
+    pub fn note_saved(&self, SavedEarly { table, stamp, deleted }: SavedEarly) {
+        let Some(keys) = deleted else { return self.catch_up(table, stamp) };
+        if stamp > self.read_at {
+            self.own_keys.lock().extend(keys.into_iter().map(|key| ((table, key), stamp)));
+            self.note_unlisted(table);
+        }
     }
 
     pub(super) fn note_unlisted(&self, table: TableId) {
@@ -49,7 +67,7 @@ impl Guard {
         cluster: &dyn Cluster,
         author: Author,
     ) -> Result<()> {
-        if !self.unlisted.lock().remove(&table) {
+        if !self.unlisted.lock().remove(&table) || !cluster.catalog().has_format_17() {
             return Ok(());
         }
         let now = cluster.snapshot(None).await?.stamp;

@@ -245,6 +245,8 @@ pub(super) struct Load {
     waiting: usize,
     is_batch: bool,
     is_serializable: bool,
+    /// Whether new rows are refused if they have no room to wait.
+    must_wait: bool,
     /// Whether its rows are given up if it fails.
     is_unseen: bool,
     progress: Arc<Mutex<Progress>>,
@@ -265,10 +267,6 @@ impl Load {
         let (id, table) =
             find_table(&snapshot, session.variables.settings.conventions.search_path, name)?;
         progress.lock().unfinished = Some(Tally::default());
-        if let Some((guard, stamp)) = session.guard().zip(session.deferred.saved_early(id)) {
-            // It would take the transaction's own deletions for another's, and refuse the rows that replace theirs.
-            guard.catch_up(id, stamp);
-        }
         let staging = staging::Staging::new(session, &table, &snapshot);
         let (snapshot_taken, numbering, saved) = (Instant::now(), Numbering::Rows, 0);
         Ok(Self {
@@ -309,6 +307,7 @@ impl Load {
             waiting: 0,
             is_batch: false,
             is_serializable: session.is_serializable(),
+            must_wait: session.inserts_must_wait(),
             is_unseen: false,
             progress,
             recency: session.variables.settings.recency.clone(),
@@ -727,6 +726,11 @@ impl Load {
         self.waiting += count;
         self.skipped += added.gone;
         if !added.has_room {
+            if self.must_wait && self.rounds.is_none() {
+                return Err(ErrorKind::Unsupported
+                    .error("so large a write after a read is not supported in SERIALIZABLE")
+                    .with_hint("Write less in one transaction, or use READ COMMITTED."));
+            }
             // To save the earlier changes now would make them look like another's to the rounds that follow.
             if self.rounds.as_ref().is_some_and(Rounds::has_more) && deferred.had_changes(self.id) {
                 return Err(follows_unsaved());

@@ -167,6 +167,13 @@ impl Waiting {
         self.series.iter().map(|it| it.0).chain(self.steps.first().map(|it| it.at)).min()
     }
 
+    /// A hash of each key that it has deleted, unless there are more than so many.
+    pub fn deleted_keys(&self, most: usize) -> Option<Vec<u64>> {
+        let deleted = self.keys.iter().filter(|it| *it.1 != Fate::Written);
+        let keys = Vec::from_iter(deleted.map(|it| it.0[0]).take(most + 1));
+        (self.series.is_none() && keys.len() <= most).then_some(keys)
+    }
+
     /// How many of the steps' keys a deletion covers.
     pub fn keys_within(&self, deletion: &Deletion) -> Result<usize> {
         let mut keys = HashSet::default();
