@@ -263,6 +263,7 @@ impl<'a> Nemesis<'a> {
     /// Does one fault to the first of `nodes`, or the first few, undoes what can be undone, and
     /// leaves every node running.
     async fn inject(&mut self, kind: Kind, nodes: &[usize]) -> Result<()> {
+        self.workload.calls.until_protected_have_ended().await;
         let start = self.workload.recorder.now();
         let (node, heads) = (nodes[0], self.rng.random());
         let hit = match kind {
@@ -377,7 +378,10 @@ impl<'a> Nemesis<'a> {
                 self.wait(HOLD).await;
             }
         }
-        let end = self.workload.recorder.now();
+        let (end, graceful) = (self.workload.recorder.now(), kind == Kind::Rolling);
+        if graceful {
+            self.workload.calls.protect();
+        }
         self.workload.nodes().try_for_each(|node| self.cluster.start(node))?;
         if kind.destroys() {
             self.power_cuts.lock().harmed = Some(node);
@@ -387,8 +391,7 @@ impl<'a> Nemesis<'a> {
         let name = kind.to_possible_value().expect("none is hidden").get_name().to_owned();
         let name = if detail.is_empty() { name } else { format!("{name} ({detail})") };
         eprintln!("{:>10} to {:>10}  {name} {hit:?}", seconds(start), seconds(end));
-        let fault =
-            Fault { name, nodes: hit.to_vec(), start, end, graceful: kind == Kind::Rolling };
+        let fault = Fault { name, nodes: hit.to_vec(), start, end, graceful };
         self.workload.recorder.record(&Event::Fault(fault))
     }
 

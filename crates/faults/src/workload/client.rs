@@ -221,8 +221,9 @@ impl Client {
         if connection.prepare_for(&Question::default()).await.is_err() {
             return Ok(Outcome::Refused);
         }
-        let Workload { table, recorder, .. } = &*self.workload;
+        let Workload { table, recorder, calls, .. } = &*self.workload;
         let rows = table.rows(statement);
+        let _under_way = calls.begin();
         let start = recorder.now();
         let failure = connection.write(&table.name, &rows, via).await.err();
         let call = self.finish((id, connection), start, failure);
@@ -237,6 +238,7 @@ impl Client {
         let workload = self.workload.clone();
         let prepared = connection.prepare_for(&question).await;
         let sql = workload.table.select(&question.scope, question.form);
+        let _under_way = workload.calls.begin();
         let start = workload.recorder.now();
         let reply = async { prepared.and(Ok(&connection))?.query(&sql).await }.await;
         let call = self.finish((id, connection), start, reply.as_ref().err().cloned());

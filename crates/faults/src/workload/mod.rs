@@ -1,5 +1,6 @@
 //! Many clients at once, through every node, and the audit that ends a run.
 
+mod calls;
 mod changer;
 mod client;
 mod connection;
@@ -20,6 +21,7 @@ use rand::seq::IteratorRandom;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
+use self::calls::Calls;
 use self::client::Client;
 pub use self::connection::Connection;
 use crate::history::{Event, Form, Outcome, Question, Recorder, Role};
@@ -35,6 +37,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 pub struct Workload {
     pub recorder: Recorder,
     pub table: Table,
+    pub calls: Calls,
     /// Shared by those who wait for every replica to be ready, which another change of layouts would put off.
     pub settling: tokio::sync::RwLock<()>,
     /// When the copying began for the last restore of all disks. It is set while every node is down.
@@ -66,6 +69,7 @@ impl Workload {
         Ok(Arc::new(Self {
             recorder,
             table,
+            calls: Calls::default(),
             settling: Default::default(),
             restored_to: AtomicU64::new(0),
             seed,
