@@ -94,6 +94,8 @@ const DEFAULT_COPY_RATE: u64 = 128 << 20;
 const DEFAULT_SCRUB_INTERVAL: Duration = Duration::from_secs(3600);
 const DEFAULT_SEAL_AFTER: Duration = Duration::from_secs(300);
 const HANDOVER_PATIENCE: Duration = Duration::from_secs(2);
+/// After a recovery clients wait this long at most, since they must be able to ask what is missing.
+const EPOCH_PATIENCE: Duration = Duration::from_secs(5);
 
 /// The log gives up on its peers well before this, so only a disk that hangs takes so long.
 const RECEIPT_TIMEOUT: Duration = Duration::from_secs(4);
@@ -107,7 +109,8 @@ pub type NewEngine<'a> =
 /// If starting or running fails with `StaleDisk` or `Restart`, the process should start over, and after
 /// `DiskFull` it should do so a little later.
 pub struct Node {
-    cluster: Arc<dyn Cluster>,
+    cluster: Arc<ClusterHandle>,
+    has_entered_epoch: bool,
     log: Arc<Log>,
     disk: Arc<Disk>,
     peer_listener: Arc<PeerListener>,
@@ -126,16 +129,38 @@ impl Node {
         let threads = Threads::start(cores)?;
         let supervisor = Supervisor::default();
         let disk = Arc::new(Disk::open(&config.data_dir)?);
+        let was_suspended = suspension::is_suspended(&disk).unwrap_or(false);
         let assembly =
             assemble(config.clone(), peers, disk.clone(), &threads, cores, &supervisor, engine);
         match threads.control.block_on(assembly) {
             Ok((cluster, log, peer_listener)) => {
-                Ok(Self { cluster, log, disk, peer_listener, supervisor, threads })
+                let has_entered_epoch = was_suspended && !cluster.catalog.is_suspended();
+                Ok(Self {
+                    cluster,
+                    has_entered_epoch,
+                    log,
+                    disk,
+                    peer_listener,
+                    supervisor,
+                    threads,
+                })
             }
             Err(error) => {
                 drop(threads);
                 Err(rejoin::retire_if_at_fault(&disk, bad_sector::look_into(&config, &disk, error)))
             }
+        }
+    }
+
+    /// Resolves when clients may be served, which is at once unless the node has just entered a new epoch.
+    ///
+    /// The catalog then goes on before the partitions have reported their nodes' reboots. Each new one ends
+    /// the snapshots that have been given out until then.
+    pub async fn until_settled(&self) {
+        if self.has_entered_epoch {
+            let ClusterHandle { catalog, reporter, local, .. } = &*self.cluster;
+            let settled = copied::until_out_of_doubt(catalog, &reporter.voter, local);
+            let _ = tokio::time::timeout(EPOCH_PATIENCE, settled).await;
         }
     }
 
@@ -179,7 +204,7 @@ async fn assemble(
     cores: usize,
     supervisor: &Supervisor,
     new_engine: NewEngine<'_>,
-) -> Result<(Arc<dyn Cluster>, Arc<Log>, Arc<PeerListener>)> {
+) -> Result<(Arc<ClusterHandle>, Arc<Log>, Arc<PeerListener>)> {
     let recalled = upgrade::recall(&disk);
     identity::check_is_named(&config, &disk)?;
     let was_drained = rejoin::is_retired_while_drained(&disk);

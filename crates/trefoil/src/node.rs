@@ -174,6 +174,10 @@ async fn serve(
     clients: Listeners,
     security: Security,
 ) -> Result<std::convert::Infallible> {
+    tokio::select! {
+        failure = node.failed() => return Err(failure.into()),
+        () = node.until_settled() => {}
+    }
     let gateway = trefoil_gateway::serve(engine, clients, security, node.intake_runtime().clone());
     let gateway = node.query_runtime().spawn(gateway);
     info!("serving clients");

@@ -43,6 +43,20 @@ pub(crate) fn may_be_a_copy(disk: &Disk) -> bool {
     !disk.load(FILE).is_ok_and(|noted| noted.is_none_or(is_same))
 }
 
+/// Waits until this node has heard from the catalog's leader, and none of its members is in doubt.
+pub(crate) async fn until_out_of_doubt(
+    client: &CatalogClient,
+    voter: &Voter,
+    local: &LocalReplicas,
+) {
+    client.confirm().await;
+    local.until_all_started().await;
+    let groups = || local.groups().into_iter().map(|(_, group)| group).chain(voter.group());
+    while groups().any(|group| group.status().borrow().doubt.is_some()) {
+        tokio::time::sleep(LOOK_EVERY).await;
+    }
+}
+
 /// Notes that these files are the node's own. For a copy, that waits until none of its members is in doubt.
 pub(crate) async fn accept(
     disk: Arc<Disk>,
@@ -52,12 +66,7 @@ pub(crate) async fn accept(
 ) -> Result<()> {
     let looked_at = disk.clone();
     if blocking(move || may_be_a_copy(&looked_at)).await {
-        client.confirm().await;
-        local.until_all_started().await;
-        let groups = || local.groups().into_iter().map(|(_, group)| group).chain(voter.group());
-        while groups().any(|group| group.status().borrow().doubt.is_some()) {
-            tokio::time::sleep(LOOK_EVERY).await;
-        }
+        until_out_of_doubt(&client, &voter, &local).await;
     }
     let note = move || {
         let now = Inode::of(&disk)?;
