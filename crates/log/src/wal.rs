@@ -172,8 +172,8 @@ impl Wal {
         if let Some(path) = options.mark.as_ref().filter(|_| boot.is_none()) {
             tracing::warn!("{} is not on tmpfs, so every start counts as a reboot", path.display());
         }
-        let is_current =
-            Mark { member: me, batch: sequence, boot }.is_current(found, options.new_disk)?;
+        let end = Mark { member: me, batch: sequence, boot };
+        let is_current = end.is_current(found, options.new_disk)?;
         let beside = dir.join(MARK);
         let marked = Mark::read(&beside)?.map_or(0, |mark| mark.batch);
         if sequence < marked {
@@ -181,6 +181,10 @@ impl Wal {
                 "the write-ahead log in {} ends at batch {sequence}, but batch {marked} had been saved",
                 dir.display()
             )));
+        }
+        // The mark may be a batch behind. To die in the next batch too would leave it two, as no restart does.
+        if let Some(file) = own.as_ref().filter(|_| is_current && sequence > 0) {
+            files.persist(|_| false, || end.write(file))?;
         }
         let _ = forget_cuts(dir);
         let marks = own.map(|file| (file, boot)).into_iter().chain([(open_mark(&beside)?, None)]);
