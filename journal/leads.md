@@ -13,3 +13,14 @@ Independent tests saw each of these once, or read it in the code. None was repea
 - A view got `42P01` on its own table, from a backup before an `ADD COLUMN`.
 - A round trip through Parquet turned the `numeric` 100 into 100.0. `migrate` dropped the precision of a `timestamptz(0)`.
 - At a host's load of over 80, rolling restarts gave `53000` on other nodes. One write stalled for 6.6 s while large packets were dropped.
+- On a busy host, a node once took 14.8 s to exit, and a write got `40001` with "column c0 was dropped or changed meanwhile".
+- Rounded times in a transaction whose writes wait gave a needless `22000`, and a `COMMIT` with `40003`.
+- `SERIALIZABLE` got `40001` with no other client, after reading a continuous aggregate. Its refresh may count as a writer.
+- A `SELECT DISTINCT` of 243 columns got `53200` while changes waited. So did a `row_number()` over 2 million wide rows on a node of 512 MiB.
+- An `UPDATE ... FROM` of 345,000 wide rows spilled over 3 GB, and failed.
+- In `REPEATABLE READ`, a second `UPDATE ... FROM (VALUES ...)` gets `0A000` if a column has the name of a table.
+- An `UPDATE` that meets a final bucket was saved in part, with `40003`.
+- A backup that is taken while an aggregate is refreshed may lack those buckets, if the aggregate is restored alone.
+- A bucket beyond its aggregate's own retention was shown from a part of its rows. Three aggregates whose histories began on 0.2.0 differed from a model.
+- A view that was restored before its table, and dropped again, lost its grants.
+- A node of 0.2.0 computed the open buckets of an aggregate that was defined under `DMY` as `MDY`.
