@@ -6,10 +6,10 @@
 
 **Cause.** A job began by deleting its buckets' rows, and quit if a late row took them all from it. The catalog then called them outdated, which says that they have their last rows. A job that failed lost them too.
 
-**Fix.** A job writes over the stored rows, and then counts them. Only if there are more than it wrote has a group gone, and only then does it delete them and store again. It goes on although writes have outdated all its buckets. A bucket whose job has not finished counts as outdated.
+**Fix.** A job writes over the stored rows, and [deletes just the groups that have gone](bug-a-job-kept-groups-that-had-gone.md). If it then counts other rows than it wrote, it deletes them all and stores again. It goes on although writes have outdated all its buckets. A bucket whose job has not finished counts as outdated.
 
 Holding the table's writes during a drop would have mended only the late rows, and not a job that fails.
 
-**Cost.** A bucket that has lost a group is computed twice. So are a job's other buckets if a late row takes one from it. Such a second pass has deleted the rows only in the first case, and a node that is killed just then leaves them to the next job, or to the drop.
+**Cost.** A job's other buckets are computed twice if a late row takes one from it.
 
 **Test.** `test_a_drop_beside_a_late_writer_costs_no_stored_bucket` and `test_a_job_that_does_not_finish_costs_no_stored_bucket`.

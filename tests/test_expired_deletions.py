@@ -256,3 +256,15 @@ def test_rows_that_were_deleted_before_the_upgrade_do_not_come_back_after_it(up)
         with contextlib.suppress(psycopg.errors.ObjectNotInPrerequisiteState):
             db.execute("ALTER TABLE t SET (retention = '1 year')")
         assert rows(db, "SELECT days FROM t WHERE tag = 'a'") == []
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.ObjectNotInPrerequisiteState, reason="format 15 has no record of copies")
+def test_a_deletion_after_the_upgrade_reaches_the_older_trash_of_a_table_that_was_never_copied(up):
+    cluster = start_unfinished(lambda nodes: up(nodes, keep_free="0"), 3)
+    with cluster.connect() as db:
+        fill(db)
+        expire(db)
+        releases.finish_upgrade(cluster)
+        db.execute("DELETE FROM t WHERE tag = 'a'")
+        db.execute("ALTER TABLE t RESET (retention)")
+        assert not rows(db, "SELECT 1 FROM t WHERE tag = 'a'")

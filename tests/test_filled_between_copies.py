@@ -315,3 +315,10 @@ def test_a_survivor_that_lacks_a_replaced_column_does_not_read_it_as_null(up, st
 def test_any_other_survivor_serves_a_table_whose_columns_have_changed(up, steps, is_behind, query, total):
     survivor = lose_the_holders_of_a_swapped_table(up(nodes=5), steps, is_behind, NARROW)
     assert eventually(lambda: survivor.value(query)) == total
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.ObjectNotInPrerequisiteState, reason="the later column may have been filled from it")
+def test_a_plain_drop_of_a_column_between_the_copies_holds_up_no_restore(up):
+    steps = ["INSERT INTO next VALUES (2)", "ALTER TABLE next DROP w"]
+    copy_around(cluster := up(nodes=4), steps, earlier=["ALTER TABLE next ADD note text"])
+    assert restored(cluster, "SELECT sum(v) FROM next") == 5

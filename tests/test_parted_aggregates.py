@@ -180,3 +180,13 @@ def test_a_replaced_column_is_not_null_in_windows_that_come_back(db):
     with contextlib.suppress(psycopg.errors.ObjectNotInPrerequisiteState):
         db.execute("ALTER TABLE r RESET (retention)")
     assert not rows(db, "SELECT 1 FROM r WHERE v IS NULL")
+
+
+@pytest.mark.xfail(strict=True, raises=psycopg.errors.InvalidTableDefinition, reason="it goes by its columns' latest names")
+def test_an_aggregate_of_the_previous_format_follows_a_new_table_with_the_names_from_before_a_rename(up):
+    cluster = start_unfinished(lambda nodes: up(nodes, keep_free="0"), 3)
+    with cluster.connect() as db:
+        run(db, TABLE, SUMS, "ALTER TABLE r RENAME v TO power", "DROP TABLE r CASCADE")
+        releases.finish_upgrade(cluster)
+        run(db, TABLE, "RESTORE TABLE daily", "INSERT INTO r VALUES (now(), 1)")
+        assert rows(db, "SELECT s FROM daily") == [(1,)]

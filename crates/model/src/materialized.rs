@@ -97,6 +97,11 @@ pub enum AggregatePart {
     Live,
 }
 
+impl AggregatePart {
+    /// With no bucket to compute, it is all that is stored, right or not.
+    pub const STORED: Self = Self::Computed(TimeRange { first: 1, last: 0 });
+}
+
 impl Continuous {
     /// The groups of just the raw rows in a scope, if no group can have others too.
     pub fn scope_like(&self, raw: &Scope) -> Option<Scope> {

@@ -131,8 +131,12 @@ impl Catalog {
 
     /// The change that must come before a table's expired windows are emptied at some times, if it has such buckets.
     pub fn keeping_final(&self, raw: TableId, times: TimeSet) -> Option<Change> {
-        let mut all = self.tables.values().filter_map(|it| it.table.continuous());
-        let is_needed = all.any(|it| !it.holdings.returned(raw, &times).is_empty());
+        let mut all = self.tables.values().filter_map(|it| Some((it, it.table.continuous()?)));
+        let is_needed = all.any(|(entry, it)| {
+            let is_away = entry.dropped.is_some() && it.source == Some(raw);
+            !it.holdings.returned(raw, &times).is_empty()
+                || is_away && !it.holdings.to_renew_in(&it.holdings.buckets_of(&times)).is_empty()
+        });
         is_needed.then_some(Change::Upkeep(Upkeep::KeepFinal(raw, times)))
     }
 
@@ -232,7 +236,14 @@ impl Catalog {
                 }
             }),
             Upkeep::KeepFinal(raw, ref times) => {
-                self.change_aggregates(|_, _, it| it.holdings.forget_emptied(stamp, raw, times));
+                self.change_aggregates(|this, entry, it| {
+                    let is_away = entry.dropped.is_some() && it.source == Some(raw);
+                    if let Some(table) = this.tables.get(&raw).filter(|_| is_away) {
+                        let left = entry.left_to_compute_from(&it.holdings, table, times);
+                        it.holdings.lose_windows(stamp, raw, &left, &TimeSet::default());
+                    }
+                    it.holdings.forget_emptied(stamp, raw, times);
+                });
             }
         }
     }

@@ -16,6 +16,21 @@ impl TableEntry {
     }
 }
 
+impl TableEntry {
+    /// The times of its raw table's windows that an aggregate counts on. One in the trash keeps its outdated buckets
+    /// so, for their windows to come back with it, unless a part of them is `emptied`.
+    pub(super) fn left_to_compute_from(
+        &self,
+        holdings: &Holdings,
+        raw: &Self,
+        emptied: &TimeSet,
+    ) -> TimeSet {
+        let whole =
+            self.dropped.map(|_| holdings.renewable_from(&raw.all_times().without(emptied)));
+        raw.live_times().iter().chain(whole.unwrap_or_default().iter()).collect()
+    }
+}
+
 impl Catalog {
     /// Brings every aggregate in line with whatever has just been changed.
     pub(crate) fn reconcile_aggregates(&mut self, stamp: Stamp) {
@@ -112,11 +127,8 @@ impl Catalog {
         let last = source.and_then(|id| self.tables.get(&id)).filter(|_| !is_another);
         let expired =
             raw.filter(|_| !starts_over).map(|raw| self.expired_buckets(raw, holdings, stamp));
-        let mut left = last.map(|it| it.live_times()).unwrap_or_default();
-        if let Some(last) = last.filter(|_| entry.dropped.is_some()) {
-            // These stay outdated, so that their windows come back with the aggregate.
-            left = left.iter().chain(holdings.renewable_from(&last.all_times()).iter()).collect();
-        }
+        let left = last.map(|it| entry.left_to_compute_from(holdings, it, &TimeSet::default()));
+        let left = left.unwrap_or_default();
         let windows = raw.map(|it| it.live_times()).unwrap_or_default();
         let former = source.unwrap_or(entry.id);
         holdings.lose_windows(stamp, former, &left, &expired.unwrap_or_default());

@@ -57,10 +57,11 @@ impl Holdings {
         self.note_change(stamp);
     }
 
-    /// The times of the outdated buckets that could be computed again from these windows.
+    /// The times of the outdated buckets that these windows cover whole. A gap may be a window that has been purged.
     pub fn renewable_from(&self, windows: &TimeSet) -> TimeSet {
-        let incomplete = self.buckets_of(&self.raw_times(Raw::Kept).without(windows));
-        self.to_renew_in(&TimeSet::all()).without(&incomplete).intersect(windows)
+        let incomplete =
+            self.buckets_of(&TimeSet::all().without(&self.raw_times(Raw::Kept).intersect(windows)));
+        self.to_renew_in(&TimeSet::all()).without(&incomplete)
     }
 
     /// The tables whose windows final buckets are known to come from.

@@ -32,6 +32,7 @@ impl Binder<'_> {
         let none = TimeSet::default();
         let (stored, computed) =
             match (part, materialized.continuous.as_ref().map(|it| &it.holdings)) {
+                (Some(AggregatePart::STORED), _) => (TimeSet::all(), none),
                 (Some(AggregatePart::Computed(time)), _) => (none, time.into()),
                 (_, None) if materialized.is_populated => (TimeSet::all(), none),
                 (_, None) => {

@@ -4,7 +4,7 @@
 //! snapshot of its own, since a write in between takes its bucket from the job.
 //!
 //! The stored rows are all that an aggregate has if it is parted from its table. So a job writes over them, and
-//! deletes them first only once it has found that some group has gone.
+//! after each piece [deletes](super::sweep) just the groups that have gone.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,8 +23,9 @@ use trefoil_scalar::quote_name;
 use trefoil_sql::Query;
 use trefoil_sql::failure::from_datafusion;
 
+use super::sweep::Unswept;
 use crate::Budget;
-use crate::write::store_buckets;
+use crate::write::{StoredKeys, store_buckets};
 
 /// A job takes more of the raw table's windows than the last, if that was quicker than this.
 const QUICK_JOB: Duration = Duration::from_secs(1);
@@ -48,8 +49,10 @@ pub(crate) struct Filler {
 
 /// What is done with the groups of each piece.
 pub(super) enum Work<'a> {
-    /// Stores them, and adds their number to this.
-    Store(Job, &'a mut u64),
+    /// Stores them where there are no rows.
+    Store(Job),
+    /// Stores them in the place of the rows that there are, and adds their number to this.
+    Replace(Job, &'a mut u64),
     /// Takes the stored rows that are among them off these counts, by the start of their bucket.
     Compare(&'a mut BTreeMap<i64, i64>),
 }
@@ -166,7 +169,7 @@ impl Filler {
         let mut old = self.stored(&self.look_for(job).await?, job).await?;
         if old.total() > 0 && old.mends.is_empty() {
             let mut written = 0;
-            self.in_pieces(&mut Work::Store(job, &mut written), job.time).await?;
+            self.in_pieces(&mut Work::Replace(job, &mut written), job.time).await?;
             let look = self.look_for(job).await?;
             // Other jobs may have written to the buckets that it has lost, so the count would show nothing.
             let own = look.left_to(job);
@@ -179,7 +182,7 @@ impl Filler {
             }
         }
         cluster.delete(old).await?;
-        self.in_pieces(&mut Work::Store(job, &mut 0), job.time).await?;
+        self.in_pieces(&mut Work::Store(job), job.time).await?;
         Ok(TimeSet::default())
     }
 
@@ -190,7 +193,7 @@ impl Filler {
 
     async fn look_at(&self, work: &Work<'_>) -> Result<Look> {
         match *work {
-            Work::Store(job, _) => self.look_for(job).await,
+            Work::Store(job) | Work::Replace(job, _) => self.look_for(job).await,
             Work::Compare(_) => self.look().await?.ok_or_else(taken_over),
         }
     }
@@ -200,15 +203,31 @@ impl Filler {
         let look = self.look_at(work).await?;
         let key = look.key_to_cut_by();
         let census = self.census(&look, time, key).await?;
-        let (mut left, mut at_once) = (&census[..], 1);
+        if census.is_empty() {
+            return self.sweep_rest(work, &mut Unswept { time, values: None }).await;
+        }
+        let (mut left, mut at_once, mut above) = (&census[..], 1, None);
         while !left.is_empty() {
             let some = left.split_off(..at_once.min(left.len())).expect("there are as many");
             let times = TimeSet::from_iter(some.iter().map(|it| it.1)).hull().unwrap_or(time);
             let values = key.map(|key| (key, [&some[0].0, &some[some.len() - 1].0]));
-            let most = self.pieces_of(work, times, values).await?;
+            let reach = (!left.is_empty()).then_some(&some[some.len() - 1].0);
+            let unswept = &mut Unswept { time, values: key.map(|key| (key, [above, reach])) };
+            let most = self.pieces_of(work, times, values, unswept).await?;
+            self.sweep_rest(work, unswept).await?;
+            above = reach;
             at_once = (at_once * PIECE_ROWS / most).clamp(1, 16 * at_once);
         }
         Ok(())
+    }
+
+    /// Deletes the stored rows that come after the last piece.
+    async fn sweep_rest(&self, work: &Work<'_>, rest: &mut Unswept<'_>) -> Result<()> {
+        let TimeRange { first, last } = rest.time;
+        if !matches!(work, Work::Replace(..)) || first > last {
+            return Ok(());
+        }
+        Box::pin(self.sweep(&self.look_at(work).await?, (rest, last), &StoredKeys::default())).await
     }
 
     /// The values of a key among the raw rows of some time, in order, each with the times of its rows. Without a key, there is one for all.
@@ -242,6 +261,7 @@ impl Filler {
         work: &mut Work<'_>,
         time: TimeRange,
         values: Values<'_>,
+        unswept: &mut Unswept<'_>,
     ) -> Result<usize> {
         let grid = self.look_at(work).await?.grid().clone();
         let (mut left, mut most) = (vec![time], 1);
@@ -262,8 +282,11 @@ impl Filler {
                 true => {
                     let (look, time) = (self.look_at(work).await?, TimeRange { first, last });
                     most = most.max(match work {
-                        Work::Store(_, written) => {
-                            let rows = self.store_piece(&look, time, values).await?;
+                        Work::Store(_) => self.store_piece(&look, time, values, None).await?,
+                        Work::Replace(_, written) => {
+                            let keys = &mut StoredKeys::default();
+                            let rows = self.store_piece(&look, time, values, Some(keys)).await?;
+                            Box::pin(self.sweep(&look, (unswept, last), keys)).await?;
                             **written += rows as u64;
                             rows
                         }
@@ -307,7 +330,13 @@ impl Filler {
     }
 
     /// Stores the groups of some buckets whose key lies between two values, and returns how many there are.
-    async fn store_piece(&self, look: &Look, time: TimeRange, values: Values<'_>) -> Result<usize> {
+    async fn store_piece(
+        &self,
+        look: &Look,
+        time: TimeRange,
+        values: Values<'_>,
+        saved: Option<&mut StoredKeys>,
+    ) -> Result<usize> {
         let table = &look.snapshot.catalog.tables[&self.id].table_as_of(look.snapshot.stamp);
         let keys = table.continuous().iter().flat_map(|it| it.keys.clone()).collect::<Vec<_>>();
         // A tag is never null, and has at most 4 KiB.
@@ -326,7 +355,8 @@ impl Filler {
         let settings = Settings { aggregate_part, ..look.settings() };
         let answer = self.engine.run(&Query::new(&sql), parameters, &settings).await?;
         let target = (&look.snapshot, self.id, table);
-        store_buckets(&**self.engine.cluster(), self.loads.reservation(), target, answer).await
+        store_buckets(&**self.engine.cluster(), self.loads.reservation(), target, answer, saved)
+            .await
     }
 }
 

@@ -7,6 +7,7 @@
 mod filler;
 mod parting;
 mod revival;
+mod sweep;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
