@@ -156,6 +156,7 @@ Why things are as they are, with what was tried and what failed.
 - [Suspicions, and what came of them](suspicions.md)
 - [The fixes from 860ddf4 to 9b22ba1](fixes-after-860ddf4.md)
 - [Leads that nobody has followed](leads.md)
+- [The upgrade's fault run needs a twentieth of its disk free](fault-runs-on-a-full-disk.md)
 
 ### The benchmark and the build
 
@@ -219,6 +220,11 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [`migrate` never verified a `numeric` such as 5.00](bug-migrate-doubled-round-numerics.md)
 - [Archiving purged expired rows before FINISH UPGRADE](bug-purge-before-the-upgrade.md)
 - [Views and clocks got round what expired windows had missed](bug-views-and-expired-rows.md)
+- [An aggregate from before the upgrade refuses its table's first column names](bug-an-old-aggregate-refuses-its-first-column-names.md)
+- [Final buckets from a backup stayed final beside their own windows](bug-final-buckets-of-a-backup-beside-their-windows.md)
+- [A restored aggregate summed the column that had taken its own one's name](bug-restored-aggregate-and-a-reused-name.md)
+- [A table could not be restored after its own view](bug-table-refused-after-its-view.md)
+- [A view from a backup was refused on its own table](bug-view-refused-on-its-own-table.md)
 
 ### Failing disks and damaged files
 
@@ -275,6 +281,7 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [A leader on a slow link failed others' large writes](bug-slow-link-fails-large-writes.md)
 - [A DELETE is refused behind one cut link](bug-deletion-behind-a-cut-link.md)
 - [A new window can take a dead node rather than one that has just left](bug-new-window-took-a-dead-node.md)
+- [Two full disks hand a lead back and forth for good](bug-full-disks-trade-the-lead.md)
 
 ### Memory and overload
 
@@ -321,6 +328,7 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [`unnest` over a view copied long texts](bug-unnest-copied-long-texts.md)
 - [`import --create` left a file's series out of the key](bug-create-left-out-the-series.md)
 - [A new series made a running chart panic](bug-new-series-panics-a-chart.md)
+- [A worker's own ceiling was that of a node of 4 GiB](bug-worker-ceiling-of-another-node.md)
 
 ### Old disks and recoveries
 
@@ -382,6 +390,8 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [A retired disk was deleted when its group could not compare it](bug-uncompared-disk-deleted.md)
 - [A snapshot that is pinned just after a restore can be refused](bug-pin-just-after-a-restore.md)
 - [A restore from copies empties a replaced column](bug-replaced-column-between-copies.md)
+- [A recovery takes a plain drop of a column for a replacement](bug-a-plain-drop-counts-as-a-replaced-column.md)
+- [A node that was killed as it started counted as rebooted](bug-killed-start-counted-as-a-reboot.md)
 
 ### Queries
 
@@ -461,6 +471,11 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [A mean of integers rounded otherwise once it was stored](bug-stored-mean-rounded-otherwise.md)
 - [Expressions of a timestamp and of a timestamptz were taken for one](bug-times-of-two-types-merged.md)
 - [The catalog showed a view's text with the names from before a rename](bug-view-text-after-a-rename.md)
+- [A restored aggregate computed an outdated bucket from a part of its rows](bug-a-bucket-in-the-trash-was-computed-from-a-part.md)
+- [A drop beside a late writer emptied a stored bucket](bug-a-job-emptied-its-buckets.md)
+- [A parted aggregate counted updated rows twice](bug-a-job-kept-groups-that-had-gone.md)
+- [A table that is made from `EXCEPT` rounds later values](bug-modifiers-of-except.md)
+- [A restored aggregate left windows that it needed in the trash](bug-windows-that-an-aggregate-needed-stayed-in-the-trash.md)
 
 ### Security
 
@@ -516,6 +531,8 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [The fault test excused tables that vanished](bug-checker-excused-vanished-tables.md)
 - [The demo's first question moved out of its history](bug-demo-asked-about-buffered-rows.md)
 - [Three checks were too lax](bug-checks-that-were-too-lax.md)
+- [The fault test blamed a graceful restart for its own next fault](bug-next-fault-struck-a-protected-call.md)
+- [A test fails if a node is turned away quickly](bug-start-of-a-node-that-is-turned-away.md)
 
 ### Writes and clients
 
@@ -720,3 +737,12 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [A truncation took a row that had got past its hold](bug-truncation-after-a-lapsed-hold.md)
 - [A write can land after its client has hung up](bug-write-lands-after-a-hang-up.md)
 - [Writes were dated by a stale snapshot](bug-writes-dated-by-a-stale-snapshot.md)
+- [A deletion missed the windows that came back while it ran](bug-deletion-beside-a-longer-retention.md)
+- [A deletion was refused for writes that it would not have taken](bug-deletion-refused-after-an-idle-alter.md)
+- [Ordinary changes with joins were refused in the higher isolation levels](bug-join-counted-as-a-read.md)
+- [A large deletion went row by row after a small one](bug-large-deletion-after-a-small-one.md)
+- [A replaced column was null in windows that came back](bug-replaced-column-in-the-trash.md)
+- [A serializable copy was refused beside writers of other series](bug-serializable-copy-refused.md)
+- [After the upgrade, a deletion holds up a longer retention](bug-the-upgrades-trash-holds-up-a-longer-retention.md)
+- [A transaction took its own changes for another's](bug-transaction-conflicted-with-itself.md)
+- [The upgrade did not know what the trash had missed](bug-trash-across-the-upgrade.md)
