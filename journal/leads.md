@@ -24,3 +24,4 @@ Independent tests saw each of these once, or read it in the code. None was repea
 - A bucket beyond its aggregate's own retention was shown from a part of its rows. Three aggregates whose histories began on 0.2.0 differed from a model.
 - A view that was restored before its table, and dropped again, lost its grants.
 - A node of 0.2.0 computed the open buckets of an aggregate that was defined under `DMY` as `MDY`.
+- With 10 ms for each read of a segment, `CHECKPOINT` on nodes of one thread and 512 MiB failed for up to 90 s, as "too far behind its log".
