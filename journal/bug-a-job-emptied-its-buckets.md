@@ -12,4 +12,6 @@ Holding the table's writes during a drop would have mended only the late rows, a
 
 **Cost.** A job's other buckets are computed twice if a late row takes one from it.
 
+**Open.** Before `FINISH UPGRADE` a late row still costs the bucket, as a later independent test showed. Format 15 has no outdated buckets, and a change of that would fork a mixed cluster. `test_a_late_row_costs_no_stored_bucket_before_the_upgrade_is_finished` is expected to fail.
+
 **Test.** `test_a_drop_beside_a_late_writer_costs_no_stored_bucket` and `test_a_job_that_does_not_finish_costs_no_stored_bucket`.

@@ -10,6 +10,6 @@ Found by an independent test of the clients. All three held on 0.2.0.
 
 **Cost.** A first fix did that for every table of an early saving, and an independent test lost an update by it. So up to 100,000 deleted keys are listed. Beyond that, a write to the table can overwrite what others changed between the snapshot and that saving. To refuse it would lose the reload's rows whenever the table has ingest. The large `UPDATE` reads its rows once more.
 
-**Still open.** The third remains beside other writers, and within one long `COPY`. The partitions would have to know each row's author.
+**Still open.** The third remains beside other writers, and within one long `COPY`. So it does for a key that was inserted before an early saving, since only the deleted ones are listed. The partitions would have to know each row's author.
 
 **Tests.** `tests/test_large_changes_in_turn.py`, whose last is expected to fail. So are those of `tests/test_known_issues_early_saves.py`, which show the cost and two other losses that follow an early saving.

@@ -190,3 +190,15 @@ def test_an_aggregate_of_the_previous_format_follows_a_new_table_with_the_names_
         releases.finish_upgrade(cluster)
         run(db, TABLE, "RESTORE TABLE daily", "INSERT INTO r VALUES (now(), 1)")
         assert rows(db, "SELECT s FROM daily") == [(1,)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="in format 15 a late row opens a bucket, whose stored rows then do not count")
+def test_a_late_row_costs_no_stored_bucket_before_the_upgrade_is_finished(up):
+    cluster = start_unfinished(lambda nodes: up(nodes, keep_free="0"), 3)
+    with cluster.connect() as db:
+        store(db)
+        db.execute(put(101, 101, v=0))
+        with pytest.raises(psycopg.errors.DivisionByZero):
+            db.execute(REFRESH)
+        run(db, put(102, 102), "DROP TABLE r CASCADE", "RESTORE TABLE daily")
+        assert rows(db, "SELECT n FROM daily") == [(100,)]
