@@ -75,7 +75,7 @@ On one partition of 55 million rows, on three nodes of one host, with a folder i
 | for comparison, `export` of 7 million of the rows to Parquet | 11.7 MB | 5.0, and the client's |
 | and `import` of those on one node | | 3.2, and the client's |
 
-Those were measured before a backup [read the files that it shares](bug-damaged-backup-file-was-shared-again.md), so the second and the third now also read up to 38.8 MB.
+Those were measured before a backup [read the files that it shares](bugs/backups/damaged-backup-file-was-shared-again.md), so the second and the third now also read up to 38.8 MB.
 
 So for each row, a backup costs about a two-hundredth of an export. Its effect on panels' waits has not been measured.
 
@@ -86,7 +86,7 @@ So for each row, a backup costs about a two-hundredth of an export. Its effect o
 - One backup was slowed to over 17 minutes with `copy_rate = 16KiB`, while rows were deleted and then replaced in all its 48 partitions. One node was frozen
   for the last part of it, and two were killed and restarted after the fifteenth minute. By its end SQL refused its snapshot as too old. The restore had the
   count and sums of the start. That is too long for the test suite, and was run once.
-- object_store does not sync what it writes to a folder, and follows links there. So [our own code](bug-backup-files-were-named-before-they-were-durable.md) writes folders.
+- object_store does not sync what it writes to a folder, and follows links there. So [our own code](bugs/backups/backup-files-were-named-before-they-were-durable.md) writes folders.
 
 ## Two TLS providers
 

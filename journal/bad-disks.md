@@ -39,17 +39,17 @@ The hunt for errors of the disk left some things that were seen once, or only su
 
 | | what became of it |
 | --- | --- |
-| `EIO` on creating or writing a file of the log, on its mark, or on opening its folder ended the node. | [Fixed.](bug-one-failed-call-ends-a-node.md) |
-| `EIO` on making or listing a replica's folder left the replica `failed`. | [Fixed.](bug-hosting-gives-up-or-waits.md) With either error on two nodes for twelve seconds, the partition came up. |
+| `EIO` on creating or writing a file of the log, on its mark, or on opening its folder ended the node. | [Fixed.](bugs/disks/one-failed-call-ends-a-node.md) |
+| `EIO` on making or listing a replica's folder left the replica `failed`. | [Fixed.](bugs/cluster/hosting-gives-up-or-waits.md) With either error on two nodes for twelve seconds, the partition came up. |
 | One node's log was cut short, the power of all was cut, and the nodes waited for ever. | 36 such rounds, with the cut at any point of that node's starting afresh, all came back with every row. 860ddf4 did not come back from 25 of the same rounds. Which of the later fixes mended this was not traced. |
-| After `EIO` on two nodes, a replica waited 15 s for its damaged peer. | [Fixed.](bug-sound-replicas-stay-out-of-service.md) |
-| Two rounds of failing calls ended with the message of [the ruined log](bug-full-disk-ruins-the-log.md), and their faults were not recorded. | They cannot be repeated. The one known way to that message is closed. It came in none of the rounds below. |
-| A failed read of the last `.rewrite` file might cut it off. | It [cannot](bug-failed-read-cuts-off-the-log.md): nothing is changed after a failed read. Each of the first eight reads of such a file was failed once, three times and lastingly. The file stayed whole, and every row was served. |
-| `ENOSPC` in a purge might drop its list of removed groups. | A purge [waits for room](bug-full-disk-ruins-the-log.md), and after any purge that fails the process ends or starts over, and reads the list again from files that were not deleted. |
-| A series file of 4 GiB could not be read back. | [Its lengths now have 64 bits.](bug-writes-larger-than-they-were-sent.md) That was read again, and has never been run. |
-| A salvage might overwrite a live segment. | It could, and [that is fixed.](bug-salvage-overwrites-a-live-segment.md) |
+| After `EIO` on two nodes, a replica waited 15 s for its damaged peer. | [Fixed.](bugs/cluster/sound-replicas-stay-out-of-service.md) |
+| Two rounds of failing calls ended with the message of [the ruined log](bugs/disks/full-disk-ruins-the-log.md), and their faults were not recorded. | They cannot be repeated. The one known way to that message is closed. It came in none of the rounds below. |
+| A failed read of the last `.rewrite` file might cut it off. | It [cannot](bugs/disks/failed-read-cuts-off-the-log.md): nothing is changed after a failed read. Each of the first eight reads of such a file was failed once, three times and lastingly. The file stayed whole, and every row was served. |
+| `ENOSPC` in a purge might drop its list of removed groups. | A purge [waits for room](bugs/disks/full-disk-ruins-the-log.md), and after any purge that fails the process ends or starts over, and reads the list again from files that were not deleted. |
+| A series file of 4 GiB could not be read back. | [Its lengths now have 64 bits.](bugs/memory/writes-larger-than-they-were-sent.md) That was read again, and has never been run. |
+| A salvage might overwrite a live segment. | It could, and [that is fixed.](bugs/disks/salvage-overwrites-a-live-segment.md) |
 
 Once the log outlived its failed calls, `test_random_failing_calls_and_power_cuts_lose_nothing_and_need_no_operator` ran 1,000 new rounds: ten seeds of 50 on one node, and ten on three. None lost a row or
 retired a disk. The test starts a node again that has exited, as a supervisor does.
 
-The sweep of every call of a start (`START_SWEEP=all`) served all rows after each. It found that [failed fsyncs could abort the process](bug-failed-fsync-aborts-a-start.md), and its fsyncs were swept again after that fix.
+The sweep of every call of a start (`START_SWEEP=all`) served all rows after each. It found that [failed fsyncs could abort the process](bugs/disks/failed-fsync-aborts-a-start.md), and its fsyncs were swept again after that fix.

@@ -5,7 +5,7 @@
 After a disk has gone back unnoticed, one node may hold the last copy of some saved writes. Two expected failures showed that copy being overwritten.
 
 - **The fork went unseen.** Logs were compared by terms, and by checksums of the first 128 bytes of some entries. A checksum spoke only for its own entry, so a fork of one entry could lie between two of them.
-  [Eight special cases](bug-proof-of-a-loss-was-outvoted.md) had grown around that.
+  [Eight special cases](bugs/recovery/proof-of-a-loss-was-outvoted.md) had grown around that.
 - **There was no fork to see.** A holder that is killed before it has saved a commit has an ordinary uncommitted tail, which Raft overwrites.
 
 ## What was chosen

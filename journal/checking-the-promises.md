@@ -62,7 +62,7 @@ The last two were added for the kinds of fault that seed 511 never reached.
 Beside the known issues above, the check found these at bb10f10. The README's known issues say which are still open.
 
 1. **A write in one partition is no longer all or nothing** (P10). One `COPY` of 5.5 MB gave three columns of a table of 102. A query beside it counted
-   20,560 rows, then 41,120, and so on up to 150,000. At 860ddf4 it counts none or all. This is a cost of [the limit on a write's size](bug-writes-larger-than-they-were-sent.md).
+   20,560 rows, then 41,120, and so on up to 150,000. At 860ddf4 it counts none or all. This is a cost of [the limit on a write's size](bugs/memory/writes-larger-than-they-were-sent.md).
 2. **A full disk ends a node that is replacing its old disk** (P46, P66). The node had retired a disk that went back in time, and the disk filled while it waited to be admitted again.
    Saving its new id failed, and it exited. Nothing was lost, and it served once it was started again.
 3. **A query in stages fails with `58030` on a node without file descriptors** (P19), where only `57P03` and `53000` are allowed. Other queries get `53000`.
@@ -101,7 +101,7 @@ Someone else repeated part of it after the fixes that reviews had led to. Each r
 | the founder's early disk | 3 | 613 | 1 | 1,791 | 4,602 | P46 |
 
 No saved write was lost, and no answer was wrong. Findings 2, 3 and 5 above had been fixed, and their runs now pass. The same 168 of the 172 cases hold.
-P46 was broken by [a new finding](bug-log-failed-without-its-cause.md), which was fixed after this check.
+P46 was broken by [a new finding](bugs/disks/log-failed-without-its-cause.md), which was fixed after this check.
 
 ## A third check, of 18fcd35
 
@@ -158,7 +158,7 @@ The record's writes and answers are small, so these were added. All had three no
 
 ### What it found
 
-1. **A pinned stamp between two parts of a write saw half of it** (P10): 55,680 of 100,000 rows. The cluster had never given out that stamp. It is [refused now](bug-part-of-a-write-was-seen.md).
+1. **A pinned stamp between two parts of a write saw half of it** (P10): 55,680 of 100,000 rows. The cluster had never given out that stamp. It is [refused now](bugs/writes/part-of-a-write-was-seen.md).
 2. **A replica was not rebuilt in 90 s under back-to-back overwrites** (P47), at a load of over 200. It is now a known issue. Replicas lag under that load at 860ddf4 too.
 3. **A node whose connections are reset stalled the others for over 2 s** (P54): for 3.6 s at a load of 235, and 3.8 s at 72. On a quiet machine, 11 such faults stalled them for at most 1.3 s, so the load may be the cause.
    At a load of about 150, the fault test saw 2.2 s for one cut, and 2.0 s and 3.6 s for cuts of one node after another. At 160 to 240, it twice saw over 4 s for one full disk, each within a second of another node's return with an old or damaged disk.
@@ -283,7 +283,7 @@ The README's known issues say which of these are still open.
    of `recover --lost`. Five to ten did in each of nine runs. Most were fresh, and some had a `max_staleness`. Only `57P03` and `53000` are allowed.
 2. **The survivors of a lost node also wait after clean stops** (P47). One node of seven was lost, and 0.4 s later all were stopped with SIGTERM and started without their marks.
    The partitions that had a replica on the lost node took no more writes, so that run could not read its rows back. On three nodes it showed whether the two survivors stopped together or in turn,
-   and with their marks they served after 3 s. The cause is that of [the known issue](bug-survivors-wait-for-a-lost-node.md), which spoke only of unclean reboots.
+   and with their marks they served after 3 s. The cause is that of [the known issue](bugs/cluster/survivors-wait-for-a-lost-node.md), which spoke only of unclean reboots.
 3. **A replica was still `sorting` 90 s after the faults had ended**, at a load of 300. It voted already, and the cluster was whole 35 s later. Sorts run one at a time and at a low priority,
    so this is put down to the load. It was not tried on a quiet machine.
 4. **A write stalled for 4.8 s while another node's links lost one packet in five** (P54), at a load of 174. That is one of 60 losses of a node that the record timed. Thirteen more faults of that kind,
@@ -325,7 +325,7 @@ The 27 direct tests of the fourth check were repeated, and all met their asserti
 
 1. **Stamps got 2.2 s ahead of the time** (P42), while the catalog's lead changed hands 33 times in 2.1 s. A direct test then brought that about at will. On five nodes, all logs' fsyncs hung for 0.6 or 1 s,
    and the catalog's leader was frozen for 0.7 s just after. Each time 43 to 66 leaders followed, and stamps were 3.8 s ahead after the first time and 8.8 s after the fourth. 860ddf4 reached 5.2 s.
-   From reading, a new leader takes its followers for prompt until their first reply to a heartbeat, so nodes whose disks have all stalled hand the lead on in a circle. It is [a known issue now](bug-hand-overs-push-stamps-ahead.md).
+   From reading, a new leader takes its followers for prompt until their first reply to a heartbeat, so nodes whose disks have all stalled hand the lead on in a circle. It is [a known issue now](bugs/cluster/hand-overs-push-stamps-ahead.md).
 2. **Six clusters missed the limits for recovering** (P47) at a load of 700 to 800. Three were not ready 150 s after a fault, and three opened no window in time after a recovery. The latter three were whole by the end of their runs.
    All six failed in the same minutes, and this is put down to the host's disk.
 3. **The checker was wrong once** (P75). It expected two reads at a pin to be refused after `recover --lost 3,5`. But node 5 was still drained, since its `UNDRAIN` had failed with `57P03`. So no group had lost its majority, and no epoch began.
@@ -449,7 +449,7 @@ The *new clients* ran on the record's cluster and faults, in place of its reader
 - Any commit after 0abe02b0, and `--all-faults`: so no full disks, zones, or clocks that are wrong together.
 - A copy that is damaged between a move's two checks. Damage and moves came only one after the other.
 - Panels whose table is written while they run, beyond those of the record and of panels under faults. Each new client waited for its own write.
-- [Tag values of writes that a forced recovery lost](bug-tags-of-lost-writes.md), which a review found meanwhile. The new clients ran through no recovery.
+- [Tag values of writes that a forced recovery lost](bugs/memory/tags-of-lost-writes.md), which a review found meanwhile. The new clients ran through no recovery.
 - The cases of former bugs, and the direct tests.
 - Overload, caches that are full, stalls on a quiet machine, fsync, real power cuts, separate machines and large tables.
 
@@ -578,7 +578,7 @@ Four earlier builds, from bf39f63e to 7c2caf63, had 46 runs with 512 faults, 359
 | 20304 | A replica was still catching up after 90 s. | A benchmark had priority, and the nodes' threads waited 170 times as long as they ran. The seed passed on the release. |
 | 31008 | After a power cut, the founder's replicas "had lost the entries after 0", in four runs of four. | The rig did not see `trefoil init` make and sync their folder, and so dropped it. The first guess was a missing fsync. The seed passes once `init` runs first. |
 | 31002 | The record reported five rows under P18. | Its writers' numbers wrap at 64 bits, and one check's did not. That shows only after five minutes. |
-| 31004 | `WrongRows`: a counter had no row, and in the second run a view and its table had none. | All three replicas of the first were on nodes that had been given up. The others were filled while disks were being copied. The fault test was made to allow both, [which was a mistake](bug-checker-excused-vanished-tables.md). |
+| 31004 | `WrongRows`: a counter had no row, and in the second run a view and its table had none. | All three replicas of the first were on nodes that had been given up. The others were filled while disks were being copied. The fault test was made to allow both, [which was a mistake](bugs/tests/checker-excused-vanished-tables.md). |
 
 Three cases of former bugs had to restart a lone founder with a `join` list, and those that restore copies had to say `--replace` or `--clone`. Nobody else has reviewed these changes, or those of the rig and the record.
 
@@ -586,11 +586,11 @@ Three failures had been left untraced:
 
 - **The stall of 4.2 s with `--layouts`** has nothing to do with layouts. Seed 9 cuts off a node a second after it has emptied another. With `--layouts`, 41 plain cuts and kills took at most 1.2 s.
 - **`no_tags`, in `test_materialized.py`, is still not explained.** The guess was the time of day, but it passed at 33 different ones, with those of the failure among them. Three other tests had failed with it, as the host ran out of memory.
-- **Nor is the test of [clocks that differ in a pause](bug-clock-of-another-page.md).** It passed 41 more times, on new clusters at loads of over 100.
+- **Nor is the test of [clocks that differ in a pause](bugs/queries/clock-of-another-page.md).** It passed 41 more times, on new clusters at loads of over 100.
 
 ### The changes of fault tests
 
-Each change since bf39f63e of a fault test or a simulation, other than the checker's own two, was read. None is less strict. Someone else read those two: each seemed to excuse only a loss that a forced recovery is allowed. [That was wrong.](bug-checker-excused-vanished-tables.md) Three stories are new, and the seeds of the old ones draw what they drew.
+Each change since bf39f63e of a fault test or a simulation, other than the checker's own two, was read. None is less strict. Someone else read those two: each seemed to excuse only a loss that a forced recovery is allowed. [That was wrong.](bugs/tests/checker-excused-vanished-tables.md) Three stories are new, and the seeds of the old ones draw what they drew.
 The test of idle cursors now measures the live heap, where it measured resident memory while it was expected to fail.
 
 ### What was not checked

@@ -127,9 +127,9 @@ These had new seeds, on three cores of a host with a load of 90 to 240. They fal
 | code | options | first seed | statements | findings |
 | --- | --- | --- | --- | --- |
 | 84baa26 | `--only-rules` | 412579520 | 18,400, about a tenth of them `DELETE`s | none |
-| a draft of the [guards for `AND` and `OR`](bug-case-around-a-correlated-subquery.md) | `--only-structures` | 56388348 | 16,000 | none |
+| a draft of the [guards for `AND` and `OR`](bugs/queries/case-around-a-correlated-subquery.md) | `--only-structures` | 56388348 | 16,000 | none |
 | the same | `--only-deletes` | 744639462 | 4,800 | none |
-| e0d93a9 with those guards, and the third fixes to [names](bug-casts-to-char-and-name.md) | `--only-deletes` | 587172468 | 10,000, of which 1,436 were refused | none |
+| e0d93a9 with those guards, and the third fixes to [names](bugs/queries/casts-to-char-and-name.md) | `--only-deletes` | 587172468 | 10,000, of which 1,436 were refused | none |
 | the same | none | 950384706 | 48,736 | one, which was not silent |
 
 That one, in seed 950384709, is `(date + NULL) + interval / x` with a zero in `x`. PostgreSQL sees that the sum is null and never divides, and Trefoil fails with `22012`.

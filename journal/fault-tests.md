@@ -446,7 +446,7 @@ These were on VMs of eight cores. The power cuts had three nodes and the clients
 
 A power cut while the log moves to a new file was imitated by hand, with a new last file that was empty or had half a header. On c6aec6a the nodes restarted twice
 with every row. If the file before it still ends in its preallocated zeros, they take the log for damaged. The library is believed to trim and sync that file first, and
-no real power cut left it so. [A full disk did](bug-full-disk-ruins-the-log.md).
+no real power cut left it so. [A full disk did](bugs/disks/full-disk-ruins-the-log.md).
 
 Not covered by any recorded history: `ACCEPT CLOCKS`, purging the trash, salvaging, the limit on replicas, changes of users and certificates, draining and zones.
 

@@ -37,18 +37,18 @@ These found nothing on 860ddf4:
 
 | what was switched off | simulation of the nodes | outcome |
 | --- | --- | --- |
-| [the refusal of late copies](bug-late-copies-of-changes.md) of `ALTER TABLE` | the usual storms | **Found** in 11 of 60 seeds. In seed 0, "order 22 has undone order 31". |
-| [the refusal of a count from before a recovery](bug-delete-spans-a-recovery.md) | recoveries | **Found** in 10 of 12 seeds, by a step that is aimed at it. |
-| [the check of what peers remember](bug-disk-goes-back-with-its-mark.md) | old disks | **Found** in seed 3, as an old disk that only its leader's heartbeat gave away. |
-| [the recall of a column](bug-recovery-forgets-a-column.md) | recoveries | Not found. None of the 60 seeds has a replica with a column that the catalog lacks. |
-| [the trash's allowance for a leap](bug-recovery-empties-the-trash.md); the dropping of unfinished restores | recoveries | Neither was found in 60 seeds. |
-| [saving a voter's state before it gets a seat](bug-voter-took-memory-for-disk.md) | the usual storms | Not found in 260 seeds. The first 60 skip that save only twice. |
-| [the timer that starts a failed replica again](bug-hosting-gives-up-or-waits.md) | failing calls | Not found in 60 seeds, although 58 rounds of starts failed. Presumably something else starts them again before the end. |
+| [the refusal of late copies](bugs/cluster/late-copies-of-changes.md) of `ALTER TABLE` | the usual storms | **Found** in 11 of 60 seeds. In seed 0, "order 22 has undone order 31". |
+| [the refusal of a count from before a recovery](bugs/recovery/delete-spans-a-recovery.md) | recoveries | **Found** in 10 of 12 seeds, by a step that is aimed at it. |
+| [the check of what peers remember](bugs/recovery/disk-goes-back-with-its-mark.md) | old disks | **Found** in seed 3, as an old disk that only its leader's heartbeat gave away. |
+| [the recall of a column](bugs/recovery/recovery-forgets-a-column.md) | recoveries | Not found. None of the 60 seeds has a replica with a column that the catalog lacks. |
+| [the trash's allowance for a leap](bugs/recovery/recovery-empties-the-trash.md); the dropping of unfinished restores | recoveries | Neither was found in 60 seeds. |
+| [saving a voter's state before it gets a seat](bugs/recovery/voter-took-memory-for-disk.md) | the usual storms | Not found in 260 seeds. The first 60 skip that save only twice. |
+| [the timer that starts a failed replica again](bugs/cluster/hosting-gives-up-or-waits.md) | failing calls | Not found in 60 seeds, although 58 rounds of starts failed. Presumably something else starts them again before the end. |
 | the refusal of a stamp within a write | writes in parts | Not found in 16 seeds of storms and 16 of recoveries. |
 
-The journal had recorded little of this. The simulation of backups [failed at once](bug-prune-deleted-files-of-a-later-backup.md) without any one of five steps. Two directed stories of the log fail without their fixes
-([one](bug-late-acknowledgement-of-an-old-disk.md), [the other](bug-leader-went-back-to-before-its-last-write.md)). The simulations have also found bugs by themselves, such as
-[a restore that lost rows](bug-restore-loses-rows-that-copies-hold.md) and [a full disk that hid files](bug-full-disk-hid-a-replicas-files.md).
+The journal had recorded little of this. The simulation of backups [failed at once](bugs/backups/prune-deleted-files-of-a-later-backup.md) without any one of five steps. Two directed stories of the log fail without their fixes
+([one](bugs/recovery/late-acknowledgement-of-an-old-disk.md), [the other](bugs/recovery/leader-went-back-to-before-its-last-write.md)). The simulations have also found bugs by themselves, such as
+[a restore that lost rows](bugs/backups/restore-loses-rows-that-copies-hold.md) and [a full disk that hid files](bugs/disks/full-disk-hid-a-replicas-files.md).
 The log's simulations and the fuzzers in Rust were not tried here.
 
 ## Kinds that only directed tests were seen to find
@@ -87,7 +87,7 @@ Each test failed on 860ddf4 as the last column says. One with a star first faile
 ## Kinds with no test that was seen to fail
 
 - **A leader that cannot call out.** `test_writes_go_round_a_leader_that_cannot_call_out` passed on 860ddf4, in both of two runs. The stall was a race on five nodes, and the test has three and waits for 40 s. It does not guard that fix. `test_a_write_that_waits_at_a_leader_which_cannot_call_out_is_saved_by_its_successor` was added since. It makes the race certain, and fails on 860ddf4.
-- **A panic in a stage** has tests in Rust, which [were seen to fail](bug-panic-in-a-stage.md) without the fix, but not here. No generator injects panics.
+- **A panic in a stage** has tests in Rust, which [were seen to fail](bugs/queries/panic-in-a-stage.md) without the fix, but not here. No generator injects panics.
 
 ## Changes to the tests, checked
 

@@ -47,23 +47,23 @@ It ran for 58 minutes on a crowded host, over seeds 1000 to 1405, on three build
 
 | seeds | cause | since |
 | --- | --- | --- |
-| 1052, 1058, 1099 | [reading long texts](bug-long-texts-were-read-by-the-row.md) | mended, and the first was run again |
-| 1101, 1118 | probably [replaced rows](bug-replaced-rows-of-wide-tables.md) | both loads were run again and lived, though 1118 took 620 MiB |
+| 1052, 1058, 1099 | [reading long texts](bugs/memory/long-texts-were-read-by-the-row.md) | mended, and the first was run again |
+| 1101, 1118 | probably [replaced rows](bugs/writes/replaced-rows-of-wide-tables.md) | both loads were run again and lived, though 1118 took 620 MiB |
 | 1314 | an upload with twenty tags of 393,216 values | it took about 510 MiB once large writes were kept in parts |
 
 Seed 1406 was still running when that ended. An independent review ran it again: its 22 GB of tags, sent as dictionaries and views, are slow and do not hang. They were saved and read back in 195 s.
 
-The two targets for Arrow's messages ran for 45 minutes each, with seed 29 and about 360 million tries. `fuzz_arrow_streams` found nothing. The other found two panics in Arrow's cast of a parameter's list, which were [mended later](bug-malformed-lists-panicked-as-parameters.md).
+The two targets for Arrow's messages ran for 45 minutes each, with seed 29 and about 360 million tries. `fuzz_arrow_streams` found nothing. The other found two panics in Arrow's cast of a parameter's list, which were [mended later](bugs/clients/malformed-lists-panicked-as-parameters.md).
 One is a null behind a dictionary in a list whose type forbids nulls. On a real node it failed only its statement.
 The other is an index out of bounds in a malformed list, probably of a fixed size, at try 105,402. It was not reproduced on a node.
 
 The fuzzer of writes later had a whole hour without a finding: 3,640 s on 84baa26, over seeds 2000 to 2714, with 478 loads saved and 237 refused. That was before the gateway began to
-[gather Flight's messages itself](bug-idle-calls-kept-their-messages.md). Since then it has had two minutes, over seeds 3000 to 3020, and found nothing. The two targets for Arrow's messages each had 3,600 s on c06cd76, with seed 31 and over 1.1 billion tries, and found nothing.
+[gather Flight's messages itself](bugs/memory/idle-calls-kept-their-messages.md). Since then it has had two minutes, over seeds 3000 to 3020, and found nothing. The two targets for Arrow's messages each had 3,600 s on c06cd76, with seed 31 and over 1.1 billion tries, and found nothing.
 
 ## What it does not show
 
 - **Behind a checksum that fits, raft-engine's own parser still panics** on some records, in `log_batch.rs`. That takes a collision of
-  CRC-32, or someone who can write to the node's disk. A start [now catches that panic](bug-failed-read-cuts-off-the-log.md), and takes the log for damaged. The target still makes only plain mutations.
+  CRC-32, or someone who can write to the node's disk. A start [now catches that panic](bugs/disks/failed-read-cuts-off-the-log.md), and takes the log for damaged. The target still makes only plain mutations.
 - A replica's files get few tries, since each writes a directory. Longer runs may well find more indexes out of bounds. I chose not to
   turn every panic in a scan into `Corrupt`: a real bug would then condemn all three replicas at once.
 - Peers' calls and greetings are decoded by postcard into plain types, and have no target of their own beyond the catalog's. What a node

@@ -155,7 +155,7 @@ change) is flat: the kernel 47%, of which switching is 16 and loopback TCP 9; to
 | The leader asks [one follower](../crates/node/src/replica/quorum.rs) whether it is there, instead of placing a fence. | Four of six. | the same |
 | One intake thread, and writes of up to 32,768 rows are encoded on it. | A second worker that was woken in vain. | the same |
 | A node's leaders send their heartbeats on the same tick. | Little with two leaders a node: an idle driver's sleeps went from 592 to 555. | the same |
-| A small upload is tried on the node's last snapshot. This was [taken back](bug-write-to-a-renamed-table.md). | The first of its two stamps. | a923506 |
+| A small upload is tried on the node's last snapshot. This was [taken back](bugs/writes/write-to-a-renamed-table.md). | The first of its two stamps. | a923506 |
 
 The wake-ups in that column are counted from the code. The first five together took 613 ms a second to 543.
 

@@ -33,7 +33,7 @@ Three smaller choices followed.
 - **A watchdog that reads `/proc`, and not a kernel limit.** `RLIMIT_DATA` counts what is mapped, and mimalloc maps a
   gibibyte at a time, so it is only a backstop. A control group would be exact, but a node seldom has the right to make
   one. Reading resident memory every 10 ms overshoots by what a worker can touch in that time, and lets all workers share
-  one limit. Since that thread can be late, a worker now [also looks for itself](bug-worker-outran-its-watchdog.md).
+  one limit. Since that thread can be late, a worker now [also looks for itself](bugs/memory/worker-outran-its-watchdog.md).
 - **The node keeps routing and admission.** A worker with an engine of its own would have been less code. But then each
   would have learnt lateness and costs by itself, and the node would have had no one view of its queries.
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Tables and columns kept 255 bytes of their names, while the catalog's type `name` has 63. [Five fixes](bug-casts-to-char-and-name.md) had not made the two agree:
+Tables and columns kept 255 bytes of their names, while the catalog's type `name` has 63. [Five fixes](bugs/queries/casts-to-char-and-name.md) had not made the two agree:
 a table could be missed by its own name. New names are now cut, as in PostgreSQL. The question was what to do with the longer ones that are stored.
 
 ## The options

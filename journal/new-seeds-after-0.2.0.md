@@ -10,7 +10,7 @@ None lost a write or gave a wrong answer. Six runs failed:
 
 | storm | seeds | why |
 | --- | --- | --- |
-| wrong clocks | 2701057 | [A voter was emptied while another's demotion was under way](bug-demoted-voter-commits-its-demotion.md). |
+| wrong clocks | 2701057 | [A voter was emptied while another's demotion was under way](bugs/cluster/demoted-voter-commits-its-demotion.md). |
 | zones | 2701218 | `replicas stop moving` |
 | zones, during moves | 2701292, 2701358, 2701382, 2701492 | the same |
 
@@ -27,5 +27,5 @@ Seeds 2702000 to 2702499 ran on f8e28627. None lost a write or gave a wrong answ
 
 | storm | seed | why |
 | --- | --- | --- |
-| writes in parts | 2702323 | A leader was emptied 5 ms after it had [proposed a demotion](bug-demoted-voter-commits-its-demotion.md). It still fails. |
+| writes in parts | 2702323 | A leader was emptied 5 ms after it had [proposed a demotion](bugs/cluster/demoted-voter-commits-its-demotion.md). It still fails. |
 | layouts across recoveries | 2702287 | A new assertion did not count a downloaded checkpoint as a copy, once its sender's disk had gone back. It now does. |

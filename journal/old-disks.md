@@ -85,7 +85,7 @@ rules has a small test of its own.
 ## The price, and what is not caught
 
 A node that was stopped cleanly has since been spared the first of these, by a [receipt](receipts.md). The others have since been mended, as far as
-that is possible, by [what peers remember](bug-disk-goes-back-with-its-mark.md) and by [holding a sole voter](bug-founders-early-disk.md).
+that is possible, by [what peers remember](bugs/recovery/disk-goes-back-with-its-mark.md) and by [holding a sole voter](bugs/recovery/founders-early-disk.md).
 
 - Of three voters, if one reboots while another is down, the group waits for that one or for `trefoil recover`, though
   both disks are almost surely honest. Its status names the node. The same holds for a group that is down to two voters.

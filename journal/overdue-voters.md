@@ -2,7 +2,7 @@
 
 ## The problem
 
-One of three nodes was lost. Days later the other two lost power, and waited for it. [No protocol](bug-survivors-wait-for-a-lost-node.md) lets any two sound nodes serve,
+One of three nodes was lost. Days later the other two lost power, and waited for it. [No protocol](bugs/cluster/survivors-wait-for-a-lost-node.md) lets any two sound nodes serve,
 survives one old disk, and also brings two survivors back. One of the three must give way.
 
 | option | what waits |

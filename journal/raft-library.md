@@ -66,6 +66,8 @@ for an election.
 
 ## Changing the membership
 
+*Superseded: one voter now [replaces another by joint consensus](swapping-voters.md).*
+
 One member at a time, each change in effect once it has committed (`steering.rs`). A voter leaves in two entries: it is
 demoted, and then dropped. With one entry, four voters could commit the removal of the fourth, which deletes its log;
 if the leader then died before telling anyone, the other two would need a vote that no longer exists.

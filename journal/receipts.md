@@ -39,7 +39,7 @@ that had a receipt, on the reasoning that any other copy is doubted anyway. Sear
 
 The earlier copy cannot spend a receipt that it has never seen. So every process now revokes whatever the catalog's voters hold for its node. It does not wait for their
 answers. Waiting would add a way for every reboot to hang, and would still not be airtight, since an old copy has an old list of voters. What is left is
-a copy that runs without ever reaching the holders. The model states that as its one assumption, and shows that it fails without it. That case is [left to the peers](bug-receipt-honoured-after-an-earlier-copy.md) that settled the copy's doubt.
+a copy that runs without ever reaching the holders. The model states that as its one assumption, and shows that it fails without it. That case is [left to the peers](bugs/recovery/receipt-honoured-after-an-earlier-copy.md) that settled the copy's doubt.
 
 | search | states | in which a receipt settles a doubt |
 | --- | --- | --- |

@@ -68,7 +68,7 @@ The same host and seed, again one run each and beside compilers. The first three
 | tiles borrow free memory | 0.01% | 280 | 24.0 |
 | 6bcc8bb, with little else on the host | none | 173 | 23.2 |
 
-The last but one is void: it gave four [wrong answers](bug-clock-of-another-page.md), which no smaller test had shown. In the last, 2,679 panels were checked, and none was wrong.
+The last but one is void: it gave four [wrong answers](bugs/queries/clock-of-another-page.md), which no smaller test had shown. In the last, 2,679 panels were checked, and none was wrong.
 
 The two largest steps were both memory, and not arithmetic. A panel that is evicted costs a first sight at each refresh.
 A panel still takes about 15 ms of CPU, against a floor of 6.3 with a whole day of history. An hour of history was not run.

@@ -25,7 +25,7 @@ So a status that drops is right only once every good line is saved, and one that
 - We meant to send `Retry-After: 1`. The clients would then use up their five retries in five seconds, so there is none.
 - We meant to begin the message with "partial write", as InfluxDB does. The Go client looks for those words, and then keeps the error from the application.
 
-A bad line must be skipped without being understood. Skipping to the next line break would read the rest of a quoted text as points. So a point's end is found first, by its quotes alone. [A quote that is left open](bug-open-quote-cost-good-lines.md) needs more care.
+A bad line must be skipped without being understood. Skipping to the next line break would read the rest of a quoted text as points. So a point's end is found first, by its quotes alone. [A quote that is left open](bugs/writes/open-quote-cost-good-lines.md) needs more care.
 
 ## Below a microsecond
 

@@ -125,7 +125,7 @@ On the server of 9c6c88a all those seeds passed, in 155 s on eight shared cores.
 ## Errors that pass
 
 In storms of one more kind, [calls on files](../crates/node/src/simulation/failing_calls.rs) fail for a while with `EMFILE` or `ENOSPC`. The log has no
-files here, and no fsync fails. They found [one bug](bug-full-disk-hid-a-replicas-files.md). Every storm but those of recoveries must now also end
+files here, and no fsync fails. They found [one bug](bugs/disks/full-disk-hid-a-replicas-files.md). Every storm but those of recoveries must now also end
 with `status` saying that a node can be lost.
 
 After that, 1,701 new seeds of the plain storms, 1,701 of the operator's and 1,700 of these all passed. They were counted from 100,000 and from 200,000.
@@ -133,8 +133,8 @@ After that, 1,701 new seeds of the plain storms, 1,701 of the operator's and 1,7
 ## A long run on 9cf3e85
 
 From seed 200,000, these ran 6,500 seeds each: the plain storms and the recoveries. The operator's storms and the errors that pass ran 6,000 each. The aim of 10,000 was not reached. Three seeds failed.
-Seed 201110 of the operator's was [a bug](bug-safe-while-a-join-was-on-its-way.md). Seeds 202002 and 204640 of the recoveries were [errors of their checks](bug-restore-loses-rows-that-copies-hold.md), and tracing the second
-led to [another bug](bug-write-succeeded-across-a-recovery.md).
+Seed 201110 of the operator's was [a bug](bugs/cluster/safe-while-a-join-was-on-its-way.md). Seeds 202002 and 204640 of the recoveries were [errors of their checks](bugs/backups/restore-loses-rows-that-copies-hold.md), and tracing the second
+led to [another bug](bugs/recovery/write-succeeded-across-a-recovery.md).
 
 ## New seeds after the survey, the chain and demotion
 

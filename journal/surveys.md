@@ -3,7 +3,7 @@
 ## The problem
 
 A start with a mark or a receipt skipped the [survey](old-disks.md). Two lesser rules stood in for it: a
-[roll call](bug-disk-goes-back-with-its-mark.md), and a former leader's [wariness](bug-leader-went-back-to-before-its-last-write.md). They left these holes.
+[roll call](bugs/recovery/disk-goes-back-with-its-mark.md), and a former leader's [wariness](bugs/recovery/leader-went-back-to-before-its-last-write.md). They left these holes.
 
 - A *follower* went back with its mark, to just before a write. Its leader was killed before it had saved what it had heard of that follower. With all
   three up, the follower and the third node elected a log without the write. On real processes that lost the row in 5 rounds of 18.
@@ -63,7 +63,7 @@ The survey and the fetch have 12 fewer lines than the rules that they replace. T
 
 ## What is left
 
-The [proof](bug-disk-goes-back-with-its-mark.md) stands for a machine whose clock hides the gap. Its remark that clocks cannot help was wrong: an honest node that was down has
+The [proof](bugs/recovery/disk-goes-back-with-its-mark.md) stands for a machine whose clock hides the gap. Its remark that clocks cannot help was wrong: an honest node that was down has
 either rebooted, and has no mark, or has kept its clock running. The detector was tested with a time namespace, and with no hypervisor.
 
 A node without a vote has no memory of the catalog's leader to send. A witness therefore testifies only while it follows a leader, and so has just answered

@@ -4,7 +4,7 @@ None of their logs was kept, so each could only be tried again.
 
 | failure | what was done | outcome |
 | --- | --- | --- |
-| [The test of clocks of two pages](bug-clock-of-another-page.md) failed once. | 40 more runs on a host with a load of about 100. | All passed. Both of its queries name a layout, so a replica that was late would have failed it with `57P03`. That is only a guess. |
+| [The test of clocks of two pages](bugs/queries/clock-of-another-page.md) failed once. | 40 more runs on a host with a load of about 100. | All passed. Both of its queries name a layout, so a replica that was late would have failed it with `57P03`. That is only a guess. |
 | [`no_tags`](checking-the-promises.md) failed once. | The same. | All passed. |
 | Seed 31001 of the fault test was still sorting after 90 s. | That seed ran for 150 s on three nodes, with `--derived --changes --layouts`. Its first options are not known. | Every promise was kept. |
 | [A process ended while its disk filled.](zones.md#the-process-that-ended-while-its-disk-filled) | Only the tests of full disks were run again. | No process ended. |

@@ -1,11 +1,0 @@
-# A write can land after its client has hung up
-
-**Found by** an independent test of faults. It is what [the deadline](bug-late-write.md) and [the wait for it](bug-write-lands-after-40003.md) have left open.
-
-**How it shows.** A write is stuck on a link. Its client hangs up, and corrects the row through another node. The write then arrives before its deadline, and undoes the correction.
-
-**Cause.** Its leader stamps it on arrival, and has not heard of the hang-up.
-
-**Why it stays.** A client that has gone cannot be made to wait, and the news of it may be stuck on the same link.
-
-**Test.** `test_a_write_whose_client_has_hung_up_undoes_no_correction` is expected to fail. A relay holds the write until the correction is saved.
