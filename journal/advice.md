@@ -19,7 +19,7 @@ Cohorts depend on all three layouts, so the best three, and the best three that 
 
 ## Results
 
-`tests/measure_advice.py`, from the default layouts, on three nodes of a crowded host. Each figure is one run, of three rounds, in ms of the replicas' processor time. **TSBS's generator could not be installed.** The script has
+`tests/measure/advice.py`, from the default layouts, on three nodes of a crowded host. Each figure is one run, of three rounds, in ms of the replicas' processor time. **TSBS's generator could not be installed.** The script has
 its tables and most of its query types, from memory, for 4,000 machines and 25 hours, with made-up rows. The same holds for the Star Schema Benchmark, at 6 million rows.
 
 | workload | advice | before | after | predicted | measured |

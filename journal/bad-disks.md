@@ -14,7 +14,7 @@ A replica used to be `failed` until its node was restarted, and the restart then
 
 Looking for a retry in disguise found four, all across attempts: the sync of the folder at the next start; a copy
 that kept a fetched file whose fsync had failed, because it read back whole; the sync of a new folder's parent; and the log, whose
-last batch a restart would read from the page cache. `tests/test_bad_disks.py` fails fsyncs with a preloaded library. That drops
+last batch a restart would read from the page cache. `tests/disks/test_bad_disks.py` fails fsyncs with a preloaded library. That drops
 no pages, so the last three are reasoned and not shown. (7608fc7)
 
 ## The log behind a stuck replica

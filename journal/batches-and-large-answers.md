@@ -1,7 +1,7 @@
 # Drivers' batches, and large answers
 
     trefoil up --nodes 3 --dir DIR --base-port 15000
-    target/venv/bin/python tests/measure_clients.py 15000 300000
+    PYTHONPATH=tests target/venv/bin/python -m measure.clients 15000 300000
 
 The figures are from three nodes and the client on one eight-core VM, in the `checked` profile, whose libraries are only lightly optimised.
 Each is one run unless it says otherwise, and runs differ by a fifth.

@@ -33,7 +33,7 @@ The second step was a surprise. A write of twelve seconds carried a few correcti
 rows that earlier writes had replaced were sorted and taken out again each time. The time of most suspects is now searched apart from the times before and after it.
 The host was busier while that run loaded its new rows, so its ratio may be up to 4.5.
 
-On three nodes (`tests/measure_shapes.py bulk`), corrections went from 6,174 ns a row to 944: from 8.6 times new rows to 2.2.
+On three nodes (`tests/measure/shapes.py bulk`), corrections went from 6,174 ns a row to 944: from 8.6 times new rows to 2.2.
 
 ## What is left
 

@@ -199,8 +199,8 @@ Each of the 172 cases of former bugs was run once, and 171 hold. The other is th
 | --- | --- | --- | --- | --- | --- |
 | the fault test, `--all-faults --changes` | 840 | 46 | 74,270 | 53,203 | Passed. |
 | the fault test, `--all-faults` | 841 | 44 | 91,257 | 64,113 | **Failed**, by finding 1 alone. |
-| `protocols_under_faults.py`, twice for 120 s | 842, 844 | 32 | 8,963 | 7,127 | Passed. |
-| `shortcuts_under_faults.py`, twice for 120 s | 843, 845 | 15 | 3,487 | 12,681 | Passed. |
+| `under_faults/protocols.py`, twice for 120 s | 842, 844 | 32 | 8,963 | 7,127 | Passed. |
+| `under_faults/shortcuts.py`, twice for 120 s | 843, 845 | 15 | 3,487 | 12,681 | Passed. |
 
 With seed 840, a one-way cut stalled the other nodes for 6.4 s while an emptied node had yet to be admitted, so that two of three were away.
 A stop stalled them for 3.0 s, just over a second after a forced recovery that had emptied a disk. Neither is counted under P54.

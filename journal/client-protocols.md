@@ -24,7 +24,7 @@ Queries go to `sqlparser`. The other statements are read from a small lexer, and
 and walked again when needed. The same 10,000 rows through DataFusion's planner are over ten times dearer.
 
     trefoil up --nodes 1 --dir DIR --base-port 15000
-    target/venv/bin/python tests/measure_doors.py 15000    # since replaced by measure_ways.py
+    target/venv/bin/python tests/measure_doors.py 15000    # since replaced by measure/ways.py
 
 | way in | million rows per CPU-second, three runs |
 | --- | --- |

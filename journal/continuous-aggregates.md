@@ -39,7 +39,7 @@ The differential test found another. Arrays are stored as text, so a stored `arr
 
 ## What it costs
 
-`tests/measure_aggregates.py`, on three nodes of a crowded host, one run each. The view has a count, a mean, both extremes and a deviation.
+`tests/measure/aggregates.py`, on three nodes of a crowded host, one run each. The view has a count, a mean, both extremes and a deviation.
 
 | storing, for one partition of 72,000 series | µs of CPU for a series and bucket |
 | --- | --- |

@@ -142,4 +142,4 @@ On d321756, `--only-deletes` ran 10,000 `DELETE`s from seed 898967405 with no fi
 Those `DELETE`s [hardly found the bugs of 860ddf4](finding-the-bugs-again.md), so each trial now has short ones too.
 A run of 103,564 queries from seed 694962256 on that commit found no silent difference, and five in errors. Three are `make_timestamptz` with both a wrong field and an unknown zone, where Trefoil
 reported the zone first. That is mended (`test_make_timestamptz_reports_a_wrong_field_before_a_wrong_zone`). One is the logarithm of zero in an operand that PostgreSQL folds away (seed 694962266). One is `$1 * 1024.125` with `1e308`, which gets `22003` where a refusal is `0A000` (seed 694962261).
-Those two are open, with tests in `tests/test_known_issues_plans.py`, and no fix was built. The first is an error in an operand whose value is not used, which docs/sql.md leaves free. For the second, a run would have to tell an untyped parameter from one that was declared as a double, and it is given only their values.
+Those two are open, with tests in `tests/queries/test_correlated_subqueries.py`, and no fix was built. The first is an error in an operand whose value is not used, which docs/sql.md leaves free. For the second, a run would have to tell an untyped parameter from one that was declared as a double, and it is given only their values.

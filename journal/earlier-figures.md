@@ -135,7 +135,7 @@ at either size: a row every 10 seconds for 4,000 hosts, and every 100 for 40,000
 ClickHouse ran on an overloaded host, with a sixth and a third of the rows, so its figures are only a guide. Misses are in bold.
 
 ```sh
-python tests/measure_tsbs.py TSBS_BIN DIR --hosts 40000 --interval 100s
+PYTHONPATH=tests python -m measure.tsbs TSBS_BIN DIR --hosts 40000 --interval 100s
 ```
 
 | type | 4,000 hosts: Trefoil | DuckDB | ClickHouse | 40,000 hosts: Trefoil | DuckDB | ClickHouse |

@@ -222,7 +222,7 @@ shows that such a query is planned each time.
 
 ### Panels under faults
 
-`tests/panels_under_faults.py` fills the gap; its header has the method. That it reaches those paths was seen in `EXPLAIN`
+`tests/under_faults/panels.py` fills the gap; its header has the method. That it reaches those paths was seen in `EXPLAIN`
 (`Totals`, and 21 blocks and then 6), in `system.queries`, in a profile, and in what a node wrote for each resend: 1 kB if it was
 the same, and 21 kB if one row differed. That it can fail was shown by making its client lie, for 6 s each: one correction
 that was never sent, stale reads passed off as fresh, and ignored pins gave 83, 766 and 115 violations. No bug was planted
@@ -257,7 +257,7 @@ the disk that far. The same must hold for a disk that has gone back in time.
 
 Since 750643f each old replica is deleted as soon as it has been replaced. The disk still needs room for the copies that are under
 way. To meet the case for certain, a node with 379 MiB in 48 replicas was left 265 MiB of room, and its log was damaged. 8bf3a24 was
-not whole after 60 s. 750643f was whole after 19 s, and its digests agreed. That was done by hand. `tests/test_old_disks.py` checks that
+not whole after 60 s. 750643f was whole after 19 s, and its digests agreed. That was done by hand. `tests/disks/test_old_disks.py` checks that
 an old replica goes while another is still being copied, and fails on 8bf3a24. Seed 7321, unchanged, passed on 750643f.
 That commit also passed five minutes of all faults on three nodes (seed 7341; 58,345 saved writes) and on six (seed 7342; 125,014). The
 panels and the power cuts were not repeated on it.
@@ -363,7 +363,7 @@ No write was lost and no answer was wrong. The nodes logged no panic and no erro
 created its table on another connection, and before any fault. Their nodes' cuts were older than the table. Alone, the test does not meet this, since a node keeps no cuts
 until somebody asks for them; here the other recorders had. By hand it happened five times in five, for up to 0.17 s, and never to a fresh read or to the
 connection that had made the table. That is a true earlier snapshot within the bound, but no document says that it may lack a table, and the test allows no such error.
-Either the server should try a fresh snapshot when a stale one lacks the table, or the test should wait out its bound first. That run stands as failed. Since 6f8cc66 the server tries a fresh snapshot, and `tests/test_stale_reads.py` has a test that fails without that. Seed 8230 then passed on 6f8cc66, in 7 minutes on four new
+Either the server should try a fresh snapshot when a stale one lacks the table, or the test should wait out its bound first. That run stands as failed. Since 6f8cc66 the server tries a fresh snapshot, and `tests/queries/test_stale_reads.py` has a test that fails without that. Seed 8230 then passed on 6f8cc66, in 7 minutes on four new
 two-core VMs with 8 power cuts and 13 other faults: 68,132 saved writes and 43,555 answers. So did the other five recorders, and all 204 digests agreed. Some of the benchmark's writes waited
 for its own time-out of 60 s, which was not looked into.
 
@@ -396,7 +396,7 @@ The fault test, the panels' check and the nodes' simulation have not changed sin
 Another checker, who had written none of it and did not read the server, listed the promises from the documents again. The fault test
 had gained faults for restores, recoveries, new addresses, receipts, misplaced disks and clocks. No recorded history covered batches of
 inserts, Flight SQL's `executemany`, line protocol, SQL by HTTP, TLS, killed workers or the trash, so
-[`tests/protocols_under_faults.py`](../tests/protocols_under_faults.py) was written for those.
+[`tests/under_faults/protocols.py`](../tests/under_faults/protocols.py) was written for those.
 
 That it can fail was shown in two ways. With `--plant`, its clients lie about one call in twenty: writes that were never sent, false
 refusals, stale reads and ignored pins gave 515, 334, 32 and 26 violations, in 8 to 15 s each. And servers whose `fsync` was replaced by one
@@ -453,7 +453,7 @@ Not covered by any recorded history: `ACCEPT CLOCKS`, purging the trash, salvagi
 ## After runs, general tiles, generic plans, proxies, deletions and backups
 
 A checker who had written none of it listed the promises from the documents again. No recorded history had a join to another table, a kept subquery,
-a window that follows the clock, a split site or a backup, so [`tests/shortcuts_under_faults.py`](../tests/shortcuts_under_faults.py) was written for those. It holds each
+a window that follows the clock, a split site or a backup, so [`tests/under_faults/shortcuts.py`](../tests/under_faults/shortcuts.py) was written for those. It holds each
 panel against a plain scan at the same stamp, and each restored table against its source at the backup's snapshot. With `--plant`, which compares with an earlier
 snapshot, it gave 938 violations in one short run. No error was planted in a backup.
 

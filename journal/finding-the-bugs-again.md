@@ -30,8 +30,8 @@ These found nothing on 860ddf4:
 | `test -k random_failing_calls`: its own seed, and `DISK_SEED` 1 and 2 with `DISK_ROUNDS=40`, on one node and on three | This is a gap. The test was written for the failing calls and power cuts that broke 860ddf4, and met none of those bugs in 172 rounds. Why was not traced. |
 | `faults --nodes 4 --changes --faults restore,recover --seed 4 --duration 120s` | It had only four faults. Its check of deletions across a recovery is new, but its faults are not. |
 | `hostile --statements 200 --seed 1` | Its statements have not changed since 860ddf4. |
-| `tests/test_fuzz.py`, as in CI, and with seed 2 for 30 s each | It has not changed. The harmful messages were well-formed, and `hostile --writes` sends those. |
-| `protocols_under_faults.py` and `shortcuts_under_faults.py`, with seed 1 for 120 s | They have not changed, and have only faults that 860ddf4 outlived. |
+| `tests/clients/test_fuzz.py`, as in CI, and with seed 2 for 30 s each | It has not changed. The harmful messages were well-formed, and `hostile --writes` sends those. |
+| `under_faults/protocols.py` and `under_faults/shortcuts.py`, with seed 1 for 120 s | They have not changed, and have only faults that 860ddf4 outlived. |
 
 ## Simulations, with a fix switched off
 

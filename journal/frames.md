@@ -51,7 +51,7 @@ Three nodes, beside e671b24e, one run each. The later rows include other work on
 | of which those that flush | 199 | 116 |
 | live, 5,000 turbines | 938 | 684 |
 
-`tests/measure_shapes.py`, whose statements are small, so that what each write costs hides much:
+`tests/measure/shapes.py`, whose statements are small, so that what each write costs hides much:
 
 | ns a row | before | after |
 | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 Every parser that faces the network or the disk has a test whose name begins with `fuzz_`. Each makes a fixed number of tries from
 a fixed seed in `cargo xtask test`, which takes a few seconds in all. `cargo xtask fuzz SECONDS [SEED]` runs the same tests for longer,
-and then `tests/test_fuzz.py`, which sends mutated conversations to a running node by PostgreSQL, HTTP and Flight SQL.
+and then `tests/clients/test_fuzz.py`, which sends mutated conversations to a running node by PostgreSQL, HTTP and Flight SQL.
 
 ## Why a fuzzer of our own
 
@@ -41,7 +41,7 @@ and turned them off for this target, and it failed again. Our files never have a
 ## Writes that are larger than they are sent
 
 Mutation seldom makes a well-formed load, so `cargo xtask hostile --writes SECONDS` draws them: wide tables, long tags and texts, dictionaries, views and compression, by an upload, `COPY`, `INSERT ... SELECT` or line protocol.
-Each seed also sends 24 arrays of any of Arrow's types, nested, as parameters and columns. Its node has 512 MiB, is killed at twice that, and is restarted and read back. A few seeds are in `tests/test_isolation.py`.
+Each seed also sends 24 arrays of any of Arrow's types, nested, as parameters and columns. Its node has 512 MiB, is killed at twice that, and is restarted and read back. A few seeds are in `tests/memory/test_query_workers.py`.
 
 It ran for 58 minutes on a crowded host, over seeds 1000 to 1405, on three builds as the fixes came. 269 loads were saved and 131 refused. No acknowledged row was lost and nothing panicked, but six nodes were killed.
 

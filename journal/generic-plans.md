@@ -79,7 +79,7 @@ So a node also keeps the columns of a small table that is seldom written, and fi
 
 ## What it is worth
 
-These are milliseconds of CPU for a refresh on 100 turbines, from `tests/measure_variations.py` on a busy host.
+These are milliseconds of CPU for a refresh on 100 turbines, from `tests/measure/variations.py` on a busy host.
 
 | panel | before | after |
 | --- | --- | --- |

@@ -61,7 +61,7 @@ that it did not know had been written there. So there is only ever one copy. Our
 outlived its replica, which the test against the model found at its first seed.
 
 ```sh
-TREFOIL_BIN=target/release/trefoil python tests/measure_history.py
+TREFOIL_BIN=target/release/trefoil PYTHONPATH=tests python -m measure.history
 ```
 
 One node with 2,880 sealed replicas of 2,000 series and one segment each, in RAM, on a crowded machine, one run:

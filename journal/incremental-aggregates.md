@@ -82,7 +82,7 @@ wide chart a first sight again on all its partitions.
 
 ## What it bought
 
-`tests/measure_variations.py --duckdb --rounds 4 --key site --key '10 seconds'`, on a quiet 8-core machine: three nodes, an hour of one sensor of
+`tests/measure/variations.py --duckdb --rounds 4 --key site --key '10 seconds'`, on a quiet 8-core machine: three nodes, an hour of one sensor of
 400 turbines with uneven clocks (1.4 million rows), and writes going on. The figures are milliseconds of CPU on all the nodes, from one run.
 Every answer equalled that with shortcuts off.
 
@@ -119,7 +119,7 @@ cells is several times what a node of 4 GiB can give it.
 
 ## Do the tests see the cache?
 
-Five errors were planted, one at a time, under the differential test's panels and `tests/panels_under_faults.py`.
+Five errors were planted, one at a time, under the differential test's panels and `tests/under_faults/panels.py`.
 
 | the error | differential findings | the fault test |
 | --- | --- | --- |

@@ -148,7 +148,7 @@ worker, and so pay for the copies that were described above. A longer comparison
 
 - **A worker deadlocked when it spilled.** It borrows memory from the node by a blocking call, made from inside a task.
   A task that has used up its cooperative budget has its socket writes put off until it yields, which a blocked task never
-  does. `tests/test_memory.py` caught it. We first suspected HTTP/2's flow control, and a debugger showed otherwise.
+  does. `tests/memory/test_memory.py` caught it. We first suspected HTTP/2's flow control, and a debugger showed otherwise.
 - **No worker was used twice after running stages**, which made a small query in stages cost 173 ms of processor time
   instead of 38. The library's cache of finished tasks kept a channel alive, and so the worker never looked idle.
 - **A flood of new analysts' queries shut out a panel.** They used to be recognised within microseconds, and now held

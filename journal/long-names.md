@@ -30,4 +30,4 @@ The same test found that the catalog's own evaluator took such an array for text
 
 A name of over 255 bytes is still refused, where PostgreSQL cuts it.
 
-`tests/test_names.py` restores a backup of format 12 that has such names.
+`tests/definitions/test_names.py` restores a backup of format 12 that has such names.

@@ -18,7 +18,7 @@ allocator keeps for a second after it is freed, as [memory.md](memory.md) had fo
 | Let each share borrow from the others. | It does nothing about what no share counts. Not built. |
 | **Watch the resident total, and act only near the budget.** | It costs nothing while there is room, and covers whatever we forgot to count. |
 
-With the [governor](../crates/resources/src/pressure.rs) and 512 MiB, the same load peaked at 397 and 420 MiB on two nodes, and nothing was refused. That is now [a test](../tests/test_budget.py).
+With the [governor](../crates/resources/src/pressure.rs) and 512 MiB, the same load peaked at 397 and 420 MiB on two nodes, and nothing was refused. That is now [a test](../tests/memory/test_budget.py).
 
 The third node reported 580 MiB, and killed a worker that "held" 237 MiB when it was 16 ms old. We took this to be the moment between fork and exec, in which `/proc` shows a child with its parent's memory: the
 figure was about the node's own. The watchdog now counts a worker only once it has started its own program. It had had this flaw before, hidden by a limit that was larger than most nodes.

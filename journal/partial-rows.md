@@ -83,6 +83,6 @@ reply now brings the verdict if it has it within 20 ms. About 6% of latency rema
 ## How we know
 
 The store's random histories draw a rule for each write, and hold rows and counts against a map that merges one row at a time. The differential test writes subsets of the columns, and the fault
-test's `--changes` uses all the forms and checks each count. `tests/test_partial_rows.py` holds 120 random clauses against PostgreSQL.
+test's `--changes` uses all the forms and checks each count. `tests/writes/test_partial_rows.py` holds 120 random clauses against PostgreSQL.
 
 The new draws took one history past 4,096 blocks, where an estimate takes samples, and the model test had asked for the exact number. It now allows a tenth there.

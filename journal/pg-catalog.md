@@ -43,8 +43,8 @@ is given the catalog's relations as tables in memory. So the evaluator need only
 
 ## How it is checked
 
-`tests/test_catalog.py` runs the queries of `tests/catalog_queries.sql` on Trefoil and on a real PostgreSQL, and compares the columns'
-names and types and the rows. `tests/test_tools.py` does the same with whole clients. The lists of columns in `relations.txt` were read
+`tests/clients/test_catalog.py` runs the queries of `tests/clients/catalog_queries.sql` on Trefoil and on a real PostgreSQL, and compares the columns'
+names and types and the rows. `tests/clients/test_tools.py` does the same with whole clients. The lists of columns in `relations.txt` were read
 from PostgreSQL 15's own catalog, with version 16's few additions made by hand.
 
 On the first build, all of the logged calls of SQLAlchemy, asyncpg, ADBC and JDBC worked, and 27 of psql's 31 commands. Three lacked the

@@ -83,14 +83,14 @@ each series, and the query's own aggregate or window runs on those.
 
 **A mistake.** To see through subqueries, the planner writes an aggregate's arguments in terms of the scan.
 Twenty-four subqueries of `s || s` made that an expression with 2^24 leaves, and a node took 6.8 GB.
-`tests/test_memory.py` caught it. It now gives up after a few dozen steps.
+`tests/memory/test_memory.py` caught it. It now gives up after a few dozen steps.
 
 ## That the tests can fail
 
 The differential test asked each query at one snapshot, of series too sparse to have summaries. It now also
 refreshes eight panels twelve times over dense series, between late rows, corrections and merges, and now and
 then at an older snapshot (`tests/differential/panels.py`). Each of these was planted in a scratch build and
-tried on its four fixed seeds, with `pytest tests/test_differential.py -k panels`:
+tried on its four fixed seeds, with `pytest tests/queries/test_differential.py -k panels`:
 
 | planted | seeds that failed |
 | --- | --- |

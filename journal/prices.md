@@ -33,7 +33,7 @@ and under overload stops the dearest. It knows a dashboard's connection by its h
 closed-loop benchmark with random windows is never refused.
 
 With that, and the tiles and plans that were written beside it, the same run had a median of 6 ms and a p99 of 108 ms on 2.2 cores. With twice the load, of new pages, they were 51 and 536 ms.
-Nothing was refused, so that run shows the other work more than it shows the shedding, which `tests/test_load.py` and the model do.
+Nothing was refused, so that run shows the other work more than it shows the shedding, which `tests/queries/test_query_costs.py` and the model do.
 
 ## Two ways in which this still failed
 

@@ -8,7 +8,7 @@ could use it up, after which no table could open its next window, and `status` s
 
 ## What a replica costs
 
-`tests/measure_replicas.py` fills a table a window at a time, with a few rows in each partition, and waits until all are sealed and unloaded. These are
+`tests/measure/replicas.py` fills a table a window at a time, with a few rows in each partition, and waits until all are sealed and unloaded. These are
 one node's figures, from the `checked` profile on a shared 32-core VM. The memory is reliable, and the CPU times are good to perhaps a third.
 
 | | replicas | memory | idle, of a core | CPU for one change of the catalog | CPU for a restart |
@@ -45,5 +45,5 @@ history that was loaded quickly, which is the very case to be allowed, and a lat
 On three nodes with the default settings, 89 days of hourly windows with 8 shards then loaded in 74 s, 59 of those days in one `COPY`. That made 17,088 partitions. No
 write of a live table beside it failed. Their median wait rose from 12 to about 50 ms and the longest was 1.2 s, on a machine that was overloaded by other work.
 
-`tests/test_replica_limit.py` fills a table with wrong dates up to the old limit and up to a lowered new one, and then writes current rows to that table and another.
+`tests/cluster/test_replica_limit.py` fills a table with wrong dates up to the old limit and up to a lowered new one, and then writes current rows to that table and another.
 On the server as it was before, those writes fail.

@@ -41,4 +41,4 @@ part of a segment alike, and the replica's running digest says whether the resul
 
 The store's test flips one bit in the largest segment of each of three replicas of a random history, at three different log positions. On 100 seeds, each either
 ended with the same audit as a sound replica, older snapshots included, or reported that the three places overlap. Over half must be mended for it to pass. The tables are tiny, so
-overlaps are far more common than they would be with real segments. `tests/test_corruption.py` does the same to a running cluster, and timed out before this change.
+overlaps are far more common than they would be with real segments. `tests/disks/test_corruption.py` does the same to a running cluster, and timed out before this change.

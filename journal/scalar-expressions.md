@@ -64,7 +64,7 @@ tests of its columns.
 ## How it is tested
 
 The server lists its signatures, and `tests/differential/expressions.py` makes calls from that list, over literals,
-columns and parameters, in seven time zones. `tests/test_expressions.py` fails if any signature never gives a value
+columns and parameters, in seven time zones. `tests/queries/test_expressions.py` fails if any signature never gives a value
 that PostgreSQL confirms. For one call on constants, the SQLSTATEs must agree too. The long run is
 `cargo xtask differential --only-expressions --queries 100000`.
 

@@ -13,7 +13,7 @@ touches it. An idle cluster of three nodes and 2,000 partitions showed the cost:
 | 2,000 sealed | 0.07 |
 
 That is a debug build, on a machine that was shared and overloaded, measured once: trust the ratio
-and not the figures. `python tests/measure_idle.py` repeats it.
+and not the figures. `PYTHONPATH=tests python -m measure.idle` repeats it.
 
 ## Options
 

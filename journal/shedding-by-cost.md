@@ -52,7 +52,7 @@ At 450 panels a second the same version refused 9% while no panel waited for a c
 The price is a later start: in the model, twice the capacity is noticed after 6 s, where it was under 4 s.
 
 With the nodes starved of cores by other programs, the shedder refused almost nothing while the client's queue grew to its time-out. We infer that the overload had excused itself: replicas that fell behind counted as lost, and pauses as
-stalls. Now only a silent node is lost, and nothing excuses an overload that has begun. Slow queries were also looked at only when their wait had doubled, which made `tests/test_load.py` time out once in 14 runs on that host.
+stalls. Now only a silent node is lost, and nothing excuses an overload that has begun. Slow queries were also looked at only when their wait had doubled, which made `tests/queries/test_query_costs.py` time out once in 14 runs on that host.
 
 The next run of the whole fleet refused 4% and none of the cheap ones, but the pools were full, and every panel waited 3 s for a connection. The protected half had grown to cover nearly everything. It was weighed by the queries under way too, where one
 study outweighed a second of panels, and a panel that had waited for 2 s counted as one of 125 ms. Now only answers count, each for at most 128 ms, and a wait counts as cost only after 4 s.

@@ -31,8 +31,8 @@ The documents of 860ddf4 also admitted some doubts and limits themselves. Those 
 | The limits of three voters are said to hold for every cluster. | They did not. A larger one [now notices](bugs/recovery/disk-goes-back-with-its-mark.md) two old disks that share a group with nobody else. On three nodes the proofs stand. |
 | Receipts are not checked over two stops. | `of_two_stops_in_a_row_only_the_later_copy_is_trusted` does so in the log's simulation, and the rule held. The exhaustive model still goes one stop deep. |
 | No test fails if a recovery leaves a sealed partition its old fence. | `a_sealed_partition_is_fenced_at_the_first_entry_of_the_new_epoch` does. It checks the plan, and not a query's answer. |
-| The nodes' simulation excuses the death of a node whose disk it has put back. | An independent review found it right. It excuses one death of that node, and only for having gone back in time, which is how an old disk is meant to end. In one of 60 new seeds the old disk was given away by its leader's heartbeat instead, for lacking an entry that it had acknowledged, and the storm failed. That was [a bug](bugs/recovery/late-acknowledgement-of-an-old-disk.md), which is fixed, so the excuse is as narrow as before. The simulation then empties the disk, so the setting aside of its files is left to `tests/test_old_disks.py`. The excuse does not lapse if the disk is never found out; the log's own simulation is what checks that no sound disk is accused. |
-| The check of old snapshots in the simulation of recoveries was changed without a review. | An independent review read the change. It only made the check stricter: any failure used to pass, and now only `72000` does, on every node. It cannot pass because the stamp has yet to be issued, which is another error. It asks once, soon after the recovery, so slow clocks are left to `tests/test_recovery_losses.py`. |
+| The nodes' simulation excuses the death of a node whose disk it has put back. | An independent review found it right. It excuses one death of that node, and only for having gone back in time, which is how an old disk is meant to end. In one of 60 new seeds the old disk was given away by its leader's heartbeat instead, for lacking an entry that it had acknowledged, and the storm failed. That was [a bug](bugs/recovery/late-acknowledgement-of-an-old-disk.md), which is fixed, so the excuse is as narrow as before. The simulation then empties the disk, so the setting aside of its files is left to `tests/disks/test_old_disks.py`. The excuse does not lapse if the disk is never found out; the log's own simulation is what checks that no sound disk is accused. |
+| The check of old snapshots in the simulation of recoveries was changed without a review. | An independent review read the change. It only made the check stricter: any failure used to pass, and now only `72000` does, on every node. It cannot pass because the stamp has yet to be issued, which is another error. It asks once, soon after the recovery, so slow clocks are left to `tests/recovery/test_recovery_losses.py`. |
 
 ## Errors of the disk, backups and access
 
@@ -94,7 +94,7 @@ The documents of 860ddf4 also admitted some doubts and limits themselves. Those 
 | A cancelled write gives back its reservation and keeps its rows. | True, and [mended](bugs/memory/writes-were-copied-outside-the-budget.md): `the_memory_of_a_write_that_outlives_its_statement_stays_reserved`. |
 | Each connection can keep 128 MiB of statements and of portals, in no share. | True, and [mended](bugs/memory/what-connections-keep.md): `test_what_connections_keep_has_one_limit_for_the_node`. [Unread answers](bugs/memory/unread-answers-added-up.md) were in no share either. |
 | A query got `53200` once while nodes were being killed. Can a node that is over its budget refuse an ordinary query so? | Yes. With less room than half of the share `runtime`, a node refuses analysts' scans and operators with `53200`, as [the guide](../docs/memory.md#staying-within-it) says. A node that catches up reads its log back, which [could keep it there](bugs/memory/loads-in-a-row-added-up.md) and no longer does. That one case was not traced, so this is only its likely cause. |
-| The limit on replicas that `tests/test_budget.py` expects was changed from 1,146 to 1,092 to fit the program. | An independent check found both right in their time. It is 5% of 512 MiB and half of three caches, at 96 KiB each. Those caches had 32%, and have had 30% since two points went to `plans`. The guide still said 2,300 for each GiB, and now says 2,200. |
+| The limit on replicas that `tests/memory/test_budget.py` expects was changed from 1,146 to 1,092 to fit the program. | An independent check found both right in their time. It is 5% of 512 MiB and half of three caches, at 96 KiB each. Those caches had 32%, and have had 30% since two points went to `plans`. The guide still said 2,300 for each GiB, and now says 2,200. |
 
 ## Queries and their shortcuts
 

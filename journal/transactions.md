@@ -59,4 +59,4 @@ So it is in the function's name, as in `date_dmy`. Cached plans are keyed by the
 
 The name in `CONSTRAINT k PRIMARY KEY` is still not kept. Frameworks write one by themselves, so refusing it would stop them, and keeping it needs a field in every table.
 
-The tests are `tests/test_transactions.py` and `tests/test_settings.py`. Most send the same statements to PostgreSQL.
+The tests are `tests/transactions/test_transactions.py` and `tests/clients/test_settings.py`. Most send the same statements to PostgreSQL.

@@ -1,6 +1,6 @@
 # The ways in and out
 
-Only the benchmark's way in had been tuned. [`tests/measure_ways.py`](../tests/measure_ways.py) now times them all, and checks the rows. Times are CPU of the nodes, their workers and any
+Only the benchmark's way in had been tuned. [`tests/measure/ways.py`](../tests/measure/ways.py) now times them all, and checks the rows. Times are CPU of the nodes, their workers and any
 `trefoil` command. The host had 32 cores and a load of 100 to 300, and two runs of one program differed by up to 1.5 times. So trust the shares of the profiles more than the totals.
 
 ## Where they stand

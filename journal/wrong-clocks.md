@@ -61,7 +61,7 @@ window can be opened again, a partition's key now includes its id.
 
 ## How it was checked
 
-Every story of `tests/test_clocks.py` fails on the server as it was before. The test of cached panels fails if the store ignores the offset.
+Every story of `tests/cluster/test_clocks.py` fails on the server as it was before. The test of cached panels fails if the store ignores the offset.
 The old server also fails the fault test under `jump-clocks`, with `StampsOutranTime`.
 
 The simulation has a second kind of storm, in which clocks go wrong together on top of all its other faults. 1,200 seeds passed, with some 6,700 jumps and

@@ -2,7 +2,7 @@
 
 import pytest
 
-pytest.register_assert_rewrite("harness.cluster", "harness.command", "harness.load")
+pytest.register_assert_rewrite("harness.cluster", "harness.command", "harness.load", "harness.steps")
 
 from . import readings
 from .cluster import Cluster, Node

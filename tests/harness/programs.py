@@ -14,7 +14,7 @@ from pathlib import Path
 from . import system
 from .waiting import PATIENCE
 
-SOURCES = Path(__file__).resolve().parents[1] / "clients"
+SOURCES = Path(__file__).resolve().parents[1] / "clients/programs"
 INSTALLED = system.UNPACKED.parent / "clients"
 
 POSTGRES_JDBC = "org.postgresql:postgresql:42.7.15"

@@ -1,1 +1,1 @@
-"""The parts of ../protocols_under_faults.py: its clients, its faults and its checker."""
+"""The parts of ../under_faults/protocols.py: its clients, its faults and its checker."""

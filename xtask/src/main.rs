@@ -231,7 +231,7 @@ fn panels_under_faults() -> Result<Command> {
     if dir.exists() {
         fs::remove_dir_all(&dir)?;
     }
-    let mut command = python_in_tests("panels_under_faults")?;
+    let mut command = python_in_tests("under_faults.panels")?;
     command.args(["--seconds", "60", "--dir"]).arg(dir);
     Ok(command)
 }
@@ -264,7 +264,8 @@ fn fuzz(arguments: &[String]) -> Result<()> {
     let settings = [("TREFOIL_FUZZ_SECONDS", seconds), ("TREFOIL_FUZZ_SEED", &seed)];
     let filter = ["--workspace", "--no-fail-fast", "--tests", "fuzz_", "--", "--nocapture"];
     let parsers = run(cargo("test").args(filter).envs(settings));
-    parsers.and(run(python_in_tests("pytest")?.args(["-rP", "test_fuzz.py"]).envs(settings)))
+    parsers
+        .and(run(python_in_tests("pytest")?.args(["-rP", "clients/test_fuzz.py"]).envs(settings)))
 }
 
 fn stalls(rounds: &str) -> Result<()> {

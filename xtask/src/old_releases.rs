@@ -16,7 +16,7 @@ const COMMITS: [&str; 2] = ["6e7019f", "860ddf4"];
 pub fn migrate_from_each() -> Result<()> {
     let outcomes = COMMITS.map(|commit| {
         let program = build(commit)?;
-        let files = ["old_releases.py", "test_migrate.py"];
+        let files = ["upgrades/old_releases.py", "files/test_migrate.py"];
         run(python_in_tests("pytest")?.args(files).env("TREFOIL_SOURCE_BIN", program))
     });
     outcomes.into_iter().collect()

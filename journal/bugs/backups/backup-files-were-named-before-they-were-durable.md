@@ -8,7 +8,7 @@ the same file was synced again and the backup said "ok". `--full` replaced files
 **The fix.** A file is written as a draft, synced, renamed, and then its folders are synced. A draft whose fsync fails is removed. After any
 error of the folder, the partition's files are written again, since a second fsync proves nothing. A new place's own name is synced too.
 
-**The test.** `test_no_file_has_its_name_before_it_is_durable` in `tests/test_backup_safety.py`.
+**The test.** `test_no_file_has_its_name_before_it_is_durable` in `tests/backups/test_backup_safety.py`.
 
 **What it cost.** Nothing in the usual case. After an error, one partition is sent again.
 

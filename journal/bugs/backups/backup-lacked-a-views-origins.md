@@ -8,4 +8,4 @@
 
 **Fix.** A backup lists those tables, and a restore notes them again.
 
-**Test.** `test_so_is_one_from_a_backup` in `tests/test_hidden_rows.py`.
+**Test.** `test_so_is_one_from_a_backup` in `tests/rights/test_hidden_rows.py`.

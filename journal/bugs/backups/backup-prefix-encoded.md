@@ -8,4 +8,4 @@
 
 **Fix.** The prefix is parsed. If only the encoded one is marked as a place of backups, that goes on being used.
 
-**Test.** `test_a_prefix_is_used_as_it_was_named` in tests/test_backup_stores.py, and the test after it for the backups of 0.2.0.
+**Test.** `test_a_prefix_is_used_as_it_was_named` in tests/backups/test_backup_stores.py, and the test after it for the backups of 0.2.0.

@@ -15,6 +15,6 @@ Clusters still share files, so a prune reads the others' records too. The simula
 
 A backup of format 12 has no id. Its key for decoy salts looked like one, but a copy of a cluster has the same. So no prune retires such a backup. The release of format 12 does not parse the new names, and its prune would take their files for garbage. A place that has its backups therefore gets a record in `finishing/` that it cannot read, at which its prune stops.
 
-**Smaller mismatches with S3**, all found by reading, have tests in `tests/test_backup_stores.py`: a download that breaks after 30 s is resumed, a place is claimed by a conditional put, a prune deletes a thousand objects in each request, and an upload that fails or is called off is aborted.
+**Smaller mismatches with S3**, all found by reading, have tests in `tests/backups/test_backup_stores.py`: a download that breaks after 30 s is resumed, a place is claimed by a conditional put, a prune deletes a thousand objects in each request, and an upload that fails or is called off is aborted.
 
 **raft-engine's list of groups to truncate** was dropped, so it ended up copying their entries. Such a group is asked to flush, and drops what all its members have, however little that is. The tail for an absent member stays, and is copied: a checkpoint would cost more.

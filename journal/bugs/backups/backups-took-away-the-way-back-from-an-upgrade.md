@@ -7,7 +7,7 @@ no longer restore it. And a cluster that had not finished its upgrade restored a
 
 **The fix.** The key includes the header. A backup records the latest version that any sender wrote, and a restore refuses one that is above the cluster's.
 
-**The test.** `test_backups_and_restores_keep_the_way_back_from_an_upgrade` in `tests/test_backup_safety.py`.
+**The test.** `test_backups_and_restores_keep_the_way_back_from_an_upgrade` in `tests/backups/test_backup_safety.py`.
 
 **What it cost.** Eight bytes are read of each segment of a partition that has changed.
 

@@ -15,7 +15,7 @@ too, so a new backup said "ok" and could not be restored, and its `--keep 1` del
 cannot be read. That mends the earlier backups too. A partition that has not changed is checked after the snapshot, by a node that has it, and is held and sent
 if the check fails. If it can no longer be read at the snapshot by then, the backup fails. The notes stay, since two readers can get different bytes from caches.
 
-**Tests.** In `tests/test_backup_safety.py`, the five from `test_a_file_that_an_interrupted_backup_left_is_read_before_it_is_shared` on. By hand, eighty rounds of
+**Tests.** In `tests/backups/test_backup_safety.py`, the five from `test_a_file_that_an_interrupted_backup_left_is_read_before_it_is_shared` on. By hand, eighty rounds of
 random writes and deletes had a bit flipped in up to two stored files before each `--keep 1`, and every restore gave the table's rows.
 
 **What it cost.** A backup still sends only what has changed, but it reads all that it shares, at `copy_rate`. So it takes about as long as `--verify`, and a bucket's

@@ -14,4 +14,4 @@ An independent test showed that a wrong `--key` was ignored, and that a batch wa
 
 **What stays.** A column with several names in the first file looks like any status or count, and guarding all those would refuse ordinary corrections. Two imports at once can both pass the check.
 
-**Test.** tests/test_guessed_keys.py.
+**Test.** tests/files/test_guessed_keys.py.

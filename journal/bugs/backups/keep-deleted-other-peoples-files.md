@@ -12,7 +12,7 @@ directory, is one, or lies in one of the folders where a node deletes what it do
 Folders are now read and written by our own code (`backup/src/folder.rs`), which follows no link inside the place, and makes files
 that other accounts cannot read. A deletion opens each folder on its way without following links, so swapping one in meanwhile gains nothing.
 
-**Tests.** In `tests/test_backup_safety.py`: `test_a_place_that_holds_other_things_is_refused_untouched`,
+**Tests.** In `tests/backups/test_backup_safety.py`: `test_a_place_that_holds_other_things_is_refused_untouched`,
 `test_a_prune_deletes_only_its_own_files_and_follows_no_link` and `test_a_place_of_an_earlier_format_is_refused_untouched`.
 
 **What it cost.** The layout changed, so a place from before format 12 is refused, untouched.

@@ -8,4 +8,4 @@
 
 **Fix.** There is a receipt for each thousandth of the retention. Only the one that is just expiring is void.
 
-**Test.** `test_rows_that_have_passed_the_retention_make_no_other_look_changed_by_a_client` in tests/test_faithful_migrations.py.
+**Test.** `test_rows_that_have_passed_the_retention_make_no_other_look_changed_by_a_client` in tests/files/test_migration_fidelity.py.

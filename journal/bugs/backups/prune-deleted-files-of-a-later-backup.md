@@ -15,7 +15,7 @@ A prune that fails now fails the command, with a message that says that the back
 
 **Tests.** `backup/src/simulation.rs` runs backups and prunes without any markers, and pauses or kills them before any request, in a bucket and
 in a folder. After every request each listed backup must be whole. It failed at once when any one of five steps was taken out.
-`tests/test_backup_safety.py` has `test_a_paused_prune_spares_a_later_backup`
+`tests/backups/test_backup_safety.py` has `test_a_paused_prune_spares_a_later_backup`
 and a randomised test with real nodes, `test_overlapping_backups_prunes_pauses_and_kills_leave_every_listed_backup_whole`.
 
 **What it cost.** About a dozen more small requests for each backup. A backup that a prune has overtaken fails, and must be taken again.

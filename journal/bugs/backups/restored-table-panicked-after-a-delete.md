@@ -7,7 +7,7 @@ over the restored table failed with "index out of bounds".
 
 **The fix.** An export writes the series file whenever the dictionary has grown.
 
-**The test.** `test_a_table_whose_new_series_were_deleted_can_be_queried_when_restored` in `tests/test_backup_safety.py`.
+**The test.** `test_a_table_whose_new_series_were_deleted_can_be_queried_when_restored` in `tests/backups/test_backup_safety.py`.
 
 **What it cost.** Nothing to speak of.
 

@@ -9,7 +9,7 @@ restore lacked rows that a backup had confirmed.
 between. Backups that overlap can have the same number, and then the stamp at the end of the name decides. Stamps alone would not do, since
 a cluster that was restored, with another clock, may go on using the same place.
 
-**The test.** `test_the_latest_backup_is_that_of_the_latest_snapshot` in `tests/test_backup_safety.py`. The simulation in
+**The test.** `test_the_latest_backup_is_that_of_the_latest_snapshot` in `tests/backups/test_backup_safety.py`. The simulation in
 `backup/src/simulation.rs` checks the order after every request.
 
 **What it cost.** Names are longer, and two can begin with the same number. A slow backup with `--keep` may retire itself, and says so.

@@ -13,4 +13,4 @@
 **What stays.** The cluster's own correction of its time has nobody to refuse. Nor can its windows stay in the trash, since they take rows again. To hold the time until an operator acts would keep `now()` wrong for every table, and to purge the windows would lose their other rows.
 `test_a_time_that_is_set_back_by_itself_brings_back_no_row_that_a_deletion_has_passed_over` shows it, and is expected to fail.
 
-**Test.** tests/test_returning_windows.py.
+**Test.** tests/retention/test_returning_windows.py.

@@ -6,7 +6,7 @@
 
 **Fix.** Any bound but 1 is refused with `0A000`, and so are several dimensions, which used to get `22P02`.
 
-**Test.** `test_a_binary_array_that_does_not_start_at_one_is_refused` in `tests/test_syntax.py`.
+**Test.** `test_a_binary_array_that_does_not_start_at_one_is_refused` in `tests/queries/test_syntax.py`.
 
 **Cost.** A driver that sends arrays from 0 must send them from 1.
 

@@ -10,4 +10,4 @@
 
 **Still open.** The `system` tables are served. They are promised to work without a majority, and a node that is cut off sees just what the last survivor does. So no rule at that node can keep both promises.
 
-**Test.** `test_a_node_that_is_cut_off_goes_by_no_rights_of_the_past` in `tests/test_stale_reads.py`. The rest is an expected failure in `tests/test_known_issues_rights.py`.
+**Test.** `test_a_node_that_is_cut_off_goes_by_no_rights_of_the_past` in `tests/queries/test_stale_reads.py`. The rest is an expected failure in `tests/rights/test_cut_off_nodes.py`.

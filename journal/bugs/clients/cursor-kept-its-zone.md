@@ -6,7 +6,7 @@
 
 **Fix.** Within its transaction, a fetch in another zone is refused with `0A000`. The cursor can be read again once the zone is set back.
 
-**Test.** `test_a_cursor_is_not_read_in_another_zone` in `tests/test_syntax.py`.
+**Test.** `test_a_cursor_is_not_read_in_another_zone` in `tests/queries/test_syntax.py`.
 
 **Cost.** That holds also for a cursor that has no times.
 

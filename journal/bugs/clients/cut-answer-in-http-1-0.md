@@ -6,7 +6,7 @@
 
 **Fix.** Before the first byte of such an answer, the socket is set to be reset when it is closed. That is undone only after the last byte. So the client also sees a reset if the node is killed.
 
-**Tests.** `test_only_a_whole_answer_ends_in_order_in_http_1_0` in `tests/test_outcomes.py`.
+**Tests.** `test_only_a_whole_answer_ends_in_order_in_http_1_0` in `tests/writes/test_outcomes.py`.
 
 **Cost.** A system call for each write of a long answer in HTTP/1.0.
 

@@ -8,4 +8,4 @@
 
 **Fix.** They are filled from the tables by which queries are typed. A declaration keeps the name, from format 17 on. A name that is taken gives way to the usual one, since 0.2.0 accepted it and clients join by it.
 
-**Test.** `test_the_catalog_lists_what_postgres_does` in `tests/test_answer_forms.py`.
+**Test.** `test_the_catalog_lists_what_postgres_does` in `tests/queries/test_answer_forms.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** It is saved under the same deadline.
 
-**Test.** `test_a_prepared_insert_by_flight_ends_at_its_time_out` in tests/test_conversions.py.
+**Test.** `test_a_prepared_insert_by_flight_ends_at_its_time_out` in tests/writes/test_conversions.py.

@@ -11,4 +11,4 @@ For a numeric, the driver's converters leave no good type: text takes only `setS
 So it stays a double, and is refused unless it settles every digit of its column. Without a scale of up to 6, it is refused if it has over 15 digits.
 A longer decimal that rounds to the double of a short one, such as 1.00000000000000000001, arrives as the same bytes, and cannot be told from it.
 
-**Test.** `test_flight_jdbc_stores_what_was_set_or_is_refused` in tests/test_conversions.py.
+**Test.** `test_flight_jdbc_stores_what_was_set_or_is_refused` in tests/writes/test_conversions.py.

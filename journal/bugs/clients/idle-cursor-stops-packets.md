@@ -8,4 +8,4 @@
 
 **Fix.** A peer is flagged when it is replaced or forgotten, and the cache heeds that.
 
-**Test.** `test_an_idle_cursor_does_not_keep_an_emptied_node_from_being_rebuilt` in `tests/test_old_disks.py`.
+**Test.** `test_an_idle_cursor_does_not_keep_an_emptied_node_from_being_rebuilt` in `tests/disks/test_old_disks.py`.

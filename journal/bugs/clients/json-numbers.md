@@ -6,7 +6,7 @@
 
 **Fix.** The parameter is the number's own text, as it stands in the request. That also keeps every digit of a `numeric`.
 
-**Tests.** `test_doubles_in_json_keep_every_bit` in `tests/test_values.py`.
+**Tests.** `test_doubles_in_json_keep_every_bit` in `tests/writes/test_values.py`.
 
 **Cost.** Nothing.
 

@@ -6,7 +6,7 @@
 
 **Fix.** The session puts the connection's zone on parameters, both when it describes a statement and when it runs it. A cast also relabels any `timestamptz` that comes with another zone, whatever its source.
 
-**Tests.** `test_a_timestamptz_parameter_is_on_the_connections_clocks` in `tests/test_values.py`.
+**Tests.** `test_a_timestamptz_parameter_is_on_the_connections_clocks` in `tests/writes/test_values.py`.
 
 **Cost.** Flight SQL now describes such a parameter, and a column that is one, with the call's zone.
 

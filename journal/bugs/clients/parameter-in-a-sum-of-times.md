@@ -6,7 +6,7 @@
 
 **Fix.** A parameter that has been used as a date or a timestamp is one in any later sum or difference.
 
-**Tests.** `test_a_parameter_that_was_used_as_a_time_stays_one_in_a_sum` in `tests/test_values.py`.
+**Tests.** `test_a_parameter_that_was_used_as_a_time_stays_one_in_a_sum` in `tests/writes/test_values.py`.
 
 **Cost.** Nothing. Other uses are still typed by themselves, and a sum that is bound before the other use still needs a cast.
 

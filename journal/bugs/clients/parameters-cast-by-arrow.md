@@ -6,7 +6,7 @@
 
 **Fix.** Parameters go through `trefoil_scalar::convert`, which runs the casts that a query does, in the connection's zone. The arguments of `EXECUTE` are converted by the planner, which still has a literal's digits, and only by the casts that PostgreSQL allows in an assignment. An argument that stands for an integer column, with no declared type, is still not rounded.
 
-**Tests.** In `tests/test_values.py`: `test_execute_converts_its_arguments_as_postgres_does`, `test_an_unsigned_parameter_is_a_number`, and `test_a_value_is_saved_and_found_again_by_every_way_in`, which is the table of types by ways in.
+**Tests.** In `tests/writes/test_values.py`: `test_execute_converts_its_arguments_as_postgres_does`, `test_an_unsigned_parameter_is_a_number`, and `test_a_value_is_saved_and_found_again_by_every_way_in`, which is the table of types by ways in.
 
 **Cost.** `EXECUTE` now refuses, with `42804`, arguments that PostgreSQL refuses, such as a `text` expression for an `int`.
 

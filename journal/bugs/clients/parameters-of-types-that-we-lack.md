@@ -6,7 +6,7 @@
 
 **Fix.** `timetz`, `bit`, `varbit` and `money`, and their arrays, are refused with `0A000`. An array of `character(n)` is read element by element.
 
-**Tests.** `test_a_parameter_of_a_type_that_we_lack_is_not_read_as_another_value` and `test_the_padding_in_an_array_of_characters_is_not_compared` in `tests/test_values.py`.
+**Tests.** `test_a_parameter_of_a_type_that_we_lack_is_not_read_as_another_value` and `test_the_padding_in_an_array_of_characters_is_not_compared` in `tests/writes/test_values.py`.
 
 **Cost.** Those types are refused also where their text would have meant the same.
 

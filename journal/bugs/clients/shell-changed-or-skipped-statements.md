@@ -7,7 +7,7 @@ and it exited 0. An error that quoted stored text could send commands to the ter
 
 **The fix.** Scripts are split at LF alone. A closed output is forgiven only in the last statement of all. Every command's errors and notices have their control characters escaped.
 
-**Tests.** In `tests/test_shell.py`: `test_a_script_is_sent_with_its_carriage_returns`, `test_a_closed_output_is_forgiven_only_in_the_last_statement` and
+**Tests.** In `tests/operating/test_shell.py`: `test_a_script_is_sent_with_its_carriage_returns`, `test_a_closed_output_is_forgiven_only_in_the_last_statement` and
 `test_an_error_that_quotes_stored_text_has_no_command_for_the_terminal`.
 
 **What it cost.** Nothing.

@@ -8,4 +8,4 @@
 
 **Fix.** Binding does, and gives `42P02`.
 
-**Test.** `test_a_query_fails_where_postgres_does` in tests/test_answer_forms.py.
+**Test.** `test_a_query_fails_where_postgres_does` in tests/queries/test_answer_forms.py.

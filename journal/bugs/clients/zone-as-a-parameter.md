@@ -10,4 +10,4 @@
 
 `EXECUTE` does the same for a literal. A zone changes the type of a `timestamp`'s or a `date`'s bucket, so if the client has been told the statement's columns, a `timestamp`'s bucket is cast back. No `date` can hold the start of another zone's day, so that still fails.
 
-**Test.** `test_a_buckets_zone_may_be_a_parameter_without_a_type` and those after it in `tests/test_answer_forms.py`.
+**Test.** `test_a_buckets_zone_may_be_a_parameter_without_a_type` and those after it in `tests/queries/test_answer_forms.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Both fail the statement. It still passes over nodes that it cannot reach, and replicas that are out of service.
 
-**Test.** `tests/test_checkpoints.py`.
+**Test.** `tests/disks/test_checkpoints.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The ping before an echo, and the complaint after it, use the echoes' connection, and go to suspects too.
 
-**Test.** `test_a_leader_that_gets_no_large_message_is_replaced_although_the_catalog_has_changed` in `tests/test_mending.py`.
+**Test.** `test_a_leader_that_gets_no_large_message_is_replaced_although_the_catalog_has_changed` in `tests/cluster/test_self_healing.py`.

@@ -10,4 +10,4 @@
 
 An independent test then showed that a node which returned beside such a link did not get its votes back, since only its leader gives those. That leader now hands over its leads, as one with choked links does.
 
-**Tests.** `test_a_node_that_only_its_leader_cannot_reach_keeps_its_votes` and the next in `tests/test_overdue.py`.
+**Tests.** `test_a_node_that_only_its_leader_cannot_reach_keeps_its_votes` and the next in `tests/cluster/test_overdue_nodes.py`.

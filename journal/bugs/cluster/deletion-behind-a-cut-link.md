@@ -6,4 +6,4 @@ Found by an independent check of a record of requests. It got `57P03` although e
 
 **Still open.** Asking that replica through another, with `Peers::call_via` in `count_in`, passed the test. It was left out because it had not been through the simulation, and nothing is lost.
 
-**Test.** The expected failure in `tests/test_cut_deletions.py`.
+**Test.** The expected failure in `tests/writes/test_cut_deletions.py`.

@@ -19,7 +19,7 @@ while a ping is not, it tells the leader, which tries the same with the other me
 for a stalled disk, until an echo passes again. If only the caller's link is bad, a member passes the request on. A caller also looks for a
 successor while its second copy is under way.
 
-**The tests.** In `tests/test_mending.py`: `test_writes_go_round_a_leader_that_answers_pings_and_gets_no_large_message`,
+**The tests.** In `tests/cluster/test_self_healing.py`: `test_writes_go_round_a_leader_that_answers_pings_and_gets_no_large_message`,
 `test_a_leader_that_gets_no_large_message_is_replaced_or_gone_round`, `test_a_write_that_waits_at_a_leader_which_cannot_call_out_is_saved_by_its_successor` and
 `test_a_new_window_takes_writes_while_the_disk_of_the_catalogs_leader_hangs`.
 

@@ -10,7 +10,7 @@ replicas for fatal, and waited in line until the last user of a removed replica 
 **The fix.** Starts, listings and removals that fail are tried again each second. Replicas are stopped and removed on the side, and only a
 start of the same partition waits for that. The log also waits for a descriptor when it changes files.
 
-**The tests.** In `tests/test_failing_calls.py`: `test_a_replica_that_found_no_descriptor_starts_once_there_are_some`,
+**The tests.** In `tests/disks/test_failing_calls.py`: `test_a_replica_that_found_no_descriptor_starts_once_there_are_some`,
 `test_a_node_that_cannot_list_or_remove_its_replicas_does_so_later` and `test_a_replica_that_is_slow_to_stop_holds_up_no_other`.
 
 **The cost.** None. A purged replica's room is still freed only when its audit ends.

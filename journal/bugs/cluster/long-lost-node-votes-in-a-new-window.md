@@ -8,4 +8,4 @@
 
 **Fix.** A node that some group has demoted, and that has not answered since the start, is overdue at once. It still votes in a new window for a second or two.
 
-**Test.** `test_a_restart_gives_an_overdue_node_no_grace_in_a_new_window` in `tests/test_overdue.py`.
+**Test.** `test_a_restart_gives_an_overdue_node_no_grace_in_a_new_window` in `tests/cluster/test_overdue_nodes.py`.

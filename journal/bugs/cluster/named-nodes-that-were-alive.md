@@ -8,4 +8,4 @@
 
 **Fix.** After the survey, up to 16 nodes are asked whether they reach a named one, and the command is refused if any does. A disk that the catalog has written off is always kept.
 
-**Test.** `test_a_named_node_that_returns_during_a_recovery_leaves_no_partition_stuck` and `test_a_disk_that_was_named_is_kept_although_no_partition_was_forced` in `tests/test_last_copies.py`.
+**Test.** `test_a_named_node_that_returns_during_a_recovery_leaves_no_partition_stuck` and `test_a_disk_that_was_named_is_kept_although_no_partition_was_forced` in `tests/recovery/test_last_copies.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Process 1 blocks them until the next run listens. Its other threads get a handler that exits.
 
-**Test.** `test_process_1_misses_no_request_to_stop_as_it_starts_over` in `tests/test_recovery.py`.
+**Test.** `test_process_1_misses_no_request_to_stop_as_it_starts_over` in `tests/recovery/test_recovery.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** All of them call `compare_with_successors`, with their log or else their last flushed entry, and keep what differs. A forced recovery has no running successors, so its plan compares the logs. The node simulation asserts at each removal that another machine has as much. Rows that are only in a damaged log were [another bug](../recovery/damaged-log-with-last-copy.md).
 
-**Test.** `test_a_retired_disk_with_the_last_copy_of_lost_writes_is_kept` in `tests/test_last_copies.py`.
+**Test.** `test_a_retired_disk_with_the_last_copy_of_lost_writes_is_kept` in `tests/recovery/test_last_copies.py`.

@@ -13,7 +13,7 @@ Ignoring the signal again from a `pre_exec` hook would only have made the gap sh
 **A second signal.** Reading that code showed the opposite mistake. A SIGTERM in the same moment was caught by the old process, which no longer listened, so the node ran on. No run had shown it.
 The node now gives SIGTERM and SIGINT their default action before it starts over, and exits if one has come already. That takes a millisecond or two.
 
-**The test.** `test_a_node_that_starts_over_survives_a_broken_connection_and_misses_no_request_to_stop` in `tests/test_recovery.py` preloads a library that raises either signal in every thread inside `execvp`.
+**The test.** `test_a_node_that_starts_over_survives_a_broken_connection_and_misses_no_request_to_stop` in `tests/recovery/test_recovery.py` preloads a library that raises either signal in every thread inside `execvp`.
 
 **Review.** An independent review found SIGPIPE blocked in every thread of a running node, and read the rest. A node that is process 1 of a container can still miss a SIGTERM between the two programs, as it can
 in the first moment of any start, since the kernel takes no default action on that process. `deploy/compose.yaml` runs an init process, which avoids that.

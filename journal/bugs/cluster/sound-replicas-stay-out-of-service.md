@@ -13,7 +13,7 @@ error that says nothing about the files, such as a failed fsync, leads to anothe
 repeat the fsync. A replica that its peers have outvoted is still only ever replaced. A damaged peer now says so at once, where a
 borrower used to wait 15 s for it.
 
-**The tests.** In `tests/test_failing_calls.py`: `test_replicas_come_back_by_themselves_after_a_moment_of_failed_reads_on_all`,
+**The tests.** In `tests/disks/test_failing_calls.py`: `test_replicas_come_back_by_themselves_after_a_moment_of_failed_reads_on_all`,
 `test_replicas_that_none_of_their_nodes_could_open_are_opened_again` and `test_replicas_that_lack_different_files_mend_one_another_after_a_restart`.
 
 The first of these used to pass on three nodes without the fix. It ended the error in the middle of the first salvage, which had by then found the segments damaged, and so

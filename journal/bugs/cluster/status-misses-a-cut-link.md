@@ -8,4 +8,4 @@
 
 **Fix.** A node pings its silent peers through a third. If one answers that way for two seconds, it reports the link as a risk.
 
-**Test.** `test_status_names_a_cut_between_two_followers` in `tests/test_mending.py`.
+**Test.** `test_status_names_a_cut_between_two_followers` in `tests/cluster/test_self_healing.py`.

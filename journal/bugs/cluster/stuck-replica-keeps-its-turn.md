@@ -6,7 +6,7 @@
 
 **The fix.** They count from when it last applied anything.
 
-**The test.** `test_writes_to_a_replica_that_cannot_flush_do_not_prolong_its_turn_at_large_writes` in `tests/test_failing_log.py`.
+**The test.** `test_writes_to_a_replica_that_cannot_flush_do_not_prolong_its_turn_at_large_writes` in `tests/disks/test_failing_log.py`.
 
 **Review.** An independent review read the fix, and found nothing wrong. A later one found a second way. If the log left such a replica behind within those 30 s, it kept its turn while it copied a peer, and the copy waited for the flush.
 A replica now gives up its turn when it needs a copy (`test_a_replica_that_must_copy_a_peer_gives_up_its_turn_at_large_writes`). It also does when applying fails, since each new attempt began the 30 s again. That case was only read.

@@ -6,7 +6,7 @@
 
 **The fix.** [The log's file system](../../../crates/log/src/files.rs) skips an fsync on a thread that is already panicking. Nobody relies on that one, and the next start syncs the file and reads it from the disk.
 
-**The test.** `test_a_node_whose_log_fails_to_sync_as_it_starts_exits_and_says_why`, in `tests/test_failing_log.py`. The fix costs nothing.
+**The test.** `test_a_node_whose_log_fails_to_sync_as_it_starts_exits_and_says_why`, in `tests/disks/test_failing_log.py`. The fix costs nothing.
 
 **Review.** An independent review started a lone node 56 times while one or all of the fsyncs of its log's files or folder failed, from each of the first seven on, with a power cut that tore unsynced blocks before and after.
 The node exited with 1 or served, never aborted, and had every row afterwards. By reading, nothing but the closing of the engine syncs on a thread that is panicking.

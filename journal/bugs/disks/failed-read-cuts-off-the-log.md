@@ -18,7 +18,7 @@ Three kinds of real damage were missed or misnamed on the same path, and now ret
 - A damaged last batch of an earlier file, or a panic of the parser, ended the node at every start.
 
 **The tests.** `test_a_log_that_cannot_be_read_is_left_as_it_is` and
-`test_a_node_serves_all_its_rows_whichever_call_of_its_start_has_failed`, in `tests/test_failing_calls.py`. The second fails calls of a
+`test_a_node_serves_all_its_rows_whichever_call_of_its_start_has_failed`, in `tests/disks/test_failing_calls.py`. The second fails calls of a
 start in turn: two for each file and kind of call, or all with `START_SWEEP=all`. The unit tests of `wal.rs` have the first two kinds of damage.
 
 **The cost.** A node whose log has a sector that can never be read then exited at every start, [which has been mended since](../recovery/bad-sector-needs-an-operator.md). Each batch is about twenty bytes longer.

@@ -9,8 +9,8 @@ It exited with "No space left on device". So did a node that found no room to no
 that it must not forget is that its disk is stale, since it might serve for a while before it met the proof again. It hands that to the next process, which saves
 the note before it does anything else. A pid file that is already right is not written again.
 
-**The tests.** `test_a_node_that_starts_afresh_on_a_full_disk_waits_for_room` in `tests/test_failing_calls.py`. `test_a_node_that_must_retire_a_full_disk_waits_for_room` and
-`test_nodes_that_find_their_disks_full_as_they_first_start_wait_for_room` in `tests/test_failing_log.py`.
+**The tests.** `test_a_node_that_starts_afresh_on_a_full_disk_waits_for_room` in `tests/disks/test_failing_calls.py`. `test_a_node_that_must_retire_a_full_disk_waits_for_room` and
+`test_nodes_that_find_their_disks_full_as_they_first_start_wait_for_room` in `tests/disks/test_failing_log.py`.
 
 **The cost.** A node that waits logs a few lines each second. One that has no room for the data directory itself, or for its first pid file, still refuses to start.
 

@@ -16,7 +16,7 @@ reached its size, and then never writes to the old one again. A batch that finds
 waits for room instead of failing, so it forgets nothing.
 
 **The tests.** `test_a_log_that_found_no_room_for_a_moment_is_whole_at_the_next_start` and
-`test_the_log_outlives_a_full_disk_as_it_changes_files_and_purges_them`, in `tests/test_failing_calls.py`. The return of a removed
+`test_the_log_outlives_a_full_disk_as_it_changes_files_and_purges_them`, in `tests/disks/test_failing_calls.py`. The return of a removed
 group's records was never reproduced, and has no test of its own.
 
 **The cost.** A purge that is waiting for room frees none until it has finished. That was so before, too.

@@ -6,7 +6,7 @@
 
 **The fix.** A leader whose buffer has been full for 5 s no longer waits for its own store, as long as a peer's buffer has room. That is what it already did when its store was out of service.
 
-**The test.** `test_a_leader_whose_flush_hangs_holds_up_no_writes`, in `tests/test_failing_log.py`.
+**The test.** `test_a_leader_whose_flush_hangs_holds_up_no_writes`, in `tests/disks/test_failing_log.py`.
 
 **The cost.** Writes still stall for those 5 s. A leader whose flushes merely take that long falls behind its log, as a slow follower does.
 

@@ -10,7 +10,7 @@ note that cannot be read is taken to say that the replica was outvoted, to be sa
 **The fix.** The note is written beside the old one, and renamed. A guess is never saved, and the note is read again before each salvage.
 
 **The tests.** `test_a_replica_that_was_outvoted_stays_so_when_it_finds_no_room_to_note_that_again` and
-`test_a_note_of_damage_that_cannot_be_read_for_a_while_does_not_end_a_replica`, in `tests/test_failing_calls.py`.
+`test_a_note_of_damage_that_cannot_be_read_for_a_while_does_not_end_a_replica`, in `tests/disks/test_failing_calls.py`.
 
 **The cost.** None. If the very first note finds no room, the replica is still outvoted only by the comparison that follows each start.
 

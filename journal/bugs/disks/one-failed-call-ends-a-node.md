@@ -11,7 +11,7 @@ durable, and nobody has been told of it. A failed fsync still stops the node at 
 The file system now syncs the folder itself just before the engine does, through a descriptor that it keeps. So nothing rests on the engine's attempt, and its panic is caught. The writer then changes files
 again. A purge may have forgotten its list of removed groups by then, so there the process starts over, with the same id.
 
-**The tests.** In `tests/test_failing_log.py`: `test_a_node_outlives_a_failed_call_of_its_log`, `test_a_purge_outlives_reads_that_fail` and
+**The tests.** In `tests/disks/test_failing_log.py`: `test_a_node_outlives_a_failed_call_of_its_log`, `test_a_purge_outlives_reads_that_fail` and
 `test_a_node_starts_over_by_itself_if_a_purge_cannot_open_the_logs_folder`. `test_a_failed_fsync_of_the_log_is_not_tried_again` guards what must not change.
 
 **The cost.** One more fsync of the folder for each file of the log, which is each 32 MiB by default. A node whose disk has failed for good stops 30 s later, and counts as slow until then.

@@ -13,7 +13,7 @@ each `COPY` with the option `ATTEMPT`. A batch that is sent again reaches the sa
 **What was not done.** Ending the old session misses a write that has left its node. A deadline set by the node misses a `COPY` whose end is held up before it arrives, and one set by the client would
 have it wait at each election. So other clients' writes of unknown outcome can still land late, as the guarantees say, and so can the last batch of an import that failed.
 
-**The tests.** `tests/test_attempts.py`.
+**The tests.** `tests/writes/test_attempts.py`.
 
 **The cost.** A partition keeps about 30 bytes for each import that has written to it.
 

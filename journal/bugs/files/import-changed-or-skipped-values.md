@@ -10,7 +10,7 @@ quotes is an error, as in PostgreSQL, the header is always sent, and only lines 
 
 An export had two smaller faults. It replaced a device or a pipe by a file, and made a private file readable. It now refuses the first, keeps the mode, and syncs the folder.
 
-**Tests.** From `test_parquet_values_are_saved_as_copy_would_save_them_or_refused` on, in `tests/test_import_export.py`.
+**Tests.** From `test_parquet_values_are_saved_as_copy_would_save_them_or_refused` on, in `tests/files/test_import_export.py`.
 
 **What it cost.** Some casts that lost information are refused, such as 5 into a `boolean`, or a time into a `bigint`.
 

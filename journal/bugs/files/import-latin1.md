@@ -8,4 +8,4 @@
 
 **Fix.** Both use `Charset`. Whoever has such a byte hardly means a control character, so the import stops and names `windows-1252`.
 
-**Test.** `test_latin1_is_read_as_copy_reads_it_or_refused` in tests/test_import_forms.py.
+**Test.** `test_latin1_is_read_as_copy_reads_it_or_refused` in tests/files/test_import_forms.py.

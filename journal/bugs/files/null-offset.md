@@ -8,4 +8,4 @@
 
 **Fix.** The result is null unless the number is known not to be. A plan that is only described needs no number.
 
-**Test.** `test_the_number_of_a_window_function_may_be_a_parameter_and_null` in tests/test_answer_forms.py.
+**Test.** `test_the_number_of_a_window_function_may_be_a_parameter_and_null` in tests/queries/test_answer_forms.py.

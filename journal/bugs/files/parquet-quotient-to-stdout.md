@@ -8,4 +8,4 @@
 
 **Fix.** An answer with a `numeric` is written to a temporary file first.
 
-**Test.** `test_parquet_on_the_standard_output_has_every_digit_of_a_quotient` in tests/test_import_forms.py.
+**Test.** `test_parquet_on_the_standard_output_has_every_digit_of_a_quotient` in tests/files/test_import_forms.py.

@@ -6,7 +6,7 @@
 
 **Fix.** A header with a lone CR in it is refused with `22P04`.
 
-**Test.** `test_a_file_whose_lines_end_in_cr_is_not_skipped_as_its_header` in `tests/test_syntax.py`.
+**Test.** `test_a_file_whose_lines_end_in_cr_is_not_skipped_as_its_header` in `tests/queries/test_syntax.py`.
 
 **Cost.** None.
 

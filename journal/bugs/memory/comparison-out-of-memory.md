@@ -8,4 +8,4 @@
 
 **Fix.** It goes by the pieces in which buckets are stored, and counts the stored rows that it meets. That case takes about 50 s, or two to three refreshes.
 
-**Test.** `tests/test_remade_tables.py`.
+**Test.** `tests/aggregates/test_remade_tables.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A share copies its own texts. That alone left a join of three sides at 94 s. Dividing the sides into files made it 4 s, for as much disk as they take.
 
-**Test.** `tests/test_large_joins.py`, and `test_a_join_that_carries_long_texts_is_divided_until_it_fits`.
+**Test.** `tests/memory/test_large_joins.py`, and `test_a_join_that_carries_long_texts_is_divided_until_it_fits`.

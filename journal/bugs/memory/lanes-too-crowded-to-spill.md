@@ -9,7 +9,7 @@ spilling, and fails when the others have filled that part.
 **Fix.** Such an error runs the query again with one lane, on one node, once the first attempt has given back its
 memory.
 
-**Test.** `test_a_grouping_whose_lanes_crowd_one_another_out_spills_in_one` in `tests/test_optimiser.py`.
+**Test.** `test_a_grouping_whose_lanes_crowd_one_another_out_spills_in_one` in `tests/queries/test_optimiser.py`.
 
 **Cost.** Such a query is slow. It still fails if it has already given rows, or if other queries fill the pool.
 

@@ -15,7 +15,7 @@ A damaged replica now asks for what was committed when it was condemned.
 
 **What was not done.** The age of a store's arrears would have needed no count. But it lets in any amount before it has passed its limit, and a single long write would stop the small ones behind it.
 
-**The tests.** In `tests/test_backlogs.py`: `test_large_overwrites_are_held_back_while_most_replicas_are_far_behind`, `test_one_replica_that_is_far_behind_stops_no_large_overwrites` and
+**The tests.** In `tests/writes/test_backlogs.py`: `test_large_overwrites_are_held_back_while_most_replicas_are_far_behind`, `test_one_replica_that_is_far_behind_stops_no_large_overwrites` and
 `test_a_damaged_replica_is_repaired_from_peers_that_are_always_behind`. The count and the choice of the store that sets the pace have unit tests.
 
 **The cost.** A bulk load goes no faster than the quicker follower, and slower while one is catching up. A new leader begins its count at nothing, so each change of leader can add as much again to a backlog.

@@ -9,7 +9,7 @@ The leader waited for that turn with an empty buffer, so it never counted as stu
 
 **The fix.** Once its node has given no turn for 5 s, a leader that waits for one admits writes while a peer has room and has applied more. They are still [paced by the majority](large-overwrites-outran-followers.md).
 
-**The test.** `test_a_leader_that_waits_for_the_turn_of_a_stuck_replica_holds_up_no_writes`, in `tests/test_failing_log.py`.
+**The test.** `test_a_leader_that_waits_for_the_turn_of_a_stuck_replica_holds_up_no_writes`, in `tests/disks/test_failing_log.py`.
 
 **The cost.** None. Large writes to such a partition still stall for 5 s, as they do for a leader whose own flush hangs.
 

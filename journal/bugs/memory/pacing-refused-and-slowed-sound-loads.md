@@ -10,7 +10,7 @@ And while one follower's flush hung, every write of 60 MB took 1.9 s instead of 
 **The fix.** If the majority has moved during those 10 s, the leader says so, and the writer's node sends the write again. Writers give way only to a store that has applied something in the last 3 s,
 and for 1 s at most, which includes what they wait for a straggler's log.
 
-**The tests.** `test_a_large_write_waits_for_slow_followers_for_as_long_as_they_move` in `tests/test_backlogs.py`, and the unit test `a_write_gives_a_straggler_a_second_at_most_and_one_that_is_stuck_nothing`.
+**The tests.** `test_a_large_write_waits_for_slow_followers_for_as_long_as_they_move` in `tests/writes/test_backlogs.py`, and the unit test `a_write_gives_a_straggler_a_second_at_most_and_one_that_is_stuck_nothing`.
 
 **The cost.** A write may wait for as long as a majority takes to catch up, and crosses the network again every 10 s. A straggler gets less time from writes of over 40 MB.
 

@@ -16,4 +16,4 @@ The first alone left 54 to 97 `query` threads under that load.
 
 **Cost.** Long work that comes less than ten times a second starts a thread each time. That was not timed.
 
-**Test.** tests/test_uncounted_memory.py.
+**Test.** tests/memory/test_uncounted_memory.py.

@@ -15,7 +15,7 @@ before it read any, and each of its batches kept all the text of a tag. Nobody k
 - The dictionaries that are being read from files at one moment have a bound, which covers starting a node, estimates and audits. Cached ones make room before the file is read, and not after.
 - A dormant partition's own series count when new ones are admitted to it. Before, it could gain a third of the budget after every rest, until no node could load it.
 
-**The tests.** Those in `tests/test_eviction.py`.
+**The tests.** Those in `tests/memory/test_eviction.py`.
 
 **The cost.** The manifest has one more field. Busy partitions whose series together pass two fifths of the budget take turns, each with a flush and a reading of its series. If the flush that would make room hangs, dormant replicas wait for it.
 A scan knows the price only of the partitions that it has planned. Idle cursors that hold a quarter of the budget in series make other scans of old partitions fail after 30 s.

@@ -8,4 +8,4 @@
 
 **Fix.** That news touches every member.
 
-**Test.** `test_a_sleeping_replica_notices_that_its_disk_has_room_again` in `tests/test_overdue.py`.
+**Test.** `test_a_sleeping_replica_notices_that_its_disk_has_room_again` in `tests/cluster/test_overdue_nodes.py`.

@@ -7,7 +7,7 @@ a client to try again.
 
 **The fix.** They are now `53000`, like a worker that cannot be started.
 
-**The test.** `test_a_query_that_finds_no_descriptors_for_its_stages_may_be_tried_again`, in `tests/test_failing_calls.py`.
+**The test.** `test_a_query_that_finds_no_descriptors_for_its_stages_may_be_tried_again`, in `tests/disks/test_failing_calls.py`.
 
 **The cost.** None.
 

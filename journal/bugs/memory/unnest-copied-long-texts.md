@@ -8,4 +8,4 @@
 
 **Fix.** A text counts by its first 32 characters and its hash.
 
-**Test.** `test_unnest_over_a_view_copies_no_long_text` in `tests/test_answer_forms.py`.
+**Test.** `test_unnest_over_a_view_copies_no_long_text` in `tests/queries/test_answer_forms.py`.

@@ -10,4 +10,4 @@
 
 To refuse large buffers in the allocator was dropped by argument. It would count room that is never touched, and so fail an aggregate that doubles a buffer just before it spills.
 
-**Test.** `tests/test_worker_memory.py` pauses the node. The freeing has no test, since that takes a starved host.
+**Test.** `tests/memory/test_worker_memory.py` pauses the node. The freeing has no test, since that takes a starved host.

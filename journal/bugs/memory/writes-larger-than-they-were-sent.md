@@ -15,7 +15,7 @@ A section of a store's file may now have any length, so that a series file of ov
 As a second defence, a panic in applying, flushing or merging fails only that replica, and `status` says so.
 There is still [no way](../cluster/entry-that-cannot-be-applied.md) to get a partition past an entry that no replica can apply, except to restore its table.
 
-**The tests.** `tests/test_large_writes.py`, which kills its node at twice its budget, restarts it and reads the rows back, and the tests in `model/src/rows/size.rs`.
+**The tests.** `tests/writes/test_large_writes.py`, which kills its node at twice its budget, restarts it and reads the rows back, and the tests in `model/src/rows/size.rs`.
 
 **The cost.** Log entries have one more field.
 

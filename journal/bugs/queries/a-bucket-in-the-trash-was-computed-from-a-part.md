@@ -10,4 +10,4 @@
 
 **Open.** So a bucket with a time that never had a window keeps its last stored rows too. Telling the two apart needs a new stored state.
 
-**Test.** `tests/test_gone_groups.py`. `test_a_week_with_empty_days_gets_the_rows_that_it_failed_to_store_before_its_drop` is expected to fail.
+**Test.** `tests/aggregates/test_deleted_groups.py`. `test_a_week_with_empty_days_gets_the_rows_that_it_failed_to_store_before_its_drop` is expected to fail.

@@ -6,4 +6,4 @@
 
 **Fix.** From format 17, it looks for the columns that it uses by their last names and types, and takes their new positions (`aggregates/columns.rs`).
 
-**Test.** `test_a_new_table_is_followed_though_the_old_one_had_dropped_or_renamed_columns` in `tests/test_restored_aggregates.py`.
+**Test.** `test_a_new_table_is_followed_though_the_old_one_had_dropped_or_renamed_columns` in `tests/aggregates/test_restored_aggregates.py`.

@@ -11,4 +11,4 @@ A long time has its raw rows counted, and is halved until each part has few rows
 
 **Cost.** Rows that are past the retention can have gaps between them.
 
-**Tests.** `tests/test_aggregate_upkeep.py`.
+**Tests.** `tests/aggregates/test_aggregate_upkeep.py`.

@@ -6,7 +6,7 @@
 
 **Fix.** The aggregates that show their argument keep it as it is, and drop all but the least of equal values at the end. The others compare by the canonical form, with nulls last.
 
-**Tests.** `test_the_answer_is_postgres_own` in `tests/test_values.py`.
+**Tests.** `test_the_answer_is_postgres_own` in `tests/writes/test_values.py`.
 
 **Cost.** `sum`, `avg` and `array_agg` with `DISTINCT` keep each group's numerics or intervals in memory, and no longer group by them first.
 

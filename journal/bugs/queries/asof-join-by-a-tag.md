@@ -8,4 +8,4 @@
 
 **Fix.** A list that has a time, but not as its last, gets `0A000`. Picking the time would change in silence a query that means `USING (time, depth)`, which can write `ON`.
 
-**Test.** `test_using_takes_no_tag_for_the_time` in `tests/test_joins_by_time.py`.
+**Test.** `test_using_takes_no_tag_for_the_time` in `tests/queries/test_joins_by_time.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** It is inferred as a date.
 
-**Test.** `BucketTrial` in `tests/test_differential.py`.
+**Test.** `BucketTrial` in `tests/queries/test_differential.py`.

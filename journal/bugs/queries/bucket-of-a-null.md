@@ -7,6 +7,6 @@
 
 **Fix.** It is checked only for a finite time.
 
-**Test.** `a_bucket_needs_its_origin_only_for_a_finite_time` in `tests/test_optimiser.py`.
+**Test.** `a_bucket_needs_its_origin_only_for_a_finite_time` in `tests/queries/test_optimiser.py`.
 
 **Cost.** None.

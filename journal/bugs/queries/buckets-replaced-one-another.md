@@ -12,4 +12,4 @@ A tag or a schema for the bucket would keep both points, but would change the ta
 
 **Cost.** The second point is refused, and so is a bucket's own correction in a shared series. Such writes wait until a replica has applied them. A new bucket or an early value of a tag takes a change of the catalog, and can have another's request judged again.
 
-**Test.** tests/test_influx_buckets.py.
+**Test.** tests/clients/test_influx_buckets.py.

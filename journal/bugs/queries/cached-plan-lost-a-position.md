@@ -6,7 +6,7 @@
 
 **Fix.** The binder refuses a blank there, so such a query is planned in full.
 
-**Test.** `a_position_after_a_column_with_the_name_of_a_clause_is_one` in `tests/test_syntax.py`.
+**Test.** `a_position_after_a_column_with_the_name_of_a_clause_is_one` in `tests/queries/test_syntax.py`.
 
 **Cost.** Such a query has no cached plan.
 

@@ -7,7 +7,7 @@
 **Fix.** A template that fails on some value before it has begun to answer leaves the query to a full plan, as it already did for a failure in one of its inputs.
 One that streams its rows can still meet such an error later, which docs/sql.md leaves free.
 
-**Test.** `a_cached_plan_meets_no_error_that_a_full_one_avoids` in `tests/test_syntax.py`.
+**Test.** `a_cached_plan_meets_no_error_that_a_full_one_avoids` in `tests/queries/test_syntax.py`.
 
 **Cost.** Such a query is run twice if it does fail.
 

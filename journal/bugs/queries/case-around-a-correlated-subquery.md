@@ -10,7 +10,7 @@ column was not counted among the calls that can fail.
 **Fix.** A subquery that can fail gets a guard, the condition for a row to reach it (`plan/bind/guard.rs`). It is computed
 only for the values of those rows, and only they have its rows counted.
 
-**Test.** `case_protects_a_correlated_subquery` in `tests/test_optimiser.py`.
+**Test.** `case_protects_a_correlated_subquery` in `tests/queries/test_optimiser.py`.
 
 **Cost.** If it divides by a column, or has another call that ordinary values can make fail, it reads the outer rows twice.
 
@@ -30,7 +30,7 @@ worked got `0A000`. A subquery is not guarded there any more, except for countin
 - A column of a query further out is made to depend on the guard.
 - A guard leaves out the tests that it cannot repeat: those with `random()`, those of an outer join's other side, and other subqueries once a chain of them has grown large. It then lets more rows through, which changes no answer.
 
-`and_and_or_protect_a_correlated_subquery` and `a_guard_holds_for_outer_queries_recursions_draws_and_overflows` in `tests/test_optimiser.py` show it. The cost, which was not measured, is that more subqueries read the outer rows twice.
+`and_and_or_protect_a_correlated_subquery` and `a_guard_holds_for_outer_queries_recursions_draws_and_overflows` in `tests/queries/test_optimiser.py` show it. The cost, which was not measured, is that more subqueries read the outer rows twice.
 
 **Review.** An independent review held about 5,000 random statements with guarded subqueries against PostgreSQL: among nulls, `NOT IN`, outer and lateral joins, groupings, windows, recursions and `DELETE`. None was wrong. But the second fix had two faults.
 

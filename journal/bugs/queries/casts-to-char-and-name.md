@@ -6,7 +6,7 @@
 
 **Fix.** The casts cut the text, to one byte and to 63. Within its expression the value keeps a label, so that a literal which it is compared with is cut too, and `pg_typeof` names its type. A `"char"` is refused wherever it would lose that label.
 
-**Tests.** `test_the_answer_is_postgres_own` in `tests/test_values.py`.
+**Tests.** `test_the_answer_is_postgres_own` in `tests/writes/test_values.py`.
 
 **Cost.** Outside queries of `pg_catalog`, a `"char"` must be cast to `text` to be selected.
 
@@ -30,7 +30,7 @@ The tests are `test_a_value_of_one_of_the_catalogs_types_is_described_as_that_ty
 
 **A fourth fix.** The catalog's own evaluator cut a literal only beside a constant name, and cut no cast. PostgreSQL cuts a table's name when it creates it, and we keep 255 bytes, so a plain cut would hide such tables from tools.
 But `max_identifier_length` is 63, and the docs say that a cast cuts. So a text is now cut where it becomes a name, unless a relation or a column is called so. A parameter that was declared as a text is compared whole, as in PostgreSQL.
-The tests are `test_a_text_is_cut_where_it_becomes_a_name` and `test_a_table_or_column_whose_name_is_longer_than_postgres_keeps_is_found` in `tests/test_catalog.py`.
+The tests are `test_a_text_is_cut_where_it_becomes_a_name` and `test_a_table_or_column_whose_name_is_longer_than_postgres_keeps_is_found` in `tests/clients/test_catalog.py`.
 An independent review of the earlier fixes made this one, and held 40 expressions against PostgreSQL, each with seven kinds of literal and parameter.
 
 **A fifth fix.** The planner takes the catalog's names for texts, so it did not cut a literal beside one, and its cast to `name` hid the tables with long names. A plan that reads the catalog is now checked once it has its parameters.

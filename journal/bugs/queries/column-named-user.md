@@ -6,7 +6,7 @@
 
 **Fix.** After a dot, the word is quoted before the query is parsed.
 
-**Tests.** `test_the_answer_is_postgres_own` in `tests/test_values.py`.
+**Tests.** `test_the_answer_is_postgres_own` in `tests/writes/test_values.py`.
 
 **Cost.** Nothing.
 

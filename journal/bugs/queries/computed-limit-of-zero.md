@@ -8,4 +8,4 @@
 
 **Fix.** Such a query gets a plan of its own.
 
-**Test.** `test_a_computed_limit_may_be_zero` in tests/test_answer_forms.py.
+**Test.** `test_a_computed_limit_may_be_zero` in tests/queries/test_answer_forms.py.

@@ -12,7 +12,7 @@ optimiser, but the rule itself makes constants as it moves a condition below a p
 turns comparisons round, and replaces a comparison with null by null, in the filter and in all those right below it.
 
 **Test.** `conditions_on_one_column_all_hold`, and the `strict_bound` and `null_bound` cases of
-`test_a_delete_removes_the_rows_that_it_names`, in `tests/test_optimiser.py`.
+`test_a_delete_removes_the_rows_that_it_names`, in `tests/queries/test_optimiser.py`.
 
 **Cost.** None.
 

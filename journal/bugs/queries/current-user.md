@@ -6,7 +6,7 @@
 
 **Fix.** The binder puts the connection's user in as a literal. The planner of a template has no user, so such a query gets no template, and one user's name cannot reach another's plan.
 
-**Tests.** `test_current_user_is_whoever_is_connected_whoever_planned_the_query` in `tests/test_values.py`.
+**Tests.** `test_current_user_is_whoever_is_connected_whoever_planned_the_query` in `tests/writes/test_values.py`.
 
 **Cost.** A query that names the user is planned by a worker each time.
 

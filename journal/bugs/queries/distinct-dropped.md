@@ -10,7 +10,7 @@ false. It drops a `DISTINCT` whose columns it believes to be unique.
 **Fix.** The dialect turns every `DISTINCT` into a `GROUP BY` before the optimiser sees it. The three other readers of
 those notes were already switched off or guarded, so none now acts on them.
 
-**Test.** `distinct_rows_are_distinct` in `tests/test_optimiser.py`.
+**Test.** `distinct_rows_are_distinct` in `tests/queries/test_optimiser.py`.
 
 **Cost.** A `DISTINCT` over rows that really are unique groups them again.
 

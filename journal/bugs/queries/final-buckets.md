@@ -25,4 +25,4 @@ A first version held raw rows back only for a late row that came after the aggre
 
 **Cost.** Restoring an aggregate over another table reads that table once. Raw rows wait for as long as an unstored bucket's window is in the aggregate's trash.
 
-**Tests.** `tests/test_final_buckets.py`, and the histories in `catalog/src/aggregates/lifetimes.rs`, which fail under the old rules.
+**Tests.** `tests/aggregates/test_final_buckets.py`, and the histories in `catalog/src/aggregates/lifetimes.rs`, which fail under the old rules.

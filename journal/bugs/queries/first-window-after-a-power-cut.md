@@ -8,4 +8,4 @@
 
 **Fix.** A node that is asked about its disk, as it is before each window, first learns which groups exist.
 
-**Test.** `test_a_restart_gives_an_overdue_node_no_grace_in_a_new_window` in `tests/test_overdue.py`, which meets the race only now and then.
+**Test.** `test_a_restart_gives_an_overdue_node_no_grace_in_a_new_window` in `tests/cluster/test_overdue_nodes.py`, which meets the race only now and then.

@@ -12,4 +12,4 @@ Two readings of 3.4e38, which some sensors send for "no value", would have faile
 Queries also failed for sums that their answers did not need.
 A check outside continuous aggregates was weighed, and not built. To tell an overflow from an infinite input it needs a mean beside every sum, or a new request to the replicas.
 
-**Test.** `test_a_query_fails_where_postgres_does` in `tests/test_answer_forms.py` is expected to fail.
+**Test.** `test_a_query_fails_where_postgres_does` in `tests/queries/test_answer_forms.py` is expected to fail.

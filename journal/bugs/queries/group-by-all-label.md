@@ -8,4 +8,4 @@
 
 **Fix.** Beside an aggregate, a constant is none.
 
-**Test.** `test_group_by_all_takes_no_label_for_a_key` in `tests/test_grouping_keys.py`.
+**Test.** `test_group_by_all_takes_no_label_for_a_key` in `tests/queries/test_grouping_keys.py`.

@@ -11,7 +11,7 @@ aggregate closed its groups at the end of each batch.
 `unnest`, and above every limit in a subquery. It used to forget only above outer joins and unions. A guess at the
 number of rows is still passed on, since joins choose their sides by it.
 
-**Test.** `a_join_of_sorted_sides_is_not_sorted` in `tests/test_optimiser.py`.
+**Test.** `a_join_of_sorted_sides_is_not_sorted` in `tests/queries/test_optimiser.py`.
 
 **Cost.** Rows above a join are always sorted afresh, and may be shuffled once more in a large plan.
 

@@ -6,7 +6,7 @@
 
 **Fix.** A keyword that needs quotes as a name is an alias only after `AS`, and otherwise gets `0A000`. `DELETE FROM t *` and `DELETE FROM ONLY (t)` now parse.
 
-**Tests.** `test_a_delete_takes_no_stray_keyword_for_an_alias` in `tests/test_syntax.py`.
+**Tests.** `test_a_delete_takes_no_stray_keyword_for_an_alias` in `tests/queries/test_syntax.py`.
 
 **Cost.** A few aliases that PostgreSQL allows, such as `position`, need `AS`.
 

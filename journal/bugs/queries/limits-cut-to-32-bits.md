@@ -7,7 +7,7 @@
 **Fix.** A plan in which a limit and its offset add up to more than that is not run in stages (`plan/size.rs`).
 Replicas' fragments already had such a check.
 
-**Test.** `a_limit_has_64_bits` in `tests/test_optimiser.py`.
+**Test.** `a_limit_has_64_bits` in `tests/queries/test_optimiser.py`.
 
 **Cost.** Such a query runs on one node.
 

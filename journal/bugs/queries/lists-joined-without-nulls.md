@@ -11,7 +11,7 @@ folds constants and makes lists of equalities.
 a function while the simplifier runs, if an expression has two or more. It replaces the earlier guard.
 
 **Test.** `a_null_is_in_no_list_and_outside_none` and `test_a_delete_removes_the_rows_that_it_names[null_in_lists]` in
-`tests/test_optimiser.py`.
+`tests/queries/test_optimiser.py`.
 
 **Cost.** A chain of `x = 1 OR x = 2` on a column that can be null is no longer made one list. Tags and times cannot be
 null, and prune as before.

@@ -6,7 +6,7 @@
 
 **Fix.** Minutes are even only where hours are: in a zone whose clocks never changed. Elsewhere the grid is a guess, which the store checks.
 
-**Tests.** `test_minutes_begin_on_the_zones_clocks_where_its_offset_has_seconds` in `tests/test_values.py`.
+**Tests.** `test_minutes_begin_on_the_zones_clocks_where_its_offset_has_seconds` in `tests/writes/test_values.py`.
 
 **Cost.** In a named zone, a panel by `date_trunc('minute')` takes the path of hours and days. It was not timed.
 

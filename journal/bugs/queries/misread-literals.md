@@ -6,7 +6,7 @@
 
 **Fix.** That lexer now reads a query's literals too, and hands the parser plain ones. Letters straight after a number are a syntax error, as in PostgreSQL.
 
-**Tests.** `test_the_answer_is_postgres_own` in `tests/test_values.py`.
+**Tests.** `test_the_answer_is_postgres_own` in `tests/writes/test_values.py`.
 
 **Cost.** `SELECT 1a` is no longer accepted.
 

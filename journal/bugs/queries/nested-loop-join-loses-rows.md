@@ -10,7 +10,7 @@ several lanes it also repeats unmatched rows, and not every input can be read tw
 **Fix.** A relay below the join lets that side be read only once. The second reading fails with `53200`, as the guide
 to memory says of joins.
 
-**Test.** `test_a_join_without_an_equality_loses_no_row_when_memory_is_short` in `tests/test_optimiser.py`.
+**Test.** `test_a_join_without_an_equality_loses_no_row_when_memory_is_short` in `tests/queries/test_optimiser.py`.
 
 **Cost.** Such joins no longer spill, so some that were answered rightly are now refused.
 

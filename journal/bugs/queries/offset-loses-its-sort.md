@@ -13,7 +13,7 @@ Above every limit that is not the outermost, the plan also forgets its order, so
 through it. Giving the sort a huge count was considered and rejected: such a sort cannot spill.
 
 **Test.** `an_offset_skips_rows_in_its_own_order` and `test_a_delete_removes_the_rows_that_it_names[offset]` in
-`tests/test_optimiser.py`.
+`tests/queries/test_optimiser.py`.
 
 **Cost.** The rows of a sorted subquery with a limit are sorted again if the query around it needs their order.
 

@@ -8,4 +8,4 @@
 
 **Fix.** Two that come from one backup are restored as they were. Such an aggregate reads the dropped column, as in 0.2.0. No statement can make a new one.
 
-**Test.** `test_views_that_were_restored_onto_a_dropped_column_hold_up_no_expiry_and_no_restore` in `tests/test_upgraded_views.py`.
+**Test.** `test_views_that_were_restored_onto_a_dropped_column_hold_up_no_expiry_and_no_restore` in `tests/upgrades/test_upgraded_views.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The statement that parts them first stores those buckets again, after a trial, since a job begins by deleting. Any that are left after 20 s are kept and compared like the others. Storing them later, from the trash, would have needed queries of a dropped table.
 
-**Test.** `tests/test_remade_tables.py`.
+**Test.** `tests/aggregates/test_remade_tables.py`.

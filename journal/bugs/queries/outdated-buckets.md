@@ -14,4 +14,4 @@ The upgrade makes the buckets in the aggregate's trash final if their raw rows h
 
 A first version made an outdated bucket final when any of its windows expired. The model showed that it then hid rows that were still kept.
 
-**Tests.** `tests/test_final_buckets.py` and `tests/test_restored_aggregates.py`.
+**Tests.** `tests/aggregates/test_final_buckets.py` and `tests/aggregates/test_restored_aggregates.py`.

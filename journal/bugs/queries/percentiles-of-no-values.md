@@ -8,4 +8,4 @@
 
 **Fix.** The array is null if they are.
 
-**Test.** `test_arrays_and_their_elements_are_as_in_postgres` in tests/test_answer_forms.py.
+**Test.** `test_arrays_and_their_elements_are_as_in_postgres` in tests/queries/test_answer_forms.py.

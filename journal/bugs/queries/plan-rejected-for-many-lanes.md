@@ -8,7 +8,7 @@ rule had left out the shuffle. Why the two disagree was not traced.
 
 **Fix.** A query whose plan for several lanes is rejected is planned for one lane, on one node.
 
-**Test.** `a_plan_that_is_rejected_for_many_lanes_is_made_for_one` in `tests/test_optimiser.py`.
+**Test.** `a_plan_that_is_rejected_for_many_lanes_is_made_for_one` in `tests/queries/test_optimiser.py`.
 
 **Cost.** Such a query runs on one thread.
 

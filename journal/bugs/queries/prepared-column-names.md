@@ -8,4 +8,4 @@
 
 **Fix.** The names are compared too. The error is `0A000`, as in PostgreSQL.
 
-**Test.** `test_a_prepared_query_fails_once_its_columns_have_other_names` in `tests/test_identities.py`.
+**Test.** `test_a_prepared_query_fails_once_its_columns_have_other_names` in `tests/definitions/test_identities.py`.

@@ -8,7 +8,7 @@ each with about half its count.
 **Fix.** `dialect/rewrite/volatile.rs` leaves such a condition where it is, and lets the others go down past it. A join
 that has one in its own condition is left alone.
 
-**Test.** `a_random_condition_stays_where_it_is` in `tests/test_optimiser.py`. Its chance of failing on right code is
+**Test.** `a_random_condition_stays_where_it_is` in `tests/queries/test_optimiser.py`. Its chance of failing on right code is
 below 1e-16.
 
 **Cost.** Conditions are not moved through a join that has `random()` in its `ON`.

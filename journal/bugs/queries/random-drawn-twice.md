@@ -13,7 +13,7 @@ has an operand, which DataFusion computes once and does not simplify. `coalesce`
 of a random value is refused with `0A000`, and so is a `CASE` that compares one with values of several types.
 
 **Test.** `a_random_value_in_a_case_is_drawn_once`, `a_random_key_is_drawn_once` and
-`test_a_random_value_that_cannot_be_drawn_once_is_refused` in `tests/test_optimiser.py`. Their chance of failing on
+`test_a_random_value_that_cannot_be_drawn_once_is_refused` in `tests/queries/test_optimiser.py`. Their chance of failing on
 right code is below 1e-40.
 
 **Cost.** A `coalesce` with `random()` before its last argument no longer protects the later ones from errors.

@@ -15,7 +15,7 @@ Each call that draws now has a column of its own. The binder notes what it repea
 does take a key of `ORDER BY` or `GROUP BY` for the output that is written like it.
 
 **Tests.** `a_correlated_subquery_draws_anew_for_each_outer_row` and `random_values_that_are_written_alike_are_drawn_apart`
-in `tests/test_optimiser.py`. `what_is_drawn_once_is_not_drawn_for_each_outer_row` and
+in `tests/queries/test_optimiser.py`. `what_is_drawn_once_is_not_drawn_for_each_outer_row` and
 `a_key_that_repeats_a_random_output_is_that_output` show what must stay shared.
 
 **Cost.** Such a subquery reads and sorts the outer rows twice, and is computed for each. If the outer rows are random

@@ -7,7 +7,7 @@ did small offsets from keys near the ends of `bigint`.
 
 **Fix.** An integer key and its offsets are widened to 128 bits, in which they cannot overflow.
 
-**Test.** `a_range_of_integers_never_reaches_the_nulls` in `tests/test_optimiser.py`.
+**Test.** `a_range_of_integers_never_reaches_the_nulls` in `tests/queries/test_optimiser.py`.
 
 **Cost.** Such windows sort by a wider key, with the general sort.
 

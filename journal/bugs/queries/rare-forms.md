@@ -8,4 +8,4 @@
 
 **Fix.** Each form is answered or gets `0A000`. The parameter is an array of texts. A strict call with a constant null is null.
 
-**Test.** `tests/test_rare_forms.py`.
+**Test.** `tests/queries/test_rare_forms.py`.

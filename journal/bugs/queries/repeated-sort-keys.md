@@ -11,7 +11,7 @@ expression is lowered.
 other. The two places that removed repeats are gone.
 
 **Test.** `sort_keys_may_turn_out_to_be_the_same` and `test_first_and_last_values_go_by_all_their_keys` in
-`tests/test_optimiser.py`.
+`tests/queries/test_optimiser.py`.
 
 **Cost.** Each row has its keys encoded as bytes, once for each column of a `DISTINCT ON`. The effect on speed was not
 measured. Partial states of the two have another form between nodes.

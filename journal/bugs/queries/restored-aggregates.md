@@ -17,4 +17,4 @@ The upgrade cannot tell a window that expired over half an hour ago from an empt
 
 **Cost.** A statement that gives an aggregate such windows reads them once before it ends.
 
-**Tests.** `tests/test_restored_aggregates.py`.
+**Tests.** `tests/aggregates/test_restored_aggregates.py`.

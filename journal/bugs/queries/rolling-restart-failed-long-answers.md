@@ -15,7 +15,7 @@ connection broke now goes to the end of the line, up to three times, and is not 
 
 **Not done.** A stopping node could wait for what it serves. That helps no cursor that is idle, and no query that takes longer than the wait.
 
-**The tests.** `tests/test_long_answers.py`, those in `sent.rs`, and `the_last_replica_that_is_left_is_asked_again_if_its_node_is_back`.
+**The tests.** `tests/queries/test_long_answers.py`, those in `sent.rs`, and `the_last_replica_that_is_left_is_asked_again_if_its_node_is_back`.
 
 **The cost.** Each row of an answer of over 256 KiB is hashed, and takes 16 bytes of a scratch file. That file grows no larger than a sixteenth
 of the free disk. An answer that goes on computes its first part twice.

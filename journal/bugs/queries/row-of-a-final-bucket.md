@@ -6,4 +6,4 @@
 
 **Fix.** A load checks each row against them where it checks the retention. The leaders still do, for a bucket that becomes final meanwhile.
 
-**Test.** `test_a_row_of_a_final_bucket_refuses_its_whole_statement_but_only_its_own_line` in `tests/test_final_buckets.py`.
+**Test.** `test_a_row_of_a_final_bucket_refuses_its_whole_statement_but_only_its_own_line` in `tests/aggregates/test_final_buckets.py`.

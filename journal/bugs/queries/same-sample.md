@@ -8,4 +8,4 @@
 
 **Fix.** It is `now()`, which every node, and a query that is run again at its snapshot, agree on.
 
-**Test.** The test of samples in tests/test_structure.py.
+**Test.** The test of samples in tests/queries/test_structure.py.

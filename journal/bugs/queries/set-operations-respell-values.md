@@ -10,7 +10,7 @@ third compared bits.
 rows of a recursion that equal an earlier one. Where equal values meet, their bits decide which is shown.
 
 **Test.** `set_operations_show_values_as_they_were_given` and `a_recursive_union_drops_equal_rows` in
-`tests/test_optimiser.py`.
+`tests/queries/test_optimiser.py`.
 
 **Cost.** A recursive `UNION` with floats, numerics or intervals gathers each round before it passes it on.
 

@@ -8,4 +8,4 @@
 
 **Fix.** They go with every statement, and are shared until one changes.
 
-**Test.** `test_a_view_and_an_insert_see_the_settings` in `tests/test_stored_sql.py`.
+**Test.** `test_a_view_and_an_insert_see_the_settings` in `tests/definitions/test_stored_sql.py`.

@@ -7,4 +7,4 @@
 
 Both queries now take the ordinary plan.
 
-**Test.** `tests/test_shortcut_answers.py`.
+**Test.** `tests/queries/test_shortcut_answers.py`.

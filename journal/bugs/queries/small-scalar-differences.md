@@ -6,7 +6,7 @@
 
 **Fix.** The power takes only the side of 1 that the base is on, and whether the exponent is odd. A comparison puts a far date just before infinity. The `LIKE` pattern and the wrapped `integer` are refused with `0A000`.
 
-**Tests.** `test_the_answer_is_postgres_own` and `test_what_postgres_answers_and_we_cannot_is_refused_as_unsupported` in `tests/test_values.py`.
+**Tests.** `test_the_answer_is_postgres_own` and `test_what_postgres_answers_and_we_cannot_is_refused_as_unsupported` in `tests/writes/test_values.py`.
 
 **Cost.** Such a pattern gets `0A000` also where PostgreSQL gives `22025`.
 

@@ -8,7 +8,7 @@ fails is run again on one node, but not once it has given a row, and another par
 
 **Fix.** A plan with a stage of over forty operators, one above another, is not run in stages (`stages/mod.rs`).
 
-**Test.** `test_a_stage_that_is_too_deep_to_send_runs_on_one_node` in `tests/test_optimiser.py`.
+**Test.** `test_a_stage_that_is_too_deep_to_send_runs_on_one_node` in `tests/queries/test_optimiser.py`.
 
 **Cost.** Such a query runs on one node.
 

@@ -8,4 +8,4 @@
 
 **Fix.** The binder takes the marks from the view's query. A mark in the catalog would have missed the views of 0.2.0. A view whose tables are gone has plain doubles, as has the `double precision` column that `CREATE TABLE AS` makes.
 
-**Test.** `tests/test_stored_means.py`.
+**Test.** `tests/aggregates/test_stored_means.py`.

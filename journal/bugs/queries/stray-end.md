@@ -6,7 +6,7 @@
 
 **Fix.** A text must be read to its end.
 
-**Test.** `test_a_delete_removes_the_rows_that_postgresql_does` in `tests/test_syntax.py`.
+**Test.** `test_a_delete_removes_the_rows_that_postgresql_does` in `tests/queries/test_syntax.py`.
 
 **Cost.** `SELECT 1 end`, where PostgreSQL takes `end` for an alias, is now a syntax error. It used to lose the alias, and any `FROM` after it.
 

@@ -7,4 +7,4 @@ Also, a subquery that `HAVING` had joined was taken for an aggregate, and so was
 
 **Fix.** The domain passes only a projection that hands its columns on unchanged. Gap filling keeps only the groups' own columns, so such a subquery runs twice.
 
-**Test.** `test_subqueries_are_answered_for_filled_buckets` in `tests/test_buckets.py`.
+**Test.** `test_subqueries_are_answered_for_filled_buckets` in `tests/queries/test_buckets.py`.

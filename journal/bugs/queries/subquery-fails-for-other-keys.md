@@ -8,4 +8,4 @@
 
 **Fix.** If ordinary values can make its select list or aggregates fail, it is joined to the outer keys first. Twenty such statements over 200,000 rows took two to four times as long, though the new build was less optimised. A chain of eight CTEs took 3 s for 0.02 s, since each doubled the plan. So outer plans of over 100 nodes are still read once.
 
-**Test.** `test_a_subquery_does_not_fail_for_rows_that_nobody_asks_for` in `tests/test_answer_forms.py`.
+**Test.** `test_a_subquery_does_not_fail_for_rows_that_nobody_asks_for` in `tests/queries/test_answer_forms.py`.

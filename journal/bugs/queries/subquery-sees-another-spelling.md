@@ -8,7 +8,7 @@ date, or showing them, tells them apart.
 
 **Fix.** The bits of each outer numeric, interval or array of such are a further key of the subquery.
 
-**Test.** `a_subquery_sees_the_outer_value_as_it_was_given` in `tests/test_optimiser.py`.
+**Test.** `a_subquery_sees_the_outer_value_as_it_was_given` in `tests/queries/test_optimiser.py`.
 
 **Cost.** A subquery with aggregates or limits that is tied by such a column always reads the outer rows a second time.
 That holds for a float too. In a recursion's own term, such a subquery is refused with `0A000`.

@@ -16,7 +16,7 @@ It was found by operators drawn without brackets, by trying each of the parser's
 **Fix.** `grammar.rs` reads `NOT`, `trim`, `IN` and a quoted alias itself, and the other databases' keywords are made plain words. The binder merges the clauses around brackets, and follows PostgreSQL's order of conversions.
 The forms in the fourth item are refused with `0A000`.
 
-**Tests.** `tests/test_syntax.py`, whose `test_operators_without_brackets_bind_as_in_postgresql` draws such expressions.
+**Tests.** `tests/queries/test_syntax.py`, whose `test_operators_without_brackets_bind_as_in_postgresql` draws such expressions.
 
 **Cost.** An interval with a unit that PostgreSQL lacks, such as `minutes`, needs an `AS` after it at the end of an item of the select list.
 

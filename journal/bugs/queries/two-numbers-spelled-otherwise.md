@@ -9,4 +9,4 @@
 **Cause.** The logarithm's scale goes by an estimate of its size. PostgreSQL makes that from the first two groups of four digits, and we made it from 17 digits, so just above e^10 the two differed.
 `to_char` went through a `numeric`, which has no negative zero.
 
-**Fix.** The estimate uses the same digits, and the sign is put in afterwards. The third went when [literals became numerics](../../decimal-literals.md). `tests/test_syntax.py` has both cases.
+**Fix.** The estimate uses the same digits, and the sign is put in afterwards. The third went when [literals became numerics](../../decimal-literals.md). `tests/queries/test_syntax.py` has both cases.

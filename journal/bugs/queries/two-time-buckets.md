@@ -12,4 +12,4 @@ An aggregate whose calendar was listed before then keeps it for good, or its buc
 
 **What the fix broke.** An independent test of aggregates found that cached plans kept the old meaning after `FINISH UPGRADE`, that dates changed type before it, that a zone could no longer come from a column, and that an interval as a zone had the wrong sign. Those are mended. So are [pins and plain views](upgrade-changed-buckets.md).
 
-**Test.** `tests/test_buckets.py`.
+**Test.** `tests/queries/test_buckets.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A view records whether it is from before format 17, and the catalog when that began. This replaces the marks in an aggregate's grid.
 
-**Test.** `test_views_and_pins_keep_their_buckets` in `tests/test_upgraded_views.py`.
+**Test.** `test_views_and_pins_keep_their_buckets` in `tests/upgrades/test_upgraded_views.py`.

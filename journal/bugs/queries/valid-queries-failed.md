@@ -15,7 +15,7 @@ of the filter. Keys whose names clash get others. The two forms are put in brack
 
 **Test.** `a_key_of_a_subquery_is_its_own_output_before_an_outer_column`, `case_protects_a_subquery`,
 `a_filter_protects_the_argument_of_its_aggregate`, `a_column_can_be_two_keys_of_a_join` and
-`keys_and_offsets_may_begin_with_brackets_and_quotes` in `tests/test_optimiser.py`.
+`keys_and_offsets_may_begin_with_brackets_and_quotes` in `tests/queries/test_optimiser.py`.
 
 **Cost.** An aggregate's filter is computed twice if its argument is computed. A cached plan whose subquery fails is
 planned again in full.

@@ -8,4 +8,4 @@
 
 **Fix.** They are followed only where that may be so, and no other column has the name. Otherwise the restore gets `42P16`.
 
-**Test.** `test_a_restored_view_reads_no_renamed_column_of_a_new_table` in `tests/test_identities.py`.
+**Test.** `test_a_restored_view_reads_no_renamed_column_of_a_new_table` in `tests/definitions/test_identities.py`.

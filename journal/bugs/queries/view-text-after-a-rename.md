@@ -8,4 +8,4 @@
 
 **Fix.** The text is respelt as it is shown, so no format changes. A name is replaced in place where its meaning is certain. Beside `*`, `USING` or a clash of names, a subquery or an alias gives the table its earlier names. Printing the syntax tree would have lost comments and `ASOF`.
 
-**Test.** `tests/test_view_definitions.py` runs the shown text of 25 views after five kinds of rename.
+**Test.** `tests/definitions/test_view_definitions.py` runs the shown text of 25 views after five kinds of rename.

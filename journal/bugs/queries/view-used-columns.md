@@ -8,4 +8,4 @@
 
 **Fix.** The binder notes what each name, `*` and `USING` stands for.
 
-**Test.** `test_a_dropped_column_takes_just_the_views_that_use_it` in `tests/test_stored_sql.py`.
+**Test.** `test_a_dropped_column_takes_just_the_views_that_use_it` in `tests/definitions/test_stored_sql.py`.

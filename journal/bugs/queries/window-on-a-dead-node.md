@@ -6,4 +6,4 @@
 
 **Fix.** The one that fell silent last is taken.
 
-**Test.** `test_a_new_window_makes_up_three_with_the_node_that_fell_silent_last` in `tests/test_mending.py`.
+**Test.** `test_a_new_window_makes_up_three_with_the_node_that_fell_silent_last` in `tests/cluster/test_self_healing.py`.

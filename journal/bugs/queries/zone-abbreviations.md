@@ -6,7 +6,7 @@
 
 **Fix.** A name is read as an abbreviation, and gets its offset only where the connection's zone is known. If that zone has used it for several offsets, the time decides.
 
-**Tests.** `test_an_abbreviation_is_first_one_of_the_connections_zone` in `tests/test_values.py`.
+**Tests.** `test_an_abbreviation_is_first_one_of_the_connections_zone` in `tests/writes/test_values.py`.
 
 **Cost.** Nothing.
 
@@ -15,7 +15,7 @@
 **Review.** An independent review ran queries with `CST` again and again while it changed the connection's zone among Shanghai, Chicago and UTC, and got PostgreSQL's answers. This fix had made `Z` an abbreviation in the general reader of times and not in the quick one. The instant was the same, but the test that compares the two failed. Both now read it as UTC.
 
 **Review.** An independent review found that `to_char(t, 'TZ')` gave `-03` in a zone that was set as `'UTC+3'`, where PostgreSQL gives `UTC`. A function knows only such a zone's offset, so `TZ` now gets `0A000` there
-(`test_a_zone_that_is_only_an_offset_has_no_abbreviation` in `tests/test_syntax.py`).
+(`test_a_zone_that_is_only_an_offset_has_no_abbreviation` in `tests/queries/test_syntax.py`).
 
 **Review.** A later independent review found that `TZ` was `UTC` in the zone `GMT`, which is now a named zone like any other (`gmt_is_called_so`). After `SET TIME ZONE 0` it was `UTC` too, and not `+00`. Plans now spell that zone `-00:00`, and `TZ` gets `0A000` in it as in any other offset.
 

@@ -8,4 +8,4 @@
 
 **Fix.** A backup also records when its table parted from the first. Expired windows are not handed over, so their rows are compared.
 
-**Test.** `tests/test_restored_aggregates.py`.
+**Test.** `tests/aggregates/test_restored_aggregates.py`.

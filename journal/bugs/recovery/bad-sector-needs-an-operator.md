@@ -9,7 +9,7 @@ groups must have a sound majority and two sound copies elsewhere. Only then is t
 
 An error on shared storage may strike all nodes while each still votes. So a running node says that it cannot read its log from the first failure on, and such a node does not count as sound for another.
 
-**The tests.** In `tests/test_failing_log.py`: `test_a_node_whose_log_can_never_be_read_is_rebuilt_without_an_operator`, `test_a_running_node_that_cannot_read_its_entries_is_rebuilt_without_an_operator`,
+**The tests.** In `tests/disks/test_failing_log.py`: `test_a_node_whose_log_can_never_be_read_is_rebuilt_without_an_operator`, `test_a_running_node_that_cannot_read_its_entries_is_rebuilt_without_an_operator`,
 `test_logs_that_cannot_be_read_are_kept_while_the_cluster_needs_them` and `test_running_nodes_that_all_fail_to_read_their_logs_do_not_vouch_for_one_another`. The verdict has a table in `catalog/src/redundancy/tests.rs`.
 
 **The cost.** An error on one node that would have passed after more than 15 s now costs a rebuild. A start that fails for an error of I/O reads the whole log once more, to look for the sector.

@@ -14,4 +14,4 @@ Two other ways were dropped by argument. To wait after every power cut that empt
 
 A snapshot of a whole volume keeps its inodes, and still looks like an honest disk. Two copies and no emptied disk look like two nodes that were moved.
 
-**Test.** `test_a_power_cut_that_empties_one_disk_and_puts_back_a_copy_of_another_waits_for_an_operator` in `tests/test_old_disks.py`.
+**Test.** `test_a_power_cut_that_empties_one_disk_and_puts_back_a_copy_of_another_waits_for_an_operator` in `tests/disks/test_old_disks.py`.

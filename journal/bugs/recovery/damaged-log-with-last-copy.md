@@ -12,4 +12,4 @@ Flushed entries need their hashes too. One run in twenty gave both sides of the 
 
 To keep every damaged log would have been shorter. But it would warn after each ordinary fault, of a file that nothing can read.
 
-**Tests.** `test_a_retired_disk_with_the_last_copy_of_lost_writes_is_kept` in `tests/test_last_copies.py`, and `damage_anywhere_costs_only_the_entries_of_its_batch`.
+**Tests.** `test_a_retired_disk_with_the_last_copy_of_lost_writes_is_kept` in `tests/recovery/test_last_copies.py`, and `damage_anywhere_costs_only_the_entries_of_its_batch`.

@@ -8,4 +8,4 @@
 
 **Fix.** A vote is taken away only once a majority of those who stay have saved the leader's log, and say that they have room.
 
-**Test.** `test_a_node_keeps_its_votes_while_another_cannot_save` in `tests/test_overdue.py`.
+**Test.** `test_a_node_keeps_its_votes_while_another_cannot_save` in `tests/cluster/test_overdue_nodes.py`.

@@ -13,7 +13,7 @@ that they write anyway. A node checks it before it reads the rest of a packet, a
 old disk goes on counting, so each process has a random number and a disk remembers where its runs ended. After a start, a member also waits until each of its voters has
 sent a packet or has been called for 1.8 s (`log/src/roll_call.rs`). Two bad disks are now both given up, and the group waits for `trefoil recover`, which ends earlier snapshots.
 
-**Tests.** `log/src/simulation/lineage.rs`, the unit tests of `lineage.rs`, the fault `resume`, and in `tests/test_old_disks.py` the tests of a disk that goes back with its
+**Tests.** `log/src/simulation/lineage.rs`, the unit tests of `lineage.rs`, the fault `resume`, and in `tests/disks/test_old_disks.py` the tests of a disk that goes back with its
 mark, of two bad disks, and of a disk from before it had its replicas. The older upheavals of the simulation run with the marks blanked, or the rules of doubt would hardly be
 reached. In the new ones an operator helps only a group that has no majority without the emptied disk. A disk from before its node joined gets that help only with the marks blanked, since nothing else gives it away. The nodes' simulation has `the_promises_hold_when_one_disk_after_another_goes_back_in_time`.
 
@@ -22,7 +22,7 @@ while a voter is down. An old disk is now nearly always rebuilt, where after a p
 
 **What no rule can mend.** Take voters A, B and C, and a copy of A that is made after C last heard from it. In one run A restarts honestly while B is down. In another, A and B
 first save a write, and A returns as the copy. A and C hold and hear the same in both, so they either go on in both or wait in both. To wait would stop every cluster in which one node restarts while
-another is down. Likewise, if A and B both go back to such copies, or one does and the other is emptied, all three disks are as an honest power cut leaves them. If a survey goes on without an emptied voter, `status` warns of that, which is no fix. Both cases are in `tests/test_known_issues_disks.py`. If B returns in the first, [the loss is reported](proof-of-a-loss-was-outvoted.md).
+another is down. Likewise, if A and B both go back to such copies, or one does and the other is emptied, all three disks are as an honest power cut leaves them. If a survey goes on without an emptied voter, `status` warns of that, which is no fix. Both cases are in `tests/disks/test_unnoticed_disk_losses.py`. If B returns in the first, [the loss is reported](proof-of-a-loss-was-outvoted.md).
 
 **Review.** An independent review tried to have a sound disk accused. It killed, stopped and rebooted any number of one, two and three nodes at random under load, and started an old copy of a disk beside its running original. Only the copy was ever accused.
 It read the paths of a power cut between a write and its fsync, and of a forced recovery. Only one kind of upheaval had run with the marks as they are shipped, so it added one with clogged members, and one in which nobody tells of lost disks.

@@ -10,4 +10,4 @@
 
 Before the upgrade, or if it was removed, the node drains itself again, by its old disk's catalog. At first that was all. An old copy then brought back a drain that had been called off, and leaving out old copies left out damaged logs too, which look the same.
 
-**Test.** `test_a_drained_node_whose_disk_fails_stays_drained` in `tests/test_drained_nodes.py`.
+**Test.** `test_a_drained_node_whose_disk_fails_stays_drained` in `tests/cluster/test_drained_nodes.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The catalog's leader counts only nodes that have disks. Applying the change is as it was, so that all releases agree. A new window makes up three with draining nodes that answer.
 
-**Test.** `test_a_drain_does_not_count_on_a_node_that_was_written_off` and `test_a_new_window_has_three_replicas_if_a_node_is_lost_after_a_drain` in `tests/test_last_copies.py`.
+**Test.** `test_a_drain_does_not_count_on_a_node_that_was_written_off` and `test_a_new_window_has_three_replicas_if_a_node_is_lost_after_a_drain` in `tests/recovery/test_last_copies.py`.

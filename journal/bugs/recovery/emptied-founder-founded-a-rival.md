@@ -9,7 +9,7 @@
 **Tests.** `test_an_emptied_founder_waits_for_its_peers_even_if_none_of_them_calls`, in its third case.
 
 **The cost.** There is one more small file, outside the data directory. If that is lost too, or cannot be written, nothing tells the start from a first one, and
-`tests/test_known_issues_disks.py` shows that.
+`tests/disks/test_unnoticed_disk_losses.py` shows that.
 
 **Review.** An independent review ran what follows when the list is lost too, and the old members call later. A rival went on for ever, and said that it was healthy. A founder on a disk from before the others joined
 was retired, and the rows that it had saved alone were then deleted with that disk.

@@ -26,4 +26,4 @@ The note costs some 20 bytes of the catalog for each such partition.
 
 **Still open** is `recover --lost` before `FINISH UPGRADE`. The survivor's catalog may be current while its replica is not, and format 15 keeps no lasting trace of a swap. So it holds the same as for any table that has lost its last writes.
 
-**Test.** `tests/test_filled_between_copies.py`.
+**Test.** `tests/recovery/test_incomplete_copies.py`.

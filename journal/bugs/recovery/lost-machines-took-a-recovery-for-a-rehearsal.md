@@ -32,4 +32,4 @@ recovery on this side. An operator who rehearses can say so beforehand, with `--
 [an emptied node joined a rehearsal](emptied-node-joined-a-rehearsal.md). It read how disputes are passed on, and what a sole voter does, and found nothing wrong.
 
 **Still open.** The wait at a member's address stays, even once the copies are silent. Were silence to end it, old machines would serve their old rows whenever a restored cluster was stopped for a while.
-That cost, a rehearsal at most voters' addresses, and old machines that cannot know have expected failures in `tests/test_known_issues_recovery.py`.
+That cost, a rehearsal at most voters' addresses, and old machines that cannot know have expected failures in `tests/recovery/test_unattended_recovery.py`.

@@ -10,4 +10,4 @@
 
 **Cost.** A node of 0.2.0 cannot join a cluster that this release has founded, where it used to have a moment.
 
-**Tests.** The two named `test_a_new_cluster_has_that_format_although_…` in `tests/test_upgrades.py`.
+**Tests.** The two named `test_a_new_cluster_has_that_format_although_…` in `tests/upgrades/test_upgrades.py`.

@@ -11,7 +11,7 @@ both moves. If the layout has changed, the store is opened again and sorts itsel
 the saved catalog lacks it *and* is at least as new as the version in which it left. Before, a saved catalog from before the replica
 existed would do, and a restart could then have met its founding again.
 
-**The test.** `test_a_node_with_an_old_catalog_file_keeps_the_replicas_that_came_back_to_it`, in `tests/test_failing_calls.py`.
+**The test.** `test_a_node_with_an_old_catalog_file_keeps_the_replicas_that_came_back_to_it`, in `tests/disks/test_failing_calls.py`.
 
 **The cost.** None that was measured. A node that cannot save the file frees no replica's room, as before.
 

@@ -7,7 +7,7 @@ and joined them as an empty node. The cluster then served without the rows that 
 
 **The fix.** The question names the disk's epoch, from its catalog or else from the plan of its last recovery. A peer refuses unless it is in that epoch, and its catalog has that very member. A disk that waits for a recovery never asks.
 
-**The test.** `test_nodes_that_missed_a_recovery_do_not_vouch_for_its_survivor` in `tests/test_failing_log.py`.
+**The test.** `test_nodes_that_missed_a_recovery_do_not_vouch_for_its_survivor` in `tests/disks/test_failing_log.py`.
 
 **The cost.** A node with a lasting bad sector waits for an operator if it missed a recovery, or if it joined after one and the sector is in its catalog. Its log says why.
 

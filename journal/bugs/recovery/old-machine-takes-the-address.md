@@ -8,4 +8,4 @@
 
 **Fix.** The catalog's leader changes an address only while the member does not answer at the old one. That alone left the old machine waiting, to take over at the real node's next restart. So a node that is listed elsewhere also has the voters check its disk.
 
-**Test.** `test_a_copy_of_a_disk_does_not_take_the_address_of_its_running_node` in `tests/test_last_copies.py`.
+**Test.** `test_a_copy_of_a_disk_does_not_take_the_address_of_its_running_node` in `tests/recovery/test_last_copies.py`.

@@ -15,7 +15,7 @@ So each of its queries was refused until that snapshot was older than the bound,
 queries inside an `INSERT` or a `DELETE`, and since the review `BACKUP`. A snapshot from before a recovery is no longer chosen for a stale read. The fault test is unchanged. It cost nothing.
 
 Having the replica itself say `57P03` would have been shorter. But a pin would then not always get its `72000`, and the query would go on to the other replicas in vain.
-A first version changed the error of every statement on a connection without a pin. That took the `72000` from the `SET` of an old pin, as `tests/test_recovery.py` showed.
+A first version changed the error of every statement on a connection without a pin. That took the `72000` from the `SET` of an old pin, as `tests/recovery/test_recovery.py` showed.
 
 **The tests.** `crates/query/tests/engine/recoveries.rs` has one for each way. `cargo xtask test` now ends with the last lines of each fault run that failed,
 so that the end of its log says why.

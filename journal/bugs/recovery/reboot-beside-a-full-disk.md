@@ -8,4 +8,4 @@
 
 **Fix.** Once a voter has asked in vain for an election timeout, followers without room no longer count as present. The leader then resigns, and the survey runs as after a power cut.
 
-**Test.** `test_a_rebooted_node_gets_its_votes_back_beside_a_full_disk` in `tests/test_overdue.py`.
+**Test.** `test_a_rebooted_node_gets_its_votes_back_beside_a_full_disk` in `tests/cluster/test_overdue_nodes.py`.

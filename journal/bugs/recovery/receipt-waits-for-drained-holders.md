@@ -8,4 +8,4 @@
 
 **Fix.** A drained holder that has been silent for 5 s counts as one that refuses. The node is then checked as after a reboot.
 
-**Test.** `test_a_receipt_does_not_wait_for_holders_that_were_drained_and_stopped` in `tests/test_drained_nodes.py`.
+**Test.** `test_a_receipt_does_not_wait_for_holders_that_were_drained_and_stopped` in `tests/cluster/test_drained_nodes.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A spare that reaches beyond where its partition begins anew is set aside. The partition does not carry on from it, and `trefoil inspect` reads it.
 
-**Test.** `test_a_recovery_keeps_a_spare_that_is_the_last_copy` in `tests/test_last_copies.py`.
+**Test.** `test_a_recovery_keeps_a_spare_that_is_the_last_copy` in `tests/recovery/test_last_copies.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The survey waits up to 20 s for replicas to start. If one is still missing, the recovery is refused.
 
-**Test.** `test_a_recovery_does_not_pass_over_a_survivor_that_cannot_open_its_replica` in `tests/test_last_copies.py`.
+**Test.** `test_a_recovery_does_not_pass_over_a_survivor_that_cannot_open_its_replica` in `tests/recovery/test_last_copies.py`.

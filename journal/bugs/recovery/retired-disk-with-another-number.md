@@ -8,4 +8,4 @@
 
 **Fix.** It goes by the member in the retired disk's own `identity`.
 
-**Test.** `test_a_retired_disk_stays_until_it_is_rebuilt_although_its_node_has_another_number` in `tests/test_last_copies.py`.
+**Test.** `test_a_retired_disk_stays_until_it_is_rebuilt_although_its_node_has_another_number` in `tests/recovery/test_last_copies.py`.

@@ -12,4 +12,4 @@ The simulation of nodes now also asserts that a replica is no last copy when a c
 
 Two smaller gaps were closed on the way. A table that a recovery found uncommitted was kept, but nothing could read its unflushed rows, so those are now kept as tails. And a disk that had just joined ignored its own mark, so that only its peers could give away a copy from before.
 
-**Tests.** In `tests/test_last_copies.py`, `test_a_disk_with_lost_writes_is_kept_although_its_group_has_forgotten_it` and the two that follow it.
+**Tests.** In `tests/recovery/test_last_copies.py`, `test_a_disk_with_lost_writes_is_kept_although_its_group_has_forgotten_it` and the two that follow it.

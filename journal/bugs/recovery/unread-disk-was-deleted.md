@@ -8,7 +8,7 @@
 **The fix.** Only a file that was read and found wanting counts as damaged. After any other error the folder is kept, `status` says why, and
 the next start looks again.
 
-**The test.** `test_an_earlier_disk_is_not_deleted_because_it_cannot_be_read`, in `tests/test_failing_calls.py`.
+**The test.** `test_an_earlier_disk_is_not_deleted_because_it_cannot_be_read`, in `tests/disks/test_failing_calls.py`.
 
 **The cost.** Such a folder takes room until the next start, or until an operator removes it.
 

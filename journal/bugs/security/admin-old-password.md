@@ -8,4 +8,4 @@
 
 **Fix.** An admin's connections end with the password. Others' stay, as in PostgreSQL, so that a gateway's password can be changed without a gap.
 
-**Test.** `test_a_new_password_ends_an_admins_other_connections` in `tests/test_hidden_rows.py`.
+**Test.** `test_a_new_password_ends_an_admins_other_connections` in `tests/rights/test_hidden_rows.py`.

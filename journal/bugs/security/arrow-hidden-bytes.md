@@ -8,4 +8,4 @@
 
 **Fix.** `gateway/src/scrub.rs` keeps only the values of the rows. That costs a pass over each column that is coded, boolean, an array or has nulls. It was not measured.
 
-**Test.** `test_no_byte_of_any_reply_is_from_a_hidden_row` in `tests/test_hidden_rows.py`.
+**Test.** `test_no_byte_of_any_reply_is_from_a_hidden_row` in `tests/rights/test_hidden_rows.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The statement leaves its error with the rows that wait.
 
-**Test.** `test_nor_does_its_commit_change_one_that_has_come_meanwhile` in `tests/test_write_rights.py`.
+**Test.** `test_nor_does_its_commit_change_one_that_has_come_meanwhile` in `tests/rights/test_write_rights.py`.

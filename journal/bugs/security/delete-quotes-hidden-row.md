@@ -8,4 +8,4 @@
 
 **Fix.** Both go through it, and it lists the kinds to keep.
 
-**Test.** `test_no_error_of_a_write_quotes_a_row_that_a_view_hides` and the first test in `tests/test_hidden_rows.py`.
+**Test.** `test_no_error_of_a_write_quotes_a_row_that_a_view_hides` and the first test in `tests/rights/test_hidden_rows.py`.

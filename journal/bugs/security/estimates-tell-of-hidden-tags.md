@@ -8,4 +8,4 @@
 
 **Fix.** If a policy narrows a scan, `EXPLAIN` gives only the filters, the rows and the time. The three tables about queries have nulls for what was read, unless their reader may read all rows. A query's duration cannot be hidden, as in PostgreSQL.
 
-**Test.** `test_the_work_of_a_query_does_not_tell_whether_a_hidden_row_has_a_tag` and the next in `tests/test_hidden_rows.py`.
+**Test.** `test_the_work_of_a_query_does_not_tell_whether_a_hidden_row_has_a_tag` and the next in `tests/rights/test_hidden_rows.py`.

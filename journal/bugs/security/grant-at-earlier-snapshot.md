@@ -8,4 +8,4 @@
 
 **Fix.** A table must be granted at the snapshot and now, and a view must have the same query. Each use of a cached plan checks that. A stale read takes a new snapshot, and a pin gets `42501`.
 
-**Test.** `test_a_grant_opens_no_earlier_snapshot` and `test_a_cached_plan_needs_the_grant_of_the_table_that_it_reads` in `tests/test_hidden_rows.py`.
+**Test.** `test_a_grant_opens_no_earlier_snapshot` and `test_a_cached_plan_needs_the_grant_of_the_table_that_it_reads` in `tests/rights/test_hidden_rows.py`.

@@ -10,4 +10,4 @@
 
 **Review.** An independent test passed the first barrier with `pay <= 899 OR 1 / 0 = 1`, and found `= ANY ($1)` held back and so up to 300 times slower. Both are mended, and so are [patterns](../queries/patterns-held-at-a-barrier.md).
 
-**Test.** `tests/test_view_barriers.py`.
+**Test.** `tests/rights/test_view_barriers.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A scope that is too large for that goes to the replicas as it is. That is slower for each series, so smaller ones stay expressions.
 
-**Test.** `test_many_large_policies_give_just_their_rows` in `tests/test_hidden_rows.py`.
+**Test.** `test_many_large_policies_give_just_their_rows` in `tests/rights/test_hidden_rows.py`.

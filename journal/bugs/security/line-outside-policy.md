@@ -8,4 +8,4 @@
 
 **Fix.** Each line is refused by itself, like any other bad one.
 
-**Test.** `test_a_line_outside_the_policies_is_refused_by_itself` in `tests/test_write_rights.py`.
+**Test.** `test_a_line_outside_the_policies_is_refused_by_itself` in `tests/rights/test_write_rights.py`.

@@ -10,4 +10,4 @@ Found by an independent test of the operator's tools. A materialized view's inne
 
 **Open.** A later change of the inner view, or a new name of the table, loses that trace. Locking every view that may have lost it would lock most in any cluster with a policy (`the_upgrade_knows_what_a_replaced_view_read_although_it_was_changed_again`).
 
-**Test.** `tests/test_views_filled_before_upgrade.py`.
+**Test.** `tests/upgrades/test_views_filled_before_upgrade.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** One that has a query is treated as a query is.
 
-**Test.** `test_a_definitions_query_has_no_password_recorded` in `tests/test_hidden_rows.py`.
+**Test.** `test_a_definitions_query_has_no_password_recorded` in `tests/rights/test_hidden_rows.py`.

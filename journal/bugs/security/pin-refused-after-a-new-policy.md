@@ -8,4 +8,4 @@
 
 **Fix.** Such a scan first asks whether that happened. The catalog knows of dropped columns and windows, and one replica of each partition that has been written since looks for rows that were deleted or replaced before the policy. Only then is it refused. Until format 17, any write counts. Comparing digests would have refused every table that is being appended to, and leaving the rows out would have given a snapshot that never was.
 
-**Test.** `test_a_pin_follows_a_new_policy_unless_its_rows_were_gone_by_then` in `tests/test_hidden_rows.py`.
+**Test.** `test_a_pin_follows_a_new_policy_unless_its_rows_were_gone_by_then` in `tests/rights/test_hidden_rows.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A snapshot at which the policies were narrower is refused. Narrowing it instead would have let caches mix the two answers. A user has the stamp of its last promotion. A running query heeds no dates.
 
-**Test.** `test_nor_does_a_policy_or_a_role_open_an_earlier_snapshot` and `test_replacing_a_view_fails_no_query_of_another_table` in `tests/test_hidden_rows.py`.
+**Test.** `test_nor_does_a_policy_or_a_role_open_an_earlier_snapshot` and `test_replacing_a_view_fails_no_query_of_another_table` in `tests/rights/test_hidden_rows.py`.

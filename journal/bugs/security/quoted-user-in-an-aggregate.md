@@ -8,4 +8,4 @@
 
 **Fix.** It refuses those that are called.
 
-**Test.** The list of refused queries in `tests/test_materialized.py`.
+**Test.** The list of refused queries in `tests/aggregates/test_materialized.py`.

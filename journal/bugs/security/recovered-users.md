@@ -8,4 +8,4 @@
 
 **Fix.** `trefoil recover` says so, and names everyone who can log in.
 
-**Test.** `test_a_recovery_without_a_majority_takes_the_password_and_the_nodes_own_folder` in `tests/test_logins.py`. `test_a_forced_recovery_brings_back_no_dropped_user` is expected to fail.
+**Test.** `test_a_recovery_without_a_majority_takes_the_password_and_the_nodes_own_folder` in `tests/rights/test_logins.py`. `test_a_forced_recovery_brings_back_no_dropped_user` is expected to fail.

@@ -7,7 +7,7 @@ Beside that, `--as ''` made a table that no statement could name.
 
 **The fix.** A note names each user who is brought back, and an empty name is refused.
 
-**The test.** `test_a_restore_names_the_users_that_it_brings_back` in `tests/test_backup_safety.py`.
+**The test.** `test_a_restore_names_the_users_that_it_brings_back` in `tests/backups/test_backup_safety.py`.
 
 **What it cost.** Nothing.
 

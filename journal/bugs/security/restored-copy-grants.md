@@ -8,4 +8,4 @@
 
 **Fix.** A live table goes by its own rights. A restored copy gets a first id of its own, and no grant that was revoked since. Until format 17 it cannot be restored.
 
-**Test.** `test_a_restored_copy_of_a_materialized_view_has_grants_of_its_own` in `tests/test_hidden_rows.py`.
+**Test.** `test_a_restored_copy_of_a_materialized_view_has_grants_of_its_own` in `tests/rights/test_hidden_rows.py`.

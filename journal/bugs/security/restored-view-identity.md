@@ -8,4 +8,4 @@
 
 **Fix.** The catalog keeps the id that each of a view's names last led to. Without one, the table counts as a stranger.
 
-**Test.** The tests of restored views in `tests/test_identities.py` and `tests/test_hidden_rows.py`.
+**Test.** The tests of restored views in `tests/definitions/test_identities.py` and `tests/rights/test_hidden_rows.py`.

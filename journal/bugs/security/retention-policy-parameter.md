@@ -8,4 +8,4 @@
 
 **Fix.** The argument is run as a query.
 
-**Test.** `test_a_retention_policy_heeds_all_its_arguments` in `tests/test_final_buckets.py`.
+**Test.** `test_a_retention_policy_heeds_all_its_arguments` in `tests/aggregates/test_final_buckets.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** A refusal of a read or a write first takes a stamp. A stale read needs one from the last 10 s, and a statement that takes a right away waits that long unless every node confirms it. A node cannot tell being cut off from the loss of its peers, so this costs stale reads in a longer loss of the majority. The `system` tables of queries, users and the audit log take a stamp too, since they showed a dropped admin what others were doing. The rest stay readable. The node cannot refuse those to a dropped user without refusing `status` to every other admin in an outage.
 
-**Test.** `test_a_node_that_is_cut_off_goes_by_no_rights_of_the_past` in `tests/test_stale_reads.py`, and `test_a_node_that_is_cut_off_tells_a_dropped_admin_nothing_of_other_users` there.
+**Test.** `test_a_node_that_is_cut_off_goes_by_no_rights_of_the_past` in `tests/queries/test_stale_reads.py`, and `test_a_node_that_is_cut_off_tells_a_dropped_admin_nothing_of_other_users` there.
 
 **Still open.** The node holds and hears the same whether its peers are down or have dropped the user. To keep the other tables for `trefoil` alone would end it, but would blind every monitor with a user of its own in an outage. `test_a_node_that_is_cut_off_shows_a_dropped_user_no_system_table` is expected to fail.

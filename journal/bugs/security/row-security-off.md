@@ -8,4 +8,4 @@
 
 **Fix.** It is a part of the connection's clearance, by which plans and results are cached too.
 
-**Test.** `test_row_security_off_fails_a_query_that_a_policy_would_narrow` in `tests/test_hidden_rows.py`.
+**Test.** `test_row_security_off_fails_a_query_that_a_policy_would_narrow` in `tests/rights/test_hidden_rows.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The catalog remembers every table that its filling query read, or that its names have led to, and locks it once one that they no longer lead to has row security. That needs format 17.
 
-**Test.** `test_a_stored_view_is_locked_once_policies_no_longer_reach_it` in `tests/test_hidden_rows.py`.
+**Test.** `test_a_stored_view_is_locked_once_policies_no_longer_reach_it` in `tests/rights/test_hidden_rows.py`.

@@ -9,7 +9,7 @@ log and the catalog's file. The shell kept statements with `aws_secret_access_ke
 may encode them, and a machine's role supplies tokens that we never see. The history leaves out statements with a store's settings, and those that
 create or alter a user, however they are mistyped.
 
-**Tests.** `test_a_stores_error_is_repeated_without_the_request_that_it_quotes` in `tests/test_backup_safety.py`, and the test at a terminal in `tests/test_shell.py`.
+**Tests.** `test_a_stores_error_is_repeated_without_the_request_that_it_quotes` in `tests/backups/test_backup_safety.py`, and the test at a terminal in `tests/operating/test_shell.py`.
 
 **What it cost.** A store's own explanation of an error is no longer shown.
 

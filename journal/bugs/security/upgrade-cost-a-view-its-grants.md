@@ -10,4 +10,4 @@
 
 **Still open** is a view that was dropped alone before that. Taking the only older table with the same columns was written, and taken out: if the view's own had been purged, the grants would have opened its twin.
 
-**Test.** `tests/test_upgraded_views.py`, and two tests in `catalog/src/redefinition.rs`.
+**Test.** `tests/upgrades/test_upgraded_views.py`, and two tests in `catalog/src/redefinition.rs`.

@@ -12,4 +12,4 @@ It also failed a third of the transactions that deleted the same rows. To pass o
 
 It costs up to half the share for loads again, a `40001` if others change the same rows, and a duplicate key that is found only at the commit.
 
-**Test.** `tests/test_rollbacks.py`.
+**Test.** `tests/transactions/test_rollbacks.py`.

@@ -6,7 +6,7 @@
 
 **Fix.** A connection numbers its cursors. Each transaction and savepoint notes the count at its start, and a rollback has the door close the later ones.
 
-**Test.** `test_a_rollback_closes_the_held_cursors_of_its_transaction_and_no_others` in `tests/test_syntax.py`.
+**Test.** `test_a_rollback_closes_the_held_cursors_of_its_transaction_and_no_others` in `tests/queries/test_syntax.py`.
 
 **Cost.** None.
 

@@ -8,4 +8,4 @@
 
 **Fix.** The table and its views are first set back to the snapshot.
 
-**Test.** `test_a_repeatable_read_keeps_its_own_alterations` in `tests/test_racing_definitions.py`.
+**Test.** `test_a_repeatable_read_keeps_its_own_alterations` in `tests/definitions/test_racing_definitions.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A statement puts what it takes for granted among its changes, and the catalog checks that at the commit. A lone statement is then decided again. It needs format 17.
 
-**Test.** The first two in `tests/test_racing_definitions.py`.
+**Test.** The first two in `tests/definitions/test_racing_definitions.py`.

@@ -8,4 +8,4 @@ Found by an independent check of a record of requests. Both writes were acknowle
 
 **Cost.** A new kind of log entry. A large reload looks up its own keys twice more, and its partition applies nothing else meanwhile. A commit that is refused so gets `40003`, and leaves both the old rows and the new.
 
-**Test.** The first two in `tests/test_racing_commits.py`, and `crates/store/tests/replica/recounts.rs`.
+**Test.** The first two in `tests/transactions/test_racing_commits.py`, and `crates/store/tests/replica/recounts.rs`.

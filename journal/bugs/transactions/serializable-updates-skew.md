@@ -12,4 +12,4 @@ The tables that a query reads now come from the binder. Its words had also match
 
 **Cost.** A statement that copies rows in a transaction is planned once more.
 
-**Test.** `tests/test_serializable.py` and `test_an_alias_is_no_copy_of_the_table_of_that_name`.
+**Test.** `tests/transactions/test_serializable.py` and `test_an_alias_is_no_copy_of_the_table_of_that_name`.

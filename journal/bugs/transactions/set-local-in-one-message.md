@@ -7,7 +7,7 @@ A `SET` stayed in force when a later statement of its message failed.
 
 **Fix.** The first change of a setting outside a transaction opens an implicit one. It ends when the node says that it is ready, or at an error, and `BEGIN` takes it over. It groups no writes.
 
-**Test.** `test_the_statements_of_one_message_share_their_settings` in `tests/test_syntax.py`.
+**Test.** `test_the_statements_of_one_message_share_their_settings` in `tests/queries/test_syntax.py`.
 
 **Cost.** None.
 

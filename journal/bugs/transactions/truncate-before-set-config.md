@@ -8,4 +8,4 @@
 
 **Fix.** It runs before a call of `set_config`, as it does before `SET`.
 
-**Test.** `test_a_truncate_goes_by_the_search_path_that_it_was_sent_under` in `tests/test_identities.py`.
+**Test.** `test_a_truncate_goes_by_the_search_path_that_it_was_sent_under` in `tests/definitions/test_identities.py`.

@@ -22,4 +22,4 @@ A commit also fails if such a window has come back since its deletion ran.
 
 **Cost.** A copy from a table with a retention is bound twice. A copy counts for all expired windows, whatever times it reads.
 
-**Test.** `tests/test_expired_deletions.py`.
+**Test.** `tests/retention/test_expired_deletions.py`.

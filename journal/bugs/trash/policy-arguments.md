@@ -6,4 +6,4 @@
 
 **Fix.** Each lists its arguments, and refuses any other with `42883`. `if_not_exists` is heeded, by name or by position.
 
-**Test.** `test_a_retention_policy_heeds_all_its_arguments` in `tests/test_final_buckets.py`.
+**Test.** `test_a_retention_policy_heeds_all_its_arguments` in `tests/aggregates/test_final_buckets.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** So does a live table there, and a later drop does whether or not the first schema has a live one.
 
-**Test.** `test_a_purge_spares_a_table_that_its_name_no_longer_means` in `tests/test_identities.py`.
+**Test.** `test_a_purge_spares_a_table_that_its_name_no_longer_means` in `tests/definitions/test_identities.py`.

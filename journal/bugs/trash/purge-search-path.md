@@ -8,4 +8,4 @@
 
 **Fix.** They follow it. A purge is refused if a table further along the path was dropped later than the first. With a path that lacks `public`, that schema must now be written.
 
-**Test.** `test_the_trash_goes_by_the_search_path` in `tests/test_identities.py`.
+**Test.** `test_the_trash_goes_by_the_search_path` in `tests/definitions/test_identities.py`.

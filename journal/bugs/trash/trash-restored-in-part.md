@@ -8,4 +8,4 @@
 
 **Fix.** That exception is gone, so the recovery is refused as it is for a live table, and says what to name. The price is one more command for an operator who does not want the trash.
 
-**Test.** `test_a_replaced_disk_that_only_the_trash_needs_is_given_up_only_by_name` in `tests/test_recovery_losses.py`.
+**Test.** `test_a_replaced_disk_that_only_the_trash_needs_is_given_up_only_by_name` in `tests/recovery/test_recovery_losses.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** One that covers a window whole purges it as it is saved. [Others](deletions-in-the-trash.md) are logged in it.
 
-**Test.** `tests/test_expired_deletions.py`.
+**Test.** `tests/retention/test_expired_deletions.py`.

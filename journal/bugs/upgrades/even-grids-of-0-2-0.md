@@ -6,4 +6,4 @@
 
 **Fix.** A new even grid is listed twice, which needs no new field. One that is listed once is old.
 
-**Test.** `test_an_hourly_aggregate_keeps_its_days_through_the_upgrade` in `tests/test_final_buckets.py`.
+**Test.** `test_an_hourly_aggregate_keeps_its_days_through_the_upgrade` in `tests/aggregates/test_final_buckets.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The call that a replacement keeps making to its former addresses offers both formats. An introduction is the same in both, and that connection carries nothing else. A second test found that nobody calls a machine which has been removed. So a node also answers an introduction, and only that, from a caller of another format.
 
-**Test.** `test_machines_of_the_previous_release_give_way_to_a_replacement_that_has_finished_its_upgrade` in `tests/test_replacements.py`.
+**Test.** `test_machines_of_the_previous_release_give_way_to_a_replacement_that_has_finished_its_upgrade` in `tests/recovery/test_replacements.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A default that is made in format 17 and has buckets is stored with a leading space, which 0.2.0 always trimmed. Any other is bound by the earlier rules, as an old view is. So this holds for backups and the trash too. The first fix respelt bare offsets, and an independent test found that it missed `'EET'` and computed offsets. A query without a table also had the new rules before `FINISH UPGRADE`. It now asks for the catalog.
 
-**Test.** `test_a_default_keeps_the_bucket_that_it_had_when_it_was_written` in `tests/test_upgraded_views.py`.
+**Test.** `test_a_default_keeps_the_bucket_that_it_had_when_it_was_written` in `tests/upgrades/test_upgraded_views.py`.

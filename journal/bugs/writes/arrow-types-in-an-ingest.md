@@ -8,4 +8,4 @@
 
 **Fix.** Such a dictionary is unpacked first. An ingest shares the parameters' conversion. `assign` checks every value's range.
 
-**Test.** `test_an_ingest_reads_arrows_types_as_their_client_means_them` in tests/test_conversions.py.
+**Test.** `test_an_ingest_reads_arrows_types_as_their_client_means_them` in tests/writes/test_conversions.py.

@@ -8,4 +8,4 @@
 
 **Fix.** `Charset` names the bytes that differ. `BIG5` and `GB18030` keep the web's editions.
 
-**Test.** `test_copy_reads_every_byte_of_an_encoding_as_postgres_does` in tests/test_conversions.py.
+**Test.** `test_copy_reads_every_byte_of_an_encoding_as_postgres_does` in tests/writes/test_conversions.py.

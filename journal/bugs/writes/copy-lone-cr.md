@@ -8,4 +8,4 @@
 
 **Fix.** Any CR that is not quoted, escaped or at the end of its line is refused, as PostgreSQL refuses it among lines that end in LF.
 
-**Test.** `test_copy_refuses_lines_that_end_in_cr_alone` in tests/test_conversions.py, and the one after it.
+**Test.** `test_copy_refuses_lines_that_end_in_cr_alone` in tests/writes/test_conversions.py, and the one after it.

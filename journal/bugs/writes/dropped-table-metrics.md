@@ -8,4 +8,4 @@
 
 **Fix.** Of what describes the cluster, they close only `system.trash`.
 
-**Test.** `test_a_dropped_table_keeps_a_reader_only_from_the_trash` in `tests/test_hidden_rows.py`.
+**Test.** `test_a_dropped_table_keeps_a_reader_only_from_the_trash` in `tests/rights/test_hidden_rows.py`.

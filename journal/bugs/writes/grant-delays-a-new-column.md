@@ -12,4 +12,4 @@ A column must not be shown before a `REVOKE` or row security on its table, and m
 
 **Still open.** Values that the client fetches and sends back look like new ones. They are safe only within one table, and without such a change of rights.
 
-**Tests.** `tests/test_moves_to_new_columns.py`, whose last is expected to fail.
+**Tests.** `tests/transactions/test_moves_to_new_columns.py`, whose last is expected to fail.

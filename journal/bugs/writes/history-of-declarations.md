@@ -8,4 +8,4 @@
 
 **Fix.** From format 17 on, an earlier declaration is kept as its difference from the next, and any change of the catalog prunes those that no snapshot sees. So `FINISH UPGRADE` shrinks a catalog that 0.2.0 let grow. In either format, the catalog's leader refuses definitions beyond a sixty-fourth of its memory.
 
-**Test.** `tests/test_large_definitions.py`, and `each_snapshot_sees_its_own_declaration_across_the_upgrade`.
+**Test.** `tests/definitions/test_large_definitions.py`, and `each_snapshot_sees_its_own_declaration_across_the_upgrade`.

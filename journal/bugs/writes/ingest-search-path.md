@@ -8,4 +8,4 @@
 
 **Fix.** It names the schema that its client gives, or none.
 
-**Test.** `test_an_ingest_goes_by_the_search_path` in tests/test_conversions.py.
+**Test.** `test_an_ingest_goes_by_the_search_path` in tests/writes/test_conversions.py.

@@ -8,4 +8,4 @@
 
 **Fix.** Rows that their user may not update are marked as rounded ones are, so the replicas refuse those that would change a value. Sending a row again works, and so does filling in a null, as collectors do when they send fields apart. It needs no new format.
 
-**Test.** The first two in `tests/test_write_rights.py`.
+**Test.** The first two in `tests/rights/test_write_rights.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A key that goes by several zones gets no such buckets.
 
-**Test.** `test_a_key_may_go_by_two_zones_whose_offsets_have_changed` in `tests/test_grouping_keys.py`.
+**Test.** `test_a_key_may_go_by_two_zones_whose_offsets_have_changed` in `tests/queries/test_grouping_keys.py`.

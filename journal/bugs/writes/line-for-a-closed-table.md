@@ -8,4 +8,4 @@
 
 **Fix.** Those are the line's errors. A request gets 403 only if no table takes its lines. In an ordinary table the time goes to a column `time`, if there is one.
 
-**Test.** `test_a_line_for_a_table_that_cannot_be_written_costs_no_other` in tests/test_conversions.py, and `test_a_line_changes_a_row_of_an_ordinary_table`.
+**Test.** `test_a_line_for_a_table_that_cannot_be_written_costs_no_other` in tests/writes/test_conversions.py, and `test_a_line_changes_a_row_of_an_ordinary_table`.

@@ -8,4 +8,4 @@
 
 **Fix.** It is skipped at the start of any line.
 
-**Test.** `test_a_byte_order_mark_is_no_part_of_a_measurement` in tests/test_conversions.py.
+**Test.** `test_a_byte_order_mark_is_no_part_of_a_measurement` in tests/writes/test_conversions.py.

@@ -8,4 +8,4 @@
 
 **Fix.** Its name stays taken until `DISCARD TEMP`.
 
-**Test.** `test_a_transactions_lost_temporary_table_does_not_uncover_the_lasting_one` in `tests/test_identities.py`.
+**Test.** `test_a_transactions_lost_temporary_table_does_not_uncover_the_lasting_one` in `tests/definitions/test_identities.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** The transaction's statements fail until it is rolled back. If only a statement's own snapshot brings the loss, the name leads to no table there.
 
-**Test.** `test_a_transactions_lost_temporary_table_does_not_uncover_the_lasting_one` in `tests/test_identities.py`.
+**Test.** `test_a_transactions_lost_temporary_table_does_not_uncover_the_lasting_one` in `tests/definitions/test_identities.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** A parameter keeps its type, in nanoseconds. An expression has those of its literal or parameter, if its result is their rounding. Those of other times in the key count too, except in line protocol's tags.
 
-**Test.** `test_no_spelling_of_a_time_merges_two_readings_in_a_microsecond` in tests/test_conversions.py, and the two after it.
+**Test.** `test_no_spelling_of_a_time_merges_two_readings_in_a_microsecond` in tests/writes/test_conversions.py, and the two after it.

@@ -8,4 +8,4 @@
 
 **Fix.** It makes a `numeric` if a double would round one of them.
 
-**Test.** `test_a_new_field_keeps_both_a_long_integer_and_a_fraction` in tests/test_conversions.py.
+**Test.** `test_a_new_field_keeps_both_a_long_integer_and_a_fraction` in tests/writes/test_conversions.py.

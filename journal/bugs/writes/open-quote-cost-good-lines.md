@@ -16,6 +16,6 @@
 **Fix.** If what follows the next quote cannot follow a field, the quote was left open, and only its line is refused. If it can, the text goes on, unless one of its later lines begins like a point of a table that exists.
 Then every line of it is refused, counted and named. Asking for the table keeps logs such as `WARN code=7` as texts.
 
-**Tests.** `test_an_open_quote_in_line_protocol_costs_only_its_own_line` and the one after it in `tests/test_http.py`, and `a_text_that_a_client_has_escaped_never_becomes_points`.
+**Tests.** `test_an_open_quote_in_line_protocol_costs_only_its_own_line` and the one after it in `tests/clients/test_http.py`, and `a_text_that_a_client_has_escaped_never_becomes_points`.
 
 **Cost.** A true text with such a line is refused, and so are good lines between two stray quotes, but never without an error.

@@ -8,4 +8,4 @@
 
 **Fix.** Text columns go through it too, and `ARRAY` is read.
 
-**Test.** `test_a_parameter_of_another_type_is_stored_as_in_postgres` in tests/test_conversions.py.
+**Test.** `test_a_parameter_of_another_type_is_stored_as_in_postgres` in tests/writes/test_conversions.py.

@@ -8,4 +8,4 @@
 
 **Fix.** It is one of the listed schemas, as in PostgreSQL.
 
-**Test.** `test_temporary_tables_have_their_place_in_the_search_path` in `tests/test_identities.py`.
+**Test.** `test_temporary_tables_have_their_place_in_the_search_path` in `tests/definitions/test_identities.py`.

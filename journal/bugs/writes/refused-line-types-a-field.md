@@ -8,4 +8,4 @@
 
 **Fix.** It is checked against the times that a new table would take.
 
-**Test.** `test_a_line_whose_time_is_refused_gives_no_new_field_its_type` in tests/test_conversions.py.
+**Test.** `test_a_line_whose_time_is_refused_gives_no_new_field_its_type` in tests/writes/test_conversions.py.

@@ -6,7 +6,7 @@
 
 **Fix.** An upload now takes a fresh snapshot and is tried once, which it also needs in order to find the right table. If it fails after saving rows, the client gets `40003` with their count.
 
-**Tests.** `test_an_upload_that_has_saved_rows_is_not_begun_again` in `tests/test_outcomes.py`. It shows the second attempt by the rows written, since the false refusal itself needs a race with the retention.
+**Tests.** `test_an_upload_that_has_saved_rows_is_not_begun_again` in `tests/writes/test_outcomes.py`. It shows the second attempt by the rows written, since the false refusal itself needs a race with the retention.
 
 **Cost.** A small upload waits for a snapshot.
 

@@ -8,4 +8,4 @@
 
 **Fix.** The builder counts the text that it stores. `INSERT`, `COPY`, prepared batches and line protocol go by that as they read, and Arrow batches are sliced by what their values will come to.
 
-**Test.** `tests/test_growing_writes.py`.
+**Test.** `tests/memory/test_growing_writes.py`.

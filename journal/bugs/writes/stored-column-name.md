@@ -8,4 +8,4 @@
 
 **Fix.** The name is one that no column of the table has.
 
-**Test.** `test_a_column_is_not_taken_for_the_key_by_its_name` in `tests/test_identities.py`.
+**Test.** `test_a_column_is_not_taken_for_the_key_by_its_name` in `tests/definitions/test_identities.py`.

@@ -8,4 +8,4 @@
 
 **Fix.** Such a line may change no value that its key holds, just as one whose time was rounded. Refusing it outright would have dropped all that a single host sends.
 
-**Test.** `test_points_that_only_a_value_column_tells_apart_do_not_replace_one_another` in tests/test_conversions.py.
+**Test.** `test_points_that_only_a_value_column_tells_apart_do_not_replace_one_another` in tests/writes/test_conversions.py.

@@ -8,4 +8,4 @@
 
 **Fix.** In a condition or a select list it reads the stored text.
 
-**Test.** `test_values_that_the_previous_release_saved_out_of_range_can_be_found_and_mended` in tests/test_conversions.py.
+**Test.** `test_values_that_the_previous_release_saved_out_of_range_can_be_found_and_mended` in tests/writes/test_conversions.py.

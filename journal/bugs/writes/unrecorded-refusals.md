@@ -8,4 +8,4 @@
 
 **Fix.** A statement that ends in `42501` is recorded, unless it has been already.
 
-**Test.** `test_a_refusal_by_a_grant_or_a_policy_is_recorded` in `tests/test_write_rights.py`.
+**Test.** `test_a_refusal_by_a_grant_or_a_policy_is_recorded` in `tests/rights/test_write_rights.py`.

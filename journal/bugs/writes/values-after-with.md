@@ -8,4 +8,4 @@
 
 **Fix.** They are read as those of a plain `INSERT`, and the `WITH` goes before the query that evaluates their expressions. Casting each cell to its column's type would have refused texts that a write accepts. One row after `WITH` stays a query, since it has no neighbour.
 
-**Test.** `tests/test_inserted_values.py`, beside PostgreSQL.
+**Test.** `tests/writes/test_inserted_values.py`, beside PostgreSQL.

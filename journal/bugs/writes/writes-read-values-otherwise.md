@@ -6,7 +6,7 @@
 
 **Fix.** All of them now call the readers of `trefoil_scalar`. The quick path for ISO times has moved there, takes only the plainest form, and is tested against the general reader. `micros_of_nanos` rounds a half as the same time written out is rounded. A whole number is read from its digits. In a query, a decimal literal stays an exact `numeric` if its double would compare otherwise with a `bigint`. Arrow's texts are checked for zero bytes.
 
-**Tests.** In `tests/test_values.py`: `test_a_value_is_saved_and_found_again_by_every_way_in`, `test_a_bigint_is_saved_and_found_exactly_however_it_is_written` and `test_no_way_in_saves_a_zero_byte`. In Rust: `the_quick_reader_agrees_with_the_general_one` and `a_whole_number_is_read_exactly_however_it_is_written`.
+**Tests.** In `tests/writes/test_values.py`: `test_a_value_is_saved_and_found_again_by_every_way_in`, `test_a_bigint_is_saved_and_found_exactly_however_it_is_written` and `test_no_way_in_saves_a_zero_byte`. In Rust: `the_quick_reader_agrees_with_the_general_one` and `a_whole_number_is_read_exactly_however_it_is_written`.
 
 **Cost.** Times in rarer forms, such as a date alone, take the slower reader. Ingest reads each text once more. Literals from 2^53 to 2^63 that have a point or an exponent are now `numeric`s. `007` is saved in a text column as `7`, as in PostgreSQL, and `1e3` is refused there.
 

@@ -1,0 +1,13 @@
+"""Steps of `upgrades/test_old_defaults.py` that other tests share."""
+
+from harness import releases
+from harness.steps.final_buckets import upgrade
+
+
+def upgraded(up, *statements):
+    with releases.previous():
+        cluster = up()
+    for statement in statements:
+        cluster.sql(statement)
+    upgrade(cluster)
+    return cluster

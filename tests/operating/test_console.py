@@ -1,0 +1,177 @@
+"""The web console, in a real browser, on a cluster with TLS and passwords."""
+
+import contextlib
+import json
+import re
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from playwright.sync_api import expect
+
+from harness import PATIENCE, readings, wait_until
+from harness.browser import launch
+from harness.readings import LAYOUTS, grid
+from harness.steps.users import ENDLESS
+
+MARKUP = "<img src=x onerror=alert(1)>"
+
+
+expect.set_options(timeout=1000 * PATIENCE)
+
+
+@pytest.fixture(scope="module")
+def secure(shared_secure_cluster):
+    shared_secure_cluster.sql(readings.create())
+    readings.copy(shared_secure_cluster, grid(200, turbines=32, sensors=16))
+    shared_secure_cluster.sql("CHECKPOINT")
+    return shared_secure_cluster
+
+
+@pytest.fixture(scope="module")
+def browser():
+    with launch() as browser:
+        yield browser
+
+
+@contextlib.contextmanager
+def console(browser, node, path="", **login):
+    """The console's page. It must raise no error, break no rule of its policy, and ask nothing of any other host."""
+    address = f"http{'s' if node.authorities else ''}://127.0.0.1:{node.http_port}/"
+    with browser.new_context(http_credentials=login or None, ignore_https_errors=True) as context:
+        page, complaints = context.new_page(), []
+        page.on("pageerror", lambda error: complaints.append(error))
+        page.on("dialog", lambda dialog: complaints.append(dialog))
+        page.on("console", lambda line: "Failed to load resource" in line.text or complaints.append(line.text))
+        page.on("request", lambda request: request.url.startswith(address) or complaints.append(request.url))
+        page.goto(address + path)
+        yield page
+        assert complaints == []
+
+
+def as_admin(browser, cluster, path=""):
+    return console(browser, cluster.node(1), path, username="trefoil", password=cluster.password)
+
+
+def run(page, statement):
+    page.fill("#statement", statement)
+    page.press("#statement", "Control+Enter")
+
+
+def test_a_click_shows_the_advice_on_layouts(browser, secure):
+    secure.sql("SELECT stddev(value) FROM readings WHERE turbine = 't003'")
+    wait_until(lambda: secure.value("SELECT scans FROM trefoil_advise('readings')"), "the scan has been counted")
+    with as_admin(browser, secure) as page:
+        page.click("#advise")
+        expect(page.locator("#advice h3")).to_contain_text("Advice for readings")
+        expect(page.locator("#advice tbody tr").first).to_contain_text("by_region (region, model, ")
+
+
+def test_the_editor_plots_an_answer_and_shows_what_each_layout_would_cost(browser, secure):
+    with as_admin(browser, secure, "#sql") as page:
+        expect(page.locator("#examples button")).to_have_text(["One moment", "One region", "One sensor"])
+        run(page, "SELECT time, model, avg(value) FROM readings WHERE sensor = 'x001' GROUP BY 1, 2 ORDER BY 1, 2")
+        expect(page.locator("#result tbody tr")).to_have_count(600)
+        expect(page.locator("#plot .u-label")).to_contain_text(["m0", "m1", "m2"])
+        expect(page.locator(".cost .name")).to_have_text(LAYOUTS)
+        expect(page.locator(".cost", has_text="chosen")).to_have_count(1)
+        page.click("text=Run it on each")
+        expect(page.locator("#verdict")).to_contain_text("All gave the same answer")
+
+        run(page, f"""SELECT '{MARKUP}' AS "{MARKUP}", 9007199254740993 + n FROM generate_series(0, 1) AS t(n)""")
+        expect(page.locator("#result tbody tr").first).to_have_text(f"{MARKUP}9007199254740993")
+        run(page, f'SELECT "{MARKUP}"')
+        expect(page.locator("#result .bad")).to_contain_text(MARKUP)
+        assert page.locator("main img").count() == 0
+        run(page, "SELECT * FROM generate_series(1, 9000000000000)")
+        expect(page.locator("#outcome")).to_contain_text("The first ")
+        wait_until(lambda: secure.value("SELECT count(*) FROM system.queries WHERE state = 'running'") == 1, "it stops")
+
+        page.click("nav >> text=Cluster")
+        expect(page.locator(".layout .figure").last).to_have_text(re.compile(r"[1-9]\d*%"))
+
+
+def test_an_admin_cancels_a_query_of_another_node_and_a_reader_cannot_see_it(browser, secure):
+    secure.sql(f"CREATE USER reading PASSWORD 'r' IN ROLE reader; ALTER USER trefoil SET statement_timeout = '{PATIENCE}s'")
+    with ThreadPoolExecutor(1) as thread, as_admin(browser, secure, "#queries") as page:
+        endless = thread.submit(secure.node(2).sql, f"{ENDLESS} AND n::text <> '{MARKUP}'")
+        row = page.locator("#running tr", has_text=MARKUP)
+        expect(row).to_contain_text("now running")
+        with console(browser, secure.node(3), "#queries", username="reading", password="r") as readers:
+            expect(readers.locator("#running")).to_have_text("No query is running at this moment.")
+        row.get_by_text("Cancel").click()
+        assert "due to administrator command" in str(endless.exception(PATIENCE))
+        page.reload()
+        expect(page.locator("#kinds")).to_contain_text("generate_series(?) AS t(n) WHERE n % ? = ?")
+        expect(page.locator("#spent canvas")).to_be_visible()
+
+
+def test_neither_a_stranger_nor_another_site_can_use_it(browser, secure):
+    address = f"https://127.0.0.1:{secure.node(1).http_port}"
+    with browser.new_context(ignore_https_errors=True) as stranger:
+        for path in ["/", "/console/main.js", "/console/overview"]:
+            assert stranger.request.get(address + path).status == 401
+
+    # The browser has the admin's password, and another site has it post a form and load a frame.
+    with browser.new_context(http_credentials={"username": "trefoil", "password": secure.password}, ignore_https_errors=True) as context:
+        page = context.new_page()
+        page.goto(address)
+        page.goto(f"https://localhost:{secure.node(2).http_port}/live")
+        page.set_content(f"""
+            <iframe src="{address}/"></iframe>
+            <form method="post" action="{address}/sql" enctype="text/plain"><input name="DROP TABLE readings --"></form>""")
+        assert page.frames[1].locator("nav").count() == 0
+        with page.expect_response(f"{address}/sql") as posted:
+            page.evaluate("document.forms[0].submit()")
+        assert posted.value.status == 403
+    assert secure.value("SELECT count(*) FROM readings") > 0
+
+
+def test_the_map_shows_lag_a_dead_node_and_the_rebuild_of_its_replicas(browser, up):
+    cluster = up(4, grace="3s", log_tail="1KiB", copy_rate="16KiB")
+    cluster.sql(readings.create())
+    cluster.sql(f"""INSERT INTO readings SELECT '{readings.START}'::timestamptz + n / 100 * interval '1 second',
+        'r', 's' || n % 20, 'm', 't' || n % 100, 'x', sin(n) FROM generate_series(1, 200000) AS numbers(n)""")
+    cluster.sql("CHECKPOINT")
+    with console(browser, cluster.node(1)) as page:
+        expect(page.locator("#health")).to_have_text("4 nodes, 12 replicas")
+        expect(page.locator(".layout .name")).to_have_text(LAYOUTS)
+        # Each layout has the rows of its own question in one piece, and the first one has the others' scattered.
+        expect(page.locator(".question.suited > :last-child")).to_have_text(["1 piece"] * 3)
+        expect(page.locator(".layout-0 .question > :last-child")).to_have_text(["1 piece", "4 pieces", "16 pieces"])
+        for position in range(3):
+            expect(page.locator(f".node .layout-{position} .replica")).to_have_count(4)
+        wait_until(lambda: sum(2 * point["rows"] for point in page.request.get(f"{page.url}console/overview").json()["history"]) == 200_000, "the charts have the rows")
+
+        (cluster.node(2).data / "apply-delay").write_text("5000")
+        wait_until(lambda: "apply-delay" in cluster.node(2).log(), "node 2 lags")
+        readings.copy(cluster, grid(range(-1, 0)))
+        expect(page.locator(".node", has_text="Node 2").locator(".replica.lagging").first).to_be_visible()
+        (cluster.node(2).data / "apply-delay").unlink()
+
+        cluster.node(4).kill()
+        expect(page.locator("#health")).to_have_text("1 of 4 nodes down")
+        expect(page.locator("#problems")).to_contain_text("node 4 is down")
+        expect(page.locator(".node.down .replica.out").first).to_be_visible()
+        expect(page.locator(".node .replica.building").first).to_have_attribute("title", re.compile(r"copying from node \d: \d+%"))
+        expect(page.locator(".rebuild").first).to_contain_text("to copy")
+
+
+def test_a_thousand_nodes_fit_on_the_page_and_those_in_trouble_stand_out(browser, secure):
+    """The nodes here are copies of a real one's part of the overview."""
+
+    def enlarge(route):
+        overview = route.fetch().json()
+        real, chosen = overview["nodes"][0], re.search(r"node=(\d+)", route.request.url)
+        replicas = lambda id: real["replicas"] if chosen and int(chosen[1]) == id else []
+        overview["nodes"] = [real | {"id": id, "replicas": replicas(id)} for id in range(1, 1001)]
+        overview["nodes"][499]["status"] = None
+        route.fulfill(body=json.dumps(overview))
+
+    with as_admin(browser, secure) as page:
+        page.route("**/console/overview*", enlarge)
+        expect(page.locator(".tile")).to_have_count(1000)
+        assert page.locator("#tiles").bounding_box()["height"] < page.viewport_size["height"]
+        expect(page.locator(".node h3")).to_contain_text(["Node 500"])
+        page.get_by_title("Node 777:").click()
+        expect(page.locator(".node", has_text="Node 777").locator(".replica")).to_have_count(4)
+        page.unroute_all(behavior="ignoreErrors")

@@ -1,0 +1,78 @@
+"""What recoveries still get wrong, or need an operator for. See docs/known-issues.md."""
+
+import contextlib
+import shutil
+
+import psycopg
+import pytest
+
+from harness import eventually, readings, trefoil, wait_until
+from harness.known_issues import StillBroken, known_issue
+from harness.steps.incomplete_copies import lose_the_holders_of_a_swapped_table, start_unfinished
+from harness.steps.old_disks import reboot, wipe
+from harness.steps.overdue_nodes import lose_the_third_node
+from harness.steps.recovery import until_whole
+from harness.steps.recovery_losses import until_listening
+from harness.steps.replacements import start_old_machines_out_of_reach
+
+
+class ServedApart(AssertionError):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=ServedApart, reason="no message reaches the old machines")
+def test_old_machines_that_no_node_of_their_replacement_reaches_do_not_serve_their_old_rows(up, unstarted):
+    original, _, rows = start_old_machines_out_of_reach(up, unstarted)
+    if eventually(lambda: readings.read(original)) != sorted(rows):
+        raise ServedApart("an old machine has answered without the later rows")
+
+
+@known_issue("no disk that heard of the drop is left")
+def test_a_forced_recovery_brings_back_no_dropped_user(cluster):
+    first, second, survivor = cluster.nodes
+    survivor.sql("CREATE USER ada PASSWORD 'old'")
+    until_whole(cluster)
+    survivor.kill()
+    eventually(lambda: first.sql("DROP USER IF EXISTS ada"))
+    cluster.kill([first, second])
+    survivor.start()
+    until_listening(survivor)
+    trefoil("recover", "--lost", "1,2", "--url", survivor.url, "--data-dir", survivor.data)
+    if eventually(lambda: survivor.sql("SELECT 1 FROM pg_roles WHERE rolname = 'ada' AND rolcanlogin")):
+        raise StillBroken("she can log in")
+
+
+def assert_serves_soon(node):
+    try:
+        wait_until(lambda: node.value("SELECT trefoil_snapshot()"), "it serves", 15)
+    except TimeoutError as error:
+        raise StillBroken("it waits") from error
+
+
+@known_issue("it has the same bytes as an old copy would")
+def test_a_directory_that_was_just_moved_needs_no_operator_beside_an_emptied_disk(cluster):
+    moved, other, emptied = cluster.nodes
+    until_whole(cluster)
+    wait_until((moved.data / "inode").exists, "it knows its files")
+    cluster.kill(cluster.nodes)
+    shutil.copytree(moved.data.rename(moved.dir / "original"), moved.data)
+    wipe(emptied)()
+    reboot(cluster.nodes)
+    assert_serves_soon(other)
+
+
+@known_issue("one of two voters is no majority")
+def test_a_disk_that_is_emptied_after_a_demotion_needs_no_operator(up):
+    survivor, emptied, overdue = lose_the_third_node(up).nodes
+    emptied.kill()
+    wipe(emptied)()
+    emptied.start(), overdue.start()
+    assert_serves_soon(survivor)
+
+
+@known_issue("format 15 has no note of the rows that a swap counts on")
+def test_a_swapped_table_is_whole_or_refused_after_a_loss_before_the_upgrade_is_finished(up):
+    survivor = lose_the_holders_of_a_swapped_table(start_unfinished(up, 5))
+    with contextlib.suppress(psycopg.errors.ObjectNotInPrerequisiteState):
+        if (rows := eventually(lambda: survivor.value("SELECT count(*) FROM t"))) != 1001:
+            raise StillBroken(f"it has {rows} rows")

@@ -1,0 +1,407 @@
+"""A write is whole, lands where its statement meant it to, and undoes nothing that others saved meanwhile."""
+
+import contextlib
+import itertools
+import os
+import struct
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from psycopg import errors
+
+from harness import eventually, wait_until
+from harness.known_issues import StillBroken, known_issue
+from harness.relays import Relays
+from harness.steps.concurrent_writes import leader_and_sender
+from harness.steps.http import post
+from harness.steps.recovery import until_whole
+from harness.waiting import PATIENCE
+from harness.wire import Wire, message, query
+
+
+@pytest.fixture
+def one(shared_cluster):
+    shared_cluster.sql("DROP TABLE IF EXISTS t, u, old, r, kept CASCADE")
+    with shared_cluster.node(1).connect() as connection:
+        connection.execute("CREATE TABLE t (k int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 10)")
+        yield connection
+
+
+@pytest.fixture
+def other(shared_cluster):
+    return shared_cluster.node(2)
+
+
+REPLACEMENTS = [
+    "ALTER TABLE t ADD w bigint; UPDATE t SET w = v; ALTER TABLE t DROP v; ALTER TABLE t RENAME w TO v",
+    "ALTER TABLE t RENAME TO old; CREATE TABLE t AS TABLE old; DROP TABLE old",
+]
+SWAPS = [
+    "CREATE TABLE u AS TABLE t; DROP TABLE t; ALTER TABLE u RENAME TO t",
+    "CREATE TABLE u AS TABLE t; ALTER TABLE t RENAME TO old; ALTER TABLE u RENAME TO t",
+]
+
+
+@pytest.mark.parametrize("replace", REPLACEMENTS)
+def test_a_replacement_among_steady_writers_commits_and_loses_none_of_their_rows(one, shared_cluster, replace):
+    keys, saved, done = itertools.count(2), [1], threading.Event()
+
+    def write(node):
+        with node.connect() as connection:
+            while not done.is_set():
+                k = next(keys)
+                try:
+                    connection.execute(f"INSERT INTO t (k, v) VALUES ({k}, {10 * k})")
+                    saved.append(k)
+                except (errors.SerializationFailure, errors.UndefinedTable):
+                    pass
+
+    def commits():
+        before = len(saved)
+        wait_until(lambda: len(saved) > before + 5, "rows are being written")
+        try:
+            for statement in ["BEGIN", *replace.split(";"), "COMMIT"]:
+                one.execute(statement)
+        except errors.SerializationFailure:
+            return False
+        return True
+
+    with ThreadPoolExecutor() as pool:
+        writers = [pool.submit(write, node) for node in shared_cluster.nodes]
+        try:
+            for _ in range(3):
+                # A stall of the host can let a writer through.
+                assert any(commits() for _ in range(5))
+        finally:
+            done.set()
+    assert [writer.result() for writer in writers]
+    assert one.execute("SELECT k, v FROM t ORDER BY k").fetchall() == [(k, 10 * k) for k in sorted(saved)]
+
+
+@pytest.mark.parametrize("replace", REPLACEMENTS + SWAPS)
+def test_a_replacement_commits_only_if_nobody_else_has_written(one, other, replace):
+    one.execute(f"BEGIN; {replace}")
+    other.sql("INSERT INTO t (k, v) VALUES (2, 20)")
+    with pytest.raises(errors.SerializationFailure):
+        one.execute("COMMIT")
+    one.execute(f"BEGIN; {replace}; COMMIT")
+    assert other.sql("SELECT k, v FROM t ORDER BY k") == [(1, 10), (2, 20)]
+
+
+@pytest.mark.parametrize(
+    "replace",
+    [
+        *SWAPS,
+        "INSERT INTO old SELECT * FROM shown; DROP TABLE t CASCADE",
+        "UPDATE t SET w = v; ALTER TABLE t DROP v",
+    ],
+)
+def test_a_replacement_fails_if_a_row_was_written_just_after_its_copy(one, other, replace):
+    one.execute("ALTER TABLE t ADD w int")
+    copy, rest = replace.split(";", 1)
+    one.execute("BEGIN")
+    if "shown" in copy:
+        one.execute("CREATE TABLE old (k int, v int); CREATE VIEW shown AS SELECT k, v FROM t")
+    one.execute(copy)
+    other.sql("INSERT INTO t (k, v) VALUES (2, 20)")
+    with pytest.raises(errors.SerializationFailure):
+        one.execute(f"{rest}; COMMIT")
+    assert other.sql("SELECT k, v FROM t ORDER BY k") == [(1, 10), (2, 20)]
+
+
+@pytest.mark.parametrize(
+    "copy",
+    ["SELECT k, v FROM hourly", "SELECT k, 0 FROM (SELECT DISTINCT ON (k) * FROM r) r", "VALUES (1, (SELECT sum(v) FROM r))"],
+)
+def test_a_drop_fails_if_a_row_was_written_since_any_kind_of_copy(one, other, copy):
+    one.execute("CREATE TABLE r (time timestamptz, k int, v int, PRIMARY KEY (time, k)); CREATE TABLE kept (k int, v bigint)")
+    one.execute("""CREATE MATERIALIZED VIEW hourly WITH (timescaledb.continuous) AS
+        SELECT time_bucket('1 hour', time), k, sum(v) AS v FROM r GROUP BY 1, 2""")
+    one.execute(f"BEGIN; INSERT INTO kept {copy}")
+    other.sql("INSERT INTO r VALUES (now(), 2, 20)")
+    with pytest.raises(errors.SerializationFailure):
+        one.execute("DROP MATERIALIZED VIEW hourly; ALTER TABLE r DROP v; COMMIT")
+    assert other.sql("SELECT k, v FROM r") == [(2, 20)]
+
+
+def test_a_copy_of_other_columns_does_not_fail_the_drop_of_one(one, other):
+    one.execute("BEGIN; CREATE TABLE u AS SELECT k FROM t")
+    other.sql("INSERT INTO t VALUES (2, 20)")
+    one.execute("ALTER TABLE t DROP v; COMMIT")
+    assert other.sql("SELECT * FROM t ORDER BY k") == [(1,), (2,)]
+
+
+@pytest.mark.parametrize("change", ["DELETE FROM u WHERE k = 0", "ALTER TABLE u RENAME w TO x"])
+@pytest.mark.parametrize("write", ["INSERT INTO u VALUES (now(), 1, 1)", "UPDATE u SET v = 2", "DELETE FROM u WHERE k = 1", "line"])
+def test_a_writer_does_not_wait_for_transactions_that_began_after_it(one, shared_cluster, other, change, write):
+    one.execute("CREATE TABLE u (time timestamptz, k int, v int, w int, PRIMARY KEY (time, k))")
+    one.execute("INSERT INTO u VALUES (now(), 0)")
+    ended, done = [], threading.Event()
+
+    def hold(node):
+        with node.connect() as connection:
+            while not done.is_set() and len(ended) < 200:
+                connection.execute(f"BEGIN; {change}")
+                time.sleep(0.2 + 0.07 * node.number)
+                ended.append(connection.execute("ROLLBACK"))
+
+    with ThreadPoolExecutor() as pool:
+        holders = [pool.submit(hold, node) for node in shared_cluster.nodes]
+        try:
+            wait_until(lambda: len(ended) > 3, "the transactions are under way")
+            for _ in range(5):
+                if write == "line":
+                    assert post(other, "/api/v2/write", b"u,k=1 v=1i")[0] == 204
+                else:
+                    other.sql(write)
+            assert len(ended) < 200
+        finally:
+            done.set()
+    assert [holder.result() for holder in holders]
+
+
+def test_a_column_that_the_client_has_copied_is_not_dropped_with_anothers_value(one, other):
+    one.execute("BEGIN; ALTER TABLE t ADD w int; TABLE t")
+    other.sql("INSERT INTO t VALUES (2, 20)")
+    one.execute("INSERT INTO t (k, w) VALUES (1, 10) ON CONFLICT (k) DO UPDATE SET w = excluded.w")
+    with pytest.raises(errors.SerializationFailure):
+        one.execute("ALTER TABLE t DROP v; COMMIT")
+    assert other.sql("SELECT * FROM t ORDER BY k") == [(1, 10), (2, 20)]
+
+
+def test_a_copy_is_refused_if_its_column_was_replaced(one, other):
+    with pytest.raises(errors.SerializationFailure), one.cursor().copy("COPY t (k, v) FROM STDIN") as copy:
+        other.sql("ALTER TABLE t DROP v; ALTER TABLE t ADD v bigint")
+        copy.write_row([2, 20])
+    assert other.sql("SELECT k FROM t") == [(1,)]
+
+
+def test_writers_and_the_drop_of_another_column_do_not_fail_one_another(one, other):
+    one.execute("BEGIN; ALTER TABLE t DROP v")
+    other.sql("INSERT INTO t (k) VALUES (2)")
+    with other.connect() as writer, writer.cursor().copy("COPY t (k) FROM STDIN") as copy:
+        one.execute("COMMIT")
+        copy.write_row([3])
+    assert other.sql("SELECT * FROM t ORDER BY k") == [(1,), (2,), (3,)]
+
+
+def test_repeatable_read_overwrites_its_own_rows_but_not_anothers(one, other):
+    upsert = "INSERT INTO t VALUES (%s, %s) ON CONFLICT (k) DO UPDATE SET v = excluded.v"
+    one.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM t")
+    other.sql("UPDATE t SET v = 50")
+    one.execute(upsert, [2, 20])
+    one.execute(upsert, [2, 21])
+    with pytest.raises(errors.SerializationFailure):
+        one.execute(upsert, [1, 11])
+    assert other.sql("SELECT k, v FROM t ORDER BY k") == [(1, 50), (2, 21)]
+
+
+@pytest.mark.parametrize("rule", ["", "ON CONFLICT DO NOTHING", "ON CONFLICT (k) DO UPDATE SET v = excluded.v"])
+def test_repeatable_read_writes_its_own_key_again_until_another_has(one, other, rule):
+    upsert = "INSERT INTO t VALUES (2, %s) ON CONFLICT (k) DO UPDATE SET v = excluded.v"
+    one.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t; INSERT INTO t VALUES (2, 20) {rule}")
+    with pytest.raises(errors.UniqueViolation), one.transaction():
+        one.execute("INSERT INTO t VALUES (1, 0)")
+    one.execute(upsert, [21])
+    other.sql("UPDATE t SET v = v + 100")
+    with pytest.raises(errors.SerializationFailure):
+        one.execute(upsert, [22])
+    assert other.value("SELECT v FROM t WHERE k = 2") == 121
+
+
+def test_a_portal_reads_the_snapshot_of_its_binding(one, other):
+    with Wire(other) as wire:
+        wire.send(query("BEGIN"))
+        wire.tags()
+        wire.send(message(b"P", b"\0SELECT k FROM t\0\0\0"), message(b"B", b"c\0\0" + bytes(6)), message(b"S"))
+        assert wire.tags() == b"12Z"
+        one.execute("DELETE FROM t")
+        wire.send(message(b"E", b"c\0" + struct.pack("!I", 0)), message(b"S"))
+        assert wire.tags() == b"DCZ"
+
+
+@pytest.mark.parametrize("time", ["to_timestamp(1772323200)", "timestamptz '2026-03-01'"])
+def test_a_bound_portal_keeps_its_snapshot_and_its_meaning_in_another_zone(one, other, time):
+    sql = f"SELECT concat(v, ' at ', {time}) FROM t".encode()
+    with Wire(other) as wire:
+        wire.send(query("BEGIN"))
+        wire.tags()
+        wire.send(message(b"P", b"\0" + sql + b"\0\0\0"), message(b"B", b"c\0\0" + bytes(6)), message(b"S"))
+        assert wire.tags() == b"12Z"
+        one.execute("DELETE FROM t")
+        wire.send(query("SET TIME ZONE 'Asia/Tokyo'"))
+        wire.tags()
+        wire.send(message(b"E", b"c\0" + struct.pack("!I", 0)), message(b"S"))
+        tag, body = wire.until(b"Z")[0]
+        assert (tag, body[6:]) == (b"D", b"10 at 2026-03-01 09:00:00+09")
+
+
+@pytest.mark.parametrize("change", ["UPDATE u SET v = 2", "DELETE FROM u WHERE v = 1"])
+def test_a_large_change_of_one_partition_is_never_seen_in_part(one, other, change):
+    rows = 200_000
+    one.execute("CREATE TABLE u (time timestamptz, tag text, v int, PRIMARY KEY (time, tag)) WITH (shards = 1)")
+    one.execute(
+        "INSERT INTO u SELECT timestamptz '2026-03-01Z' + g * interval '1 ms', repeat('x', 900), 1 "
+        f"FROM generate_series(1, {rows}) g"
+    )
+    unchanged, seen = "SELECT count(*) FROM u WHERE v = 1", {rows}
+    with ThreadPoolExecutor(1) as pool:
+        changing = pool.submit(one.execute, change)
+        while not changing.done():
+            seen.add(other.value(unchanged))
+        assert changing.result().rowcount == rows
+    assert seen | {other.value(unchanged)} == {0, rows}
+
+
+def test_an_insert_that_times_out_leaves_no_rows_for_the_next(up):
+    """A time-out must come just as the saving begins, so the node has far more threads than cores."""
+    node = up(1).node(1)
+    node.sql("CREATE TABLE u (k int PRIMARY KEY); CREATE TABLE t (k int PRIMARY KEY)")
+    for thread in os.listdir(f"/proc/{node.pid}/task"):
+        with contextlib.suppress(ProcessLookupError):
+            os.sched_setaffinity(int(thread), sorted(os.sched_getaffinity(0))[-1:])
+    keys, refused, end = itertools.count(), set(), time.monotonic() + 15
+
+    def insert_in_turn(_):
+        with node.connect(options="-c statement_timeout=1") as connection:
+            while time.monotonic() < end:
+                k = next(keys)
+                result = connection.pgconn.exec_(f"INSERT INTO {'ut'[k % 2]} VALUES ({k}) ON CONFLICT DO NOTHING".encode())
+                if result.error_field(ord("C")) == b"57014":
+                    refused.add(k)
+
+    with ThreadPoolExecutor(12) as pool:
+        list(pool.map(insert_in_turn, range(12)))
+    for parity, table in enumerate("ut"):
+        assert not [k for (k,) in node.sql(f"SELECT k FROM {table}") if k % 2 != parity or k in refused]
+
+
+def wait_past_deadlines(node):
+    sent, is_late = eventually(lambda: node.value("SELECT now()")), "SELECT now() > %s + interval '12 s'"
+    wait_until(lambda: eventually(lambda: node.value(is_late, [sent])), "the deadlines of earlier writes have passed")
+
+
+def test_a_write_that_was_stuck_on_a_link_does_not_undo_a_later_correction(unstarted):
+    cluster = unstarted()
+    with Relays(cluster) as relays:
+        cluster.sql("CREATE TABLE t (time timestamptz PRIMARY KEY, v text) WITH (shards = 1)")
+        write = "INSERT INTO t VALUES ('2026-03-01', '{}')".format
+        cluster.sql(write("first"))
+        [[leader]] = wait_until(lambda: cluster.sql("SELECT node FROM system.replicas WHERE leader"), "it has a leader")
+        leader, sender = cluster.node(leader), cluster.node(leader % 3 + 1)
+        sender.sql(write("second"))
+        relays.held_from = b"stuck"
+        with Wire(sender) as wire:
+            wire.send(query(write("stuck")))
+            assert relays.has_held.wait(PATIENCE)
+            with sender.paused():
+                wait_past_deadlines(leader)
+                eventually(lambda: leader.sql(write("corrected")))
+                relays.goes_on.set()
+                assert {eventually(lambda: leader.value("SELECT v FROM t")) for _ in range(20)} == {"corrected"}
+            wire.tags()
+        assert eventually(lambda: leader.value("SELECT v FROM t")) == "corrected"
+
+
+@pytest.mark.parametrize("time_out", [0, 2000])
+def test_a_write_does_not_land_once_its_node_has_given_it_up(unstarted, time_out):
+    cluster = unstarted()
+    with Relays(cluster) as relays:
+        leader, sender = leader_and_sender(cluster)
+        write = "INSERT INTO t VALUES ('2026-03-01', '{}')".format
+        relays.held_from = b"stuck"
+        with Wire(sender) as wire:
+            wire.send(query(f"SET statement_timeout = {time_out}"))
+            wire.tags()
+            wire.send(query(write("stuck")))
+            assert relays.has_held.wait(PATIENCE)
+            relays.delays = {(sender.number, node.number): 3600 for node in cluster.nodes}
+            assert wire.sqlstate() == "40003"
+        eventually(lambda: leader.sql(write("corrected")))
+        relays.goes_on.set()
+        assert {eventually(lambda: leader.value("SELECT v FROM t")) for _ in range(20)} == {"corrected"}
+
+
+@pytest.mark.parametrize("dropped, status", [("w", 204), ("v", 503)])
+def test_lines_that_are_under_way_fail_only_for_a_dropped_column_that_they_give(unstarted, dropped, status):
+    cluster = unstarted()
+    with Relays(cluster) as relays, ThreadPoolExecutor() as pool:
+        leader, sender = leader_and_sender(cluster)
+        relays.held_from = b"stuck"
+        sending = pool.submit(post, sender, "/api/v2/write?precision=s", b't v="stuck" 1772323201')
+        assert relays.has_held.wait(PATIENCE)
+        leader.sql(f"ALTER TABLE t DROP {dropped}")
+        relays.goes_on.set()
+        assert sending.result()[0] == status
+
+
+def write_before_reading(one):
+    one.execute("CREATE TABLE u (k int PRIMARY KEY, v int, w int); INSERT INTO u VALUES (1, 0), (2, 0)")
+    one.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO u VALUES (7, 7)")
+    one.execute("UPDATE u SET v = v + 1 WHERE k <> 2; INSERT INTO u VALUES (1, 9), (2, 9) ON CONFLICT DO NOTHING")
+
+
+@pytest.mark.parametrize("between", ["", "TABLE t"])
+@pytest.mark.parametrize("change", ["UPDATE u SET v = v + 1", "UPDATE u SET v = NULL WHERE k = 1", "DELETE FROM u WHERE k = 7"])
+def test_repeatable_read_shows_no_later_change_of_a_row_that_it_wrote(one, other, change, between):
+    write_before_reading(one)
+    other.sql(change)
+    one.execute(between)
+    with pytest.raises(errors.FeatureNotSupported):
+        one.execute("TABLE u")
+
+
+@pytest.mark.parametrize("changed", [1, 8])
+def test_nor_of_one_that_it_added_by_do_nothing(one, other, changed):
+    one.execute("CREATE TABLE u (k int PRIMARY KEY, v int); INSERT INTO u VALUES (1, 0)")
+    one.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO u VALUES (8, 8) ON CONFLICT DO NOTHING")
+    other.sql(f"UPDATE u SET v = 9 WHERE k = {changed}")
+    with pytest.raises(errors.FeatureNotSupported) if changed == 8 else contextlib.nullcontext():
+        assert one.execute("SELECT v FROM u WHERE k = 8").fetchall() == [(8,)]
+
+
+def test_repeatable_read_reads_its_own_rows_beside_others_changes_of_other_rows(one, other):
+    write_before_reading(one)
+    other.sql("UPDATE u SET v = 2 WHERE k = 2; INSERT INTO u VALUES (3, 3)")
+    assert one.execute("SELECT v FROM u ORDER BY k").fetchall() == [(1,), (2,), (3,), (8,)]
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        "DELETE FROM u WHERE k = 7",
+        "TRUNCATE u; INSERT INTO u VALUES (7, 1)",
+        "ALTER TABLE u ADD x text; UPDATE u SET x = 'a'",
+        "ALTER TABLE u DROP w",
+        "CREATE TABLE r (k int); INSERT INTO r VALUES (1); TRUNCATE r; INSERT INTO r VALUES (2); DROP TABLE u; ALTER TABLE r RENAME TO u",
+    ],
+)
+def test_repeatable_read_takes_no_change_of_its_own_for_anothers(one, other, steps):
+    write_before_reading(one)
+    other.sql("INSERT INTO u VALUES (3, 3)")
+    one.execute(steps)
+    assert one.execute("TABLE u").fetchall()
+
+
+@known_issue("a client that has gone cannot be made to wait for its write's deadline")
+def test_a_write_whose_client_has_hung_up_undoes_no_correction(unstarted):
+    cluster = unstarted()
+    insert = "INSERT INTO t VALUES ('2026-03-01', '{}')".format
+    with Relays(cluster) as relays:
+        # On a busy host the correction may outlast the deadline.
+        for attempt in range(10):
+            until_whole(cluster)
+            leader, sender = leader_and_sender(cluster)
+            stuck = f"stuck {attempt}"
+            relays.has_held, relays.goes_on, relays.held_from = threading.Event(), threading.Event(), stuck.encode()
+            with Wire(sender) as wire:
+                wire.send(query(insert(stuck)))
+                assert relays.has_held.wait(PATIENCE)
+            eventually(lambda: leader.sql(insert("corrected")))
+            relays.goes_on.set()
+            with contextlib.suppress(TimeoutError):
+                wait_until(lambda: leader.value("SELECT v FROM t") == stuck, "it has landed", 5)
+                raise StillBroken("the correction is undone")
+            eventually(lambda: leader.sql("DROP TABLE IF EXISTS t"))
