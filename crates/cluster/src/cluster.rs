@@ -141,6 +141,17 @@ pub trait Cluster: Send + Sync + 'static {
         threshold: Option<Threshold>,
     ) -> BoxFuture<'_, Result<View>>;
 
+    /// A *branch* of that replica: its rows at `stamp`, once it has reached `threshold`, with a transaction's parts
+    /// applied to them. It is read at its own [`View::last_write`], and nothing that is read from it may be cached.
+    fn branch<'a>(
+        &'a self,
+        _: PartitionId,
+        _: (Threshold, Stamp),
+        _: &'a trefoil_model::Staged,
+    ) -> BoxFuture<'a, Result<View>> {
+        Box::pin(async { Err(ErrorKind::Unsupported.error("this cluster has no transactions")) })
+    }
+
     /// For how long that replica has held a committed write that it has yet to apply.
     fn lag(&self, partition: PartitionId) -> Duration;
 
@@ -233,6 +244,11 @@ pub trait Cluster: Send + Sync + 'static {
 
     /// Sets the cluster's time to what most of the catalog's voters' clocks say, on an operator's word.
     fn accept_clocks(&self) -> BoxFuture<'_, Result<()>>;
+
+    /// Begins a connection's transaction, which buffers so many bytes of rows before it stages them. It sends nothing.
+    fn begin(&self, _: Sender, _buffer_bytes: usize) -> Result<Arc<dyn crate::Transaction>> {
+        Err(ErrorKind::Unsupported.error("this cluster has no transactions"))
+    }
 
     /// Saves rows, whose times must all be accepted at `snapshot`, which is a fresh one.
     ///

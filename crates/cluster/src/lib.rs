@@ -16,6 +16,7 @@ mod report;
 mod rights;
 mod service;
 mod settings;
+mod transaction;
 pub mod turnstile;
 
 pub use answer::Answer;
@@ -29,3 +30,4 @@ pub use report::{NodeReport, NodeStatus, ReplicaStatus};
 pub use rights::{Clearance, holder, require, require_on};
 pub use service::{EngineOptions, QueryService, STACK_BYTES, WorkerUsage};
 pub use settings::{Distribute, Settings, Unsaved};
+pub use transaction::{Commit, OwnWrites, Savepoint, Transaction};

@@ -48,6 +48,8 @@ pub struct Settings {
     pub uncommitted: Vec<Redefinition>,
     /// Its transaction's changes of rows that have yet to be saved, in the tables that the statement may read.
     pub unsaved: Vec<Unsaved>,
+    /// Its transaction's uncommitted changes of rows.
+    pub own_writes: Arc<std::collections::BTreeMap<trefoil_model::TableId, crate::OwnWrites>>,
     /// In the server's own queries, what the first use of this continuous aggregate stands for.
     pub aggregate_part: Option<(trefoil_model::TableId, trefoil_model::AggregatePart)>,
     /// In the server's own queries, a table whose windows in the trash are read too.
@@ -143,6 +145,7 @@ impl Default for Settings {
             inventory: Vec::new(),
             uncommitted: Vec::new(),
             unsaved: Vec::new(),
+            own_writes: Arc::default(),
             aggregate_part: None,
             with_expired: None,
             client: None,

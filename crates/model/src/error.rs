@@ -187,6 +187,8 @@ pub enum ErrorKind {
     Conflict,
     /// A statement has a parameter, and was given none.
     UndefinedParameter,
+    /// Transactions waited for one another's locks.
+    Deadlock,
 }
 
 impl ErrorKind {
@@ -263,6 +265,7 @@ impl ErrorKind {
             Self::DuplicateKey => "23505",
             Self::NotPopulated => "55000",
             Self::Conflict => "40001",
+            Self::Deadlock => "40P01",
             Self::UndefinedSavepoint => "3B001",
             Self::UndefinedStatement => "26000",
             Self::DuplicateStatement => "42P05",

@@ -30,6 +30,7 @@ mod stamp;
 mod table;
 mod tag_test;
 mod timeline;
+mod transaction;
 mod untrusted;
 mod user;
 
@@ -74,5 +75,6 @@ pub use table::{
 };
 pub use tag_test::{Evaluator, TagTest};
 pub use timeline::TimeSet;
+pub use transaction::{Part, PartChange, PartNumbers, Staged, TransactionId};
 pub use untrusted::{decode_untrusted, is_decoding_untrusted};
 pub use user::{Client, FIRST_USER, Protocol, Role, Secret, UserId, Verifier};

@@ -1,0 +1,95 @@
+//! A transaction's changes of rows, as the node that coordinates it offers them to SQL.
+
+use std::collections::BTreeMap;
+
+use futures::future::BoxFuture;
+use serde::{Deserialize, Serialize};
+use trefoil_catalog::Change;
+use trefoil_model::{
+    Deletion, Gathered, PartitionId, Result, Saved, Staged, Stamp, TableId, TimeSet,
+};
+
+use crate::{Counted, Snapshot};
+
+/// The changes of rows of one transaction, which nobody else sees until all are committed at one stamp.
+///
+/// Dropping it rolls it back and releases its row locks. A method that fails, or whose future is dropped, may leave
+/// some of its rows in the transaction, so the caller then [rolls back](Self::roll_back_to) the statement.
+pub trait Transaction: Send + Sync {
+    /// Adds rows, whose times must all be accepted at `snapshot`. They are buffered, and staged once the buffer is full.
+    ///
+    /// Rows that rest on stored ones are first locked, and judged against the present rows and the transaction's
+    /// own: that can give `DuplicateKey`, collisions, a lower count, `Deadlock`, or `Conflict` if a row has changed
+    /// since its statement read it. Locks outlast such an error, so the statement can then run again and succeed.
+    ///
+    /// If the transaction holds a snapshot, `held` is its stamp, and even blind rows must not have changed since.
+    fn write<'a>(
+        &'a self,
+        snapshot: &'a Snapshot,
+        table: TableId,
+        rows: Gathered,
+        held: Option<Stamp>,
+    ) -> BoxFuture<'a, Result<Saved>>;
+
+    /// Adds the last rows and commits, with nothing in [`Commit`]. If the transaction has no other rows and these
+    /// fall in one partition, that is one plain write. After `Conflict` or `DuplicateKey`, it is still open.
+    fn write_and_commit<'a>(
+        &'a self,
+        snapshot: &'a Snapshot,
+        table: TableId,
+        rows: Gathered,
+    ) -> BoxFuture<'a, Result<Saved>>;
+
+    /// Counts the committed rows that a deletion covers at a snapshot. Also returns how many rows the transaction
+    /// itself sees there. It changes nothing.
+    fn count_to_delete<'a>(
+        &'a self,
+        snapshot: &'a Snapshot,
+        table: TableId,
+        rows: Deletion,
+    ) -> BoxFuture<'a, Result<(Counted, u64)>>;
+
+    /// Adds a deletion that this transaction has counted. It commits only if nobody else changes that range.
+    fn delete(&self, table: TableId, counted: Counted) -> BoxFuture<'_, Result<()>>;
+
+    /// Marks the changes so far.
+    fn savepoint(&self) -> Savepoint;
+
+    /// Undoes the changes that were added after the mark. It sends nothing, and keeps the locks.
+    fn roll_back_to(&self, savepoint: Savepoint);
+
+    /// Whether it has no change of rows to commit.
+    fn is_empty(&self) -> bool;
+
+    /// Stages all that is buffered, and tells a query where to find the transaction's changes.
+    fn own_writes(&self) -> BoxFuture<'_, Result<BTreeMap<TableId, OwnWrites>>>;
+
+    /// Makes all its changes at one stamp. `Ok` means that they are durable, and that every later snapshot has them.
+    /// `OutcomeUnknown` means all or none. Any other error means none. Dropping the future leaves the outcome unknown.
+    fn commit(&self, commit: Commit) -> BoxFuture<'_, Result<()>>;
+}
+
+/// A point in a transaction, which counts the calls that had added changes by then.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Savepoint(pub u64);
+
+/// What a transaction commits besides rows, and on which further conditions.
+#[derive(Clone, Debug, Default)]
+pub struct Commit {
+    /// Its changes of definitions, rights and users.
+    pub change: Option<Change>,
+    /// It fails with `Conflict` if anybody else has written to one of these tables after its stamp.
+    pub unwritten: Vec<(TableId, Stamp)>,
+    /// For a `SERIALIZABLE` transaction, its snapshot and the tables that it has read. It fails with `Conflict` if
+    /// another serializable transaction has committed a change to one of those tables since.
+    pub serializable: Option<(Stamp, Vec<TableId>)>,
+}
+
+/// A transaction's uncommitted changes to one table, which its own queries must see.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OwnWrites {
+    /// The partitions that have any.
+    pub partitions: BTreeMap<PartitionId, Staged>,
+    /// Covers the times of all the changed rows.
+    pub times: TimeSet,
+}
