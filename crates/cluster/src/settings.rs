@@ -15,6 +15,8 @@ use crate::{Clearance, Recency, Snapshot};
 pub struct Settings {
     /// `trefoil.snapshot`: read at this stamp instead of a fresh one.
     pub snapshot: Option<SnapshotId>,
+    /// Whether that snapshot is its transaction's. The connection's own tables are then read as they are now.
+    pub holds_snapshot: bool,
     /// What `now()` gives, if an earlier statement of the transaction has settled that.
     pub transaction_time: Option<i64>,
     /// `trefoil.max_staleness`: how old a snapshot may be. A fresh one always satisfies it.
@@ -107,6 +109,11 @@ impl Settings {
         self.transaction_time.unwrap_or_else(|| snapshot.now())
     }
 
+    /// Whether a table is temporary, or was created by the open transaction, so that nobody else can write to it.
+    pub fn is_own(&self, id: trefoil_model::TableId) -> bool {
+        self.uncommitted.iter().any(|it| matches!(it, Redefinition::Show { table, .. } if *table == id))
+    }
+
     /// A snapshot as the connection sees it.
     pub fn view(&self, snapshot: Snapshot) -> Snapshot {
         snapshot.with_uncommitted(&self.uncommitted)
@@ -129,6 +136,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             snapshot: None,
+            holds_snapshot: false,
             transaction_time: None,
             max_staleness: Duration::ZERO,
             recency: Recency::default(),
