@@ -19,6 +19,7 @@ mod coordinator;
 mod disk;
 mod findings;
 mod inventory;
+mod locks;
 mod membership;
 mod net;
 mod notices;
@@ -326,6 +327,7 @@ async fn start_services(
     let mut handlers = Handlers::default();
     let voter = Voter::new(disk.clone(), copy.clone(), peers.clone(), &mut handlers)?;
     let oracle = Oracle::serve(voter.clone(), &mut handlers);
+    locks::serve(voter.clone(), &mut handlers);
     let refusal = suspension.map(Suspension::refusal);
     let group = config.stamp_group.unwrap_or(trefoil_catalog::STAMP_GROUP);
     let catalog = CatalogClient::start(
