@@ -103,7 +103,8 @@ impl Floor {
 
 /// The snapshot for a query: the pinned one, an old one if that is allowed, or else a fresh one.
 pub async fn snapshot(cluster: &dyn Cluster, settings: &Settings) -> Result<Snapshot> {
-    if settings.snapshot.is_none() {
+    // An older snapshot could lack the windows that the transaction has written to.
+    if settings.snapshot.is_none() && settings.own_writes.is_empty() {
         let stale = (!settings.max_staleness.is_zero()).then(|| cluster.stale_snapshot()).flatten();
         if !settings.max_staleness.is_zero() {
             confirm_rights(cluster, settings, stale.as_ref()).await?;

@@ -111,7 +111,9 @@ impl Settings {
 
     /// Whether a table is temporary, or was created by the open transaction, so that nobody else can write to it.
     pub fn is_own(&self, id: trefoil_model::TableId) -> bool {
-        self.uncommitted.iter().any(|it| matches!(it, Redefinition::Show { table, .. } if *table == id))
+        self.uncommitted
+            .iter()
+            .any(|it| matches!(it, Redefinition::Show { table, .. } if *table == id))
     }
 
     /// A snapshot as the connection sees it.

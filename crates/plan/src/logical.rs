@@ -186,6 +186,11 @@ impl<'a> Planner<'a> {
         self.settings?.aggregate_part
     }
 
+    /// See [`Settings::own_writes`].
+    pub(super) fn own_writes(&self, table: TableId) -> Option<&'a trefoil_cluster::OwnWrites> {
+        self.settings?.own_writes.get(&table)
+    }
+
     /// See [`Settings::unsaved`].
     pub(super) fn unsaved(&self, table: TableId) -> Option<&'a trefoil_cluster::Unsaved> {
         self.settings?.unsaved.iter().find(|it| it.table == table && self.is_to_run)

@@ -307,7 +307,7 @@ impl UserTable {
             self.route.as_ref().zip(self.residual.as_ref()).ok_or_else(unrouted)?;
         let leaf = |columns: &[usize], rows| -> Arc<dyn ExecutionPlan> {
             let (filter, zone) = (route.filter.clone(), self.zone.clone());
-            let source = Source { stamp: self.stamp, filter, columns: columns.into(), zone };
+            let source = Source::new(route, filter, columns.into(), zone);
             Arc::new(LeafExec::new(source, rows, route, state.config().target_partitions()))
         };
         Ok(self.filtered(projection, residual, leaf)?.1)

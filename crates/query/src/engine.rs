@@ -281,6 +281,8 @@ impl Engine {
             let statement = Arc::new(Statement::new(self.clone(), settings.clone(), run));
             let may_share = settings.plan_cache
                 && settings.unsaved.is_empty()
+                // A continuous aggregate's plan depends on which buckets the transaction has changed.
+                && !settings.own_writes.keys().any(|&it| self.cluster.catalog().watches_writes(it))
                 && settings.distribute != Distribute::On;
             let shape = query.shape.as_ref().filter(|_| may_share);
             let keyed = shape.and_then(|it| Some((it, Key::new(it, settings, &parameters)?)));

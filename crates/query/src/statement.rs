@@ -116,7 +116,10 @@ impl SystemTables for Statement {
 
 impl Host for Statement {
     fn last_write(&self, partitions: &[PartitionId], stamp: Stamp) -> Option<Stamp> {
-        let is_usual = self.settings.shortcuts && self.settings.layout.is_none();
+        let settings = &self.settings;
+        let sees_only_its_snapshot = settings.own_writes.is_empty()
+            && (!settings.holds_snapshot || settings.uncommitted.is_empty());
+        let is_usual = settings.shortcuts && settings.layout.is_none() && sees_only_its_snapshot;
         is_usual.then(|| self.engine.cluster().last_write(partitions, stamp))
     }
 
@@ -157,6 +160,11 @@ impl Host for Statement {
                 Arc::new(TableEntry { windows: it.windows.clone(), ..TableEntry::clone(entry) })
             });
             let entry = whole.as_ref().unwrap_or(entry);
+            // The transaction may have filled it after taking its snapshot.
+            let stamp = match self.settings.holds_snapshot && self.settings.is_own(entry.id) {
+                true => self.engine.cluster().snapshot(None).await?.stamp,
+                false => stamp,
+            };
             let route = self
                 .engine
                 .dispatcher

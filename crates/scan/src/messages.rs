@@ -8,9 +8,9 @@ use arrow::array::RecordBatch;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trefoil_dialect::bounded::Footprint;
-use trefoil_model::{Error, Filter, Grouping, PartitionId, Result, Stamp, Tag, Threshold};
+use trefoil_model::{Error, Filter, Grouping, PartitionId, Result, Staged, Stamp, Tag, Threshold};
 use trefoil_router::{Load, Quote};
-use trefoil_store::{Known, Reads, Shortening, Totals};
+use trefoil_store::{Known, Reads, Shortening, Totals, View};
 
 /// Which rows to read, and what to make of them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -18,6 +18,22 @@ pub struct Scan {
     pub(crate) stamp: Stamp,
     pub(crate) filter: Filter,
     pub(crate) work: Work,
+    pub(crate) branches: Branches,
+}
+
+/// The partitions that a query's own transaction has changed, which are read through [branches](trefoil_cluster::Cluster::branch).
+pub type Branches = Option<Arc<BTreeMap<PartitionId, Staged>>>;
+
+impl Scan {
+    /// The transaction's own parts in a partition, if it has any.
+    pub(crate) fn staged(&self, partition: PartitionId) -> Option<&Staged> {
+        self.branches.as_ref()?.get(&partition)
+    }
+
+    /// The stamp at which to read the view that was opened for a partition.
+    pub(crate) fn stamp_of(&self, partition: PartitionId, view: &View) -> Stamp {
+        self.staged(partition).map_or(self.stamp, |_| view.last_write())
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

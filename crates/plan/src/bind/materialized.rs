@@ -49,6 +49,12 @@ impl Binder<'_> {
                         Some(Some(unsaved)) => {
                             holdings.stored_and_computed_with(&times_of(unsaved)?)
                         }
+                        Some(None)
+                            if let Some(own) =
+                                raw_table.and_then(|it| self.planner.own_writes(it.id)) =>
+                        {
+                            holdings.stored_and_computed_with(&own.times)
+                        }
                         Some(None) => holdings.stored_and_computed(),
                         None => (holdings.last_stored(), none),
                     };

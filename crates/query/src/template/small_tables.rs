@@ -130,12 +130,8 @@ impl Scanned {
         Execution { states, .. }: &Execution,
     ) -> Result<Option<RecordBatch>> {
         let (columns, zone) = (self.columns.clone(), states.zone.clone());
-        let leaf = LeafExec::new(
-            Source { stamp: route.stamp, filter, columns, zone },
-            fragment.clone(),
-            route,
-            1,
-        );
+        let leaf =
+            LeafExec::new(Source::new(route, filter, columns, zone), fragment.clone(), route, 1);
         let batches = leaf.execute(0, states.task.clone()).map_err(from_datafusion)?;
         match inputs::collect(&leaf.schema(), batches.map_err(from_datafusion)).await {
             // The other ways of running it can start again.

@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use trefoil_model::{Filter, NodeId, Stamp, TimeRange};
 use trefoil_sql::failure::into_datafusion;
 
-use crate::messages::{Fragment, Local, Scan, Work};
+use crate::messages::{Branches, Fragment, Local, Scan, Work};
 use crate::operators::coded;
 use crate::route::{Replicas, Route, ScanStats, StatsId, Target};
 use crate::serve::{footprint, fragment, relabel, unordered};
@@ -37,14 +37,21 @@ const LEAST_SHIPPED: u64 = 1 << 20;
 /// The rows and columns that a fragment reads.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Source {
-    /// The stamp to read at.
-    pub stamp: Stamp,
+    stamp: Stamp,
+    branches: Branches,
     /// Which rows to read.
     pub filter: Filter,
     /// Which of the table's columns to read.
     pub columns: Vec<usize>,
     /// The session's time zone.
     pub zone: Arc<str>,
+}
+
+impl Source {
+    /// Those of a route's rows that pass a filter.
+    pub fn new(route: &Route, filter: Filter, columns: Vec<usize>, zone: Arc<str>) -> Self {
+        Self { stamp: route.stamp, branches: route.branches.clone(), filter, columns, zone }
+    }
 }
 
 /// Runs a fragment on one replica of each of some partitions, and yields all that they send.
@@ -103,8 +110,8 @@ impl LeafExec {
         routes.sort_by_key(|route| std::cmp::Reverse(route.price));
         let targets =
             routes.iter().flat_map(|it| &it.targets).filter(|it| seen.insert(it.partition));
-        let source =
-            Source { stamp: routes[0].stamp, filter: Filter::default(), columns: Vec::new(), zone };
+        assert!(routes.iter().all(|it| it.branches.is_none()), "no local plan reads a branch");
+        let source = Source::new(routes[0], Filter::default(), Vec::new(), zone);
         Self {
             local: Some(Arc::new(local)),
             lanes: vec![targets.cloned().collect()],
@@ -187,7 +194,7 @@ impl LeafExec {
         if let Some(shipping) = self.shipping() {
             targets.iter_mut().for_each(|it| it.avoid_shipping(self.replicas.node(), shipping));
         }
-        let Source { stamp, filter, columns, zone } = &*self.source;
+        let Source { stamp, branches, filter, columns, zone } = &*self.source;
         // Names are no part of a footprint, and a query can repeat a long one.
         let operators = fragment::encode(&self.fragment)?;
         if operators.len() > MAX_FRAGMENT_BYTES {
@@ -202,7 +209,7 @@ impl LeafExec {
             footprint: footprint::of(&self.fragment).ok_or_else(unbounded)?,
             local: self.local.clone(),
         });
-        let scan = Scan { stamp: *stamp, filter: filter.clone(), work };
+        let scan = Scan { stamp: *stamp, filter: filter.clone(), work, branches: branches.clone() };
         let batches = self.replicas.clone().fetch(scan, targets, self.stats.clone());
         let batches = batches.map(move |batch| relabel(&batch.map_err(into_datafusion)?, &schema));
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))

@@ -59,7 +59,8 @@ pub async fn localize(plan: &Plan, routes: &[Arc<Route>], task: &TaskContext) ->
     };
     plan.exists(note).ok()?;
     let first = first.filter(|it| it.shortcuts)?;
-    let is_alike = |it: &&Arc<Route>| (it.entry.id, it.stamp) == (first.entry.id, first.stamp);
+    let is_alike =
+        |it: &&Arc<Route>| it.shortcuts && (it.entry.id, it.stamp) == (first.entry.id, first.stamp);
     let routes = Vec::from_iter(routes.iter().filter(is_alike).cloned());
     let apart = first.replicas.clone().apart(&routes, Vec::from_iter(tags)).await;
 

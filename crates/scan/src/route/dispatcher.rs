@@ -123,7 +123,12 @@ impl Dispatcher {
             settings.layout.as_deref().map(|name| layout_named(table, name)).transpose()?;
         let hopeless = filter.time.is_empty() || filter.tags.values().any(|set| set.0.is_empty());
         let mut partitions = if hopeless { Vec::new() } else { entry.partitions_matching(filter) };
-        if settings.shortcuts {
+        let own = settings.own_writes.get(&entry.id).map(|it| &it.partitions);
+        let staged = partitions.iter().filter_map(|it| Some((it.id, own?.get(&it.id)?.clone())));
+        let branches = Some(BTreeMap::from_iter(staged)).filter(|it| !it.is_empty()).map(Arc::new);
+        // Listings of tags, tiles and kept buckets know only the committed rows.
+        let (shortcuts, tiles) = (settings.shortcuts && branches.is_none(), settings.tiles);
+        if shortcuts {
             self.list_ahead(entry, stamp);
             partitions =
                 self.those_that_may_match(partitions, (table, filter), stamp, is_explained).await;
@@ -131,7 +136,6 @@ impl Dispatcher {
         let thresholds = self.cluster.thresholds(&partitions, stamp);
         assert_eq!(thresholds.len(), partitions.len(), "a partition would go unread");
         let sample = Sample::of(&partitions);
-        let Settings { shortcuts, tiles, .. } = *settings;
         let subject =
             Subject { filter: filter.clone(), grouping: grouping.cloned(), shortcuts, tiles };
         let time = self.cluster.catalog().time.at(stamp);
@@ -196,6 +200,7 @@ impl Dispatcher {
             times: filter.time.intersect(TimeRange { first, last }),
             stamp,
             filter: filter.clone(),
+            branches,
             shortcuts,
             tiles,
             targets,

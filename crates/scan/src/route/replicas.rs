@@ -95,9 +95,10 @@ impl Dispatcher {
                     shortening,
                 },
             };
+            let (filter, branches) = (route.filter.clone(), route.branches.clone());
             let fetch = Fetch {
                 dispatcher: self.clone(),
-                scan: Arc::new(Scan { stamp: route.stamp, filter: route.filter.clone(), work }),
+                scan: Arc::new(Scan { stamp: route.stamp, filter, work, branches }),
                 stats: route.stats.clone(),
                 batches: None,
             };

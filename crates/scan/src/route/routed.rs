@@ -20,7 +20,7 @@ use super::apart::Apart;
 use super::stats::ScanStats;
 use super::steps::Steps;
 use super::target::Target;
-use crate::messages::Scan;
+use crate::messages::{Branches, Scan};
 use crate::serve::relabel;
 
 /// One scan, ready to be sent.
@@ -43,6 +43,8 @@ pub struct Routing {
     pub stamp: Stamp,
     /// Which rows to read.
     pub filter: Filter,
+    /// The changes of the query's own transaction. A scan that has any takes no shortcuts.
+    pub branches: Branches,
     /// The times that its filter and its partitions' windows leave room for.
     pub times: TimeRange,
     /// Whether summaries and caches may stand in for its rows.

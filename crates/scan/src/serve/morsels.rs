@@ -84,9 +84,11 @@ impl Morsels {
             let is_due = is_awake || is_first || advance.is_some();
             let outcome = match is_due.then(|| self.loans.try_take(partition, &view)).flatten() {
                 Some(loan) => self.plan((partition, &view), &self.scan.filter, loan).await,
-                None => view.check_scan(self.scan.stamp, &self.columns).map(|()| {
-                    self.put_off.get_mut().push_back((partition, view));
-                }),
+                None => {
+                    view.check_scan(self.scan.stamp_of(partition, &view), &self.columns).map(|()| {
+                        self.put_off.get_mut().push_back((partition, view));
+                    })
+                }
             };
             if let Err(error) = outcome {
                 failure.get_or_insert(error.into()).partitions.push(partition);
@@ -117,7 +119,7 @@ impl Morsels {
         loan: Loan,
     ) -> trefoil_model::Result<()> {
         tag_tests::evaluate(filter, view).await;
-        let plan = || view.scan(self.scan.stamp, filter, &self.columns);
+        let plan = || view.scan(self.scan.stamp_of(partition, view), filter, &self.columns);
         let morsels = ReadAhead::new(view.has_buffered_rows()).plan(plan).await?.into_iter();
         self.waiting.lock().extend(morsels.map(|morsel| (partition, morsel, loan.clone())));
         Ok(())

@@ -302,17 +302,26 @@ impl Scanner {
             let fits = bytes == 0 || held.fetch_add(bytes, Relaxed) + bytes <= most;
             if fits || read.partitions.len() == 1 { Ok(view) } else { Err(view.position().index) }
         };
+        let view_at = &|partition, threshold| match read.scan.staged(partition) {
+            Some(staged) => self.cluster.branch(partition, (threshold, read.scan.stamp), staged),
+            None => self.cluster.view(partition, Some(threshold)),
+        };
+        let is_branch = &|partition| read.scan.staged(partition).is_some();
         for one @ &(partition, threshold, _) in &read.partitions {
-            let at_once = || self.cluster.view(partition, Some(threshold)).now_or_never();
-            match (!matches!(threshold, Threshold::Stamp(_))).then(at_once).flatten() {
+            let at_once = || view_at(partition, threshold).now_or_never();
+            let may_be_ready = !matches!(threshold, Threshold::Stamp(_)) && !is_branch(partition);
+            match may_be_ready.then(at_once).flatten() {
                 Some(view) => ready.push((partition, threshold, Ok(view.map(hold)))),
                 None => awaited.push(one),
             }
         }
         let views = awaited.into_iter().map(|&(partition, threshold, patience)| async move {
+            // To make a large branch takes as long on any replica, and it cannot be taken again cheaply.
+            let hold = |view| if is_branch(partition) { Ok(view) } else { hold(view) };
+            let patience = patience.filter(|_| !is_branch(partition));
             tokio::select! {
                 biased;
-                view = self.cluster.view(partition, Some(threshold)) => (partition, threshold, Ok(view.map(hold))),
+                view = view_at(partition, threshold) => (partition, threshold, Ok(view.map(hold))),
                 lag = self.run_out_of(patience, partition) => (partition, threshold, Err(lag)),
             }
         });

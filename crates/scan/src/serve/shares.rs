@@ -85,7 +85,9 @@ impl Question {
                 Share::PutOff(view, whole)
             } else if planned == PLANNED_AT_ONCE && !view.is_dormant() {
                 Share::AtHand(view)
-            } else if let Some(aggregation) = ahead.plan_at_once(|| self.plan(&view, false)) {
+            } else if let Some(aggregation) =
+                ahead.plan_at_once(|| self.plan(partition, &view, false))
+            {
                 Share::Planned(aggregation.map_err(blame(partition))?.into())
             } else {
                 Share::PutOff(view, None)
@@ -169,7 +171,7 @@ impl Question {
                 (view, whole, Some(loan))
             }
         };
-        let plan = || self.plan(&view, whole.is_some());
+        let plan = || self.plan(partition, &view, whole.is_some());
         let aggregation = ReadAhead::new(view.has_buffered_rows()).plan(plan).await;
         let (totals, blocks) =
             self.job(partition, aggregation.map_err(blame(partition))?).finish().await?;
@@ -190,14 +192,14 @@ impl Question {
     }
 
     /// Totals that are to be remembered as `whole` must lack nothing.
-    fn plan(&self, view: &View, is_whole: bool) -> Result<Aggregation> {
-        let Scan { stamp, filter, .. } = &*self.scan;
+    fn plan(&self, partition: PartitionId, view: &View, is_whole: bool) -> Result<Aggregation> {
+        let (stamp, filter) = (self.scan.stamp_of(partition, view), &self.scan.filter);
         let mut aggregate = Cow::Borrowed(&self.aggregate);
         if is_whole {
             let Aggregate { known, shortening, .. } = aggregate.to_mut();
             (*known, *shortening) = Default::default();
         }
-        view.aggregate(*stamp, filter, &aggregate, self.cache.as_ref())
+        view.aggregate(stamp, filter, &aggregate, self.cache.as_ref())
     }
 
     /// The answer of a replica whose whole totals these are.
