@@ -1,18 +1,22 @@
-"""Makes an archive with the program in TREFOIL_BIN: `python -m old_data old_data/format-15.tar.xz`."""
+"""Makes an archive with the program in TREFOIL_BIN: `python -m old_data format-17`.
 
+| archive | the program's commit |
+| --- | --- |
+| `format-12` | 9b22ba1 |
+| `format-15` | 27786b8d |
+| `format-17`, `format-15-unfinished` | 72c7a752 |
+"""
+
+import shutil
 import sys
-import tarfile
 import tempfile
 from collections.abc import Iterable
 from pathlib import Path
 
 from harness import Cluster, trefoil
 
-from . import contents, objects
+from . import archives, contents, late, objects
 from .contents import Delete, Step, Write
-
-#: The nodes remember their addresses, and may call them. No test is given these ports.
-BASE_PORT = 9900
 
 
 def run(cluster: Cluster, steps: Iterable[Step]) -> None:
@@ -28,24 +32,40 @@ def run(cluster: Cluster, steps: Iterable[Step]) -> None:
                 connection.execute(step)
 
 
-def main(archive: str) -> None:
+def fill(cluster: Cluster, format: int) -> None:
+    run(cluster.start(), contents.before_backup())
+    if format >= 15:
+        objects.create(cluster.nodes, "kept")
+    if format >= 17:
+        late.create_since_17(cluster)
+    trefoil("backup", cluster.dir / "backup", "--url", cluster.url)
+    run(cluster, contents.after_backup())
+    if format >= 17:
+        late.create_and_kill(cluster)
+    else:
+        cluster.kill(cluster.nodes)
+
+
+def leave_unfinished(cluster: Cluster) -> None:
+    """Runs the folders of format 15 without `FINISH UPGRADE`."""
+    archives.unpack("format-15", cluster).start()
+    trefoil("status", "--wait", "--url", cluster.url)
+    assert cluster.sql("SELECT DISTINCT format, newest_format FROM system.nodes") == [(15, 17)]
+    shutil.rmtree(cluster.dir / "backup")
+    late.create_and_kill(cluster)
+
+
+def main(name: str) -> None:
     with tempfile.TemporaryDirectory() as folder:
-        cluster = Cluster(Path(folder, "cluster"), BASE_PORT, 3, wal_size="64MiB", block_rows=64)
+        cluster = Cluster(Path(folder), archives.BASE_PORT, 3, wal_size="64MiB", block_rows=64)
         try:
-            run(cluster.start(), contents.before_backup())
-            if contents.format_of(Path(archive)) >= 15:
-                objects.create(cluster.nodes, "kept")
-            trefoil("backup", Path(folder, "backup"), "--url", cluster.url)
-            run(cluster, contents.after_backup())
-            cluster.kill(cluster.nodes)
+            if name == "format-15-unfinished":
+                leave_unfinished(cluster)
+            else:
+                fill(cluster, contents.format_of(name))
         finally:
             cluster.close()
-        with tarfile.open(archive, "w:xz") as tar:
-            tar.add(Path(folder, "backup"), "backup")
-            for node in cluster.nodes:
-                for file in node.dir.iterdir():
-                    if file.name not in ["log", "pid"]:
-                        tar.add(file, file.relative_to(cluster.dir))
+        archives.pack(cluster, Path(__file__).parent / f"{name}.tar.xz")
 
 
 main(sys.argv[1])

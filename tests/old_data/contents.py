@@ -7,7 +7,6 @@ import math
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
-from pathlib import Path
 from typing import Any
 
 Row = tuple[Any, ...]
@@ -37,8 +36,8 @@ class Delete:
 Step = str | Write | Delete
 
 
-def format_of(archive: Path) -> int:
-    return int(archive.name.removeprefix("format-").partition(".")[0])
+def format_of(archive: str) -> int:
+    return int(archive.split("-")[1])
 
 
 def at(second: int) -> datetime:
