@@ -203,7 +203,8 @@ impl Repository {
         if format::readable_version(&format::header_of(format)).is_none() {
             return Err(format::unknown_version(format_args!("backup {name}"), format));
         }
-        serde_json::from_slice(&bytes).map_err(damaged)
+        // JSON has names, so the fields that format 12 lacks need no help. It stores the others as format 15 does.
+        format::reading(format.max(15), || serde_json::from_slice(&bytes)).map_err(damaged)
     }
 
     /// The files of a part.

@@ -116,7 +116,7 @@ impl Catalog {
         let (usage, rise) = (self.usage(), entry.claim_with(more) - entry.claim());
         let limit = usage.share(match are_current {
             true => FOR_CURRENT_WINDOWS,
-            false if entry.restoring.is_some() && self.has_format_17() => FOR_TABLES,
+            false if entry.restoring.is_some() && !self.replays_before(17) => FOR_TABLES,
             false => FOR_OTHER_WINDOWS,
         });
         if rise > 0 && usage.claimed + rise > limit {

@@ -154,7 +154,7 @@ pub struct Applicant {
 impl Catalog {
     /// Applies a change that was made at `stamp`. If that fails, nothing has changed.
     pub fn apply(&mut self, stamp: Stamp, change: &Change) -> Result<()> {
-        let before = (self.has_format_17() && change.may_name()).then(|| self.tables.clone());
+        let before = (!self.replays_before(17) && change.may_name()).then(|| self.tables.clone());
         self.make(stamp, change)?;
         if let Some(before) = before {
             self.revoke_from_strangers(&before, stamp);
@@ -219,7 +219,7 @@ impl Catalog {
             Change::Users { change, request, by } => {
                 by.iter().try_for_each(|client| self.users.check_author(client, change))?;
                 let mut users = self.users.after(*request, change)?;
-                if self.has_format_17() {
+                if !self.replays_before(17) {
                     users.note_promotions(&self.users, stamp);
                 }
                 self.users = users.into();
@@ -254,7 +254,7 @@ impl Catalog {
                     let changed = "a node has joined or moved meanwhile";
                     return Err(ErrorKind::InvalidParameter.error(changed).with_hint("Try again."));
                 }
-                if *format >= 17 && !self.has_format_17() {
+                if *format >= 17 && self.replays_before(17) {
                     self.upgrade_aggregates(stamp);
                     self.upgrade_lineages(stamp);
                 }
@@ -269,11 +269,12 @@ impl Catalog {
         Ok(())
     }
 
-    /// Whether the upgrade to format 17 has been finished, so that no node runs 0.2.0.
+    /// Whether the change that is being applied was logged before `format` began, and so must have its effect of then.
     ///
-    /// Every copy of the catalog gives the same answer at the same change, which `format::active` does not.
-    pub fn has_format_17(&self) -> bool {
-        self.format >= 17
+    /// Only what [`apply`](Self::apply) reaches may ask. A catalog that serves is never older than
+    /// [`PREVIOUS`](trefoil_model::format::PREVIOUS), since its first leader raises it.
+    pub(crate) fn replays_before(&self, format: u8) -> bool {
+        self.format < format
     }
 
     /// The node that has this data directory.
@@ -316,7 +317,7 @@ impl Catalog {
     pub fn reseat(&mut self, member: MemberId, applicant: &Applicant) {
         let old = self.nodes.get(&member.node);
         // A node stays drained on its next disk, but whoever takes the number of a removed one is new.
-        let inherits = self.has_format_17() && !self.is_removed(member.node);
+        let inherits = !self.replays_before(17) && !self.is_removed(member.node);
         let known = self.node_with_disk(applicant.disk).or(old.filter(|_| inherits));
         let entry = NodeEntry {
             member,
@@ -584,10 +585,10 @@ mod tests {
             Change::Users { change: UserChange::Create("ada".into(), edits), request: 9, by: None };
         let user = Change::Once(catalog.request(9, user.subjects()), user.into());
         let changes = [create(u64::MAX), crate::example::open_window(5), user];
-        let mut valid = vec![postcard::to_stdvec(&catalog).unwrap()];
+        let mut valid = vec![postcard::to_stdvec(&crate::CatalogFields(catalog.clone())).unwrap()];
         valid.extend(changes.iter().map(|change| postcard::to_stdvec(change).unwrap()));
         trefoil_fuzz::Fuzzer::new(100_000).run(&valid, |at, bytes| match at {
-            0 => postcard::from_bytes::<Catalog>(bytes).map(drop),
+            0 => postcard::from_bytes::<crate::CatalogFields>(bytes).map(drop),
             _ => postcard::from_bytes(bytes)
                 .map(|change| drop(catalog.clone().apply(Stamp(1), &change))),
         });

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use trefoil_model::{ErrorKind, Result, Stamp, TableId};
 
-use crate::{Catalog, Change, Redefinition};
+use crate::{Catalog, Change};
 
 /// One such thing about a table.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,11 +20,6 @@ pub enum Expected {
 }
 
 impl Catalog {
-    /// The change that fails unless this is still so, if every node knows such changes.
-    pub fn expecting(&self, table: TableId, expected: Expected) -> Option<Redefinition> {
-        self.has_format_17().then_some(Redefinition::Expect(table, expected))
-    }
-
     /// Refuses a definition that has turned `before` into this, if it puts a table into a schema that is gone. Only the
     /// leader asks, since 0.2.0 has logged such changes.
     pub fn check_schemas(&self, before: &Self, stamp: Stamp, change: &Change) -> Result<()> {

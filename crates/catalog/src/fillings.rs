@@ -50,7 +50,7 @@ impl Catalog {
         last_write: impl Fn(PartitionId) -> Stamp,
     ) -> Change {
         let (mut writes, floor) = (LastWrites::new(), last_write(PartitionId::CATALOG));
-        for new in self.tables.values().filter(|_| before.has_format_17()) {
+        for new in self.tables.values() {
             let Some(old) = before.tables.get(&new.id).filter(|old| !Arc::ptr_eq(old, new)) else {
                 continue;
             };
@@ -91,8 +91,7 @@ impl Catalog {
             _ => BTreeSet::new(),
         };
         let floor = watermarks.last_write(PartitionId::CATALOG);
-        let tables =
-            named.iter().filter_map(|id| self.tables.get(id)).filter(|_| self.has_format_17());
+        let tables = named.iter().filter_map(|id| self.tables.get(id));
         let is_unknown = |it: &&Arc<Partition>| {
             watermarks.last_write(it.id) == floor && !is_unwritten(it, floor)
         };
@@ -146,7 +145,7 @@ impl Catalog {
     /// Whether a change of format 15, which notes no filling, may have begun to count on a partition since `then`.
     pub fn may_lack_note_since(&self, partition: &Partition, then: &Self) -> bool {
         let entry = &self.tables[&partition.table];
-        if then.has_format_17() || self.has_format_17() && entry.lineage.upgraded.is_none() {
+        if then.format >= 17 || self.format >= 17 && entry.lineage.upgraded.is_none() {
             return false;
         }
         let old = then.tables.get(&entry.id).filter(|it| it.restoring.is_none());
@@ -233,13 +232,6 @@ impl Catalog {
                 Arc::make_mut(&mut fillings.partitions).retain(|id, _| !partitions.contains(id));
             }
         }
-    }
-
-    /// Leaves nothing of this that format 15 could not store.
-    pub fn forget_fillings(&mut self) {
-        let noted =
-            self.tables.values_mut().filter(|it| it.lineage.fillings != Fillings::default());
-        noted.for_each(|it| Arc::make_mut(it).lineage.fillings = Fillings::default());
     }
 
     /// A warning for each table that [is not whole](TableEntry::check_whole).

@@ -42,6 +42,7 @@ pub struct Difference {
     /// The entries that the next lacks or has otherwise, and the positions of those that only the next has.
     columns: Vec<(usize, Option<Declared>)>,
     later_columns: Vec<usize>,
+    #[serde(with = "trefoil_model::format::named::nested")]
     comment: Option<Option<String>>,
     rights: Option<Arc<Rights>>,
 }
@@ -149,7 +150,7 @@ impl TableEntry {
 impl Catalog {
     /// Forgets the former declarations that no snapshot sees, and makes differences of the others.
     pub(crate) fn condense_declarations(&mut self, stamp: Stamp) {
-        if !self.has_format_17() {
+        if self.replays_before(17) {
             return;
         }
         for entry in self.tables.values_mut() {
@@ -170,12 +171,20 @@ mod tests {
     use crate::{Change, Redefinition};
 
     #[test]
-    fn a_whole_one_is_encoded_as_a_declaration_is() {
+    fn a_declaration_of_format_15_is_read_as_a_whole_one() {
         for schema in [None, Some("work".to_owned())] {
             let (comment, columns) = (Some("why".into()), [(3, None)].into());
-            let declaration = Declaration { schema, comment, columns, ..Declaration::default() };
-            let former = FormerDeclaration::whole(&declaration);
-            assert_eq!(postcard::to_stdvec(&former), postcard::to_stdvec(&declaration));
+            let own = Declaration { schema, comment, columns, ..Declaration::default() };
+            let old = (
+                &own.schema,
+                &own.kind,
+                &own.materialized,
+                &own.columns,
+                &own.comment,
+                &own.rights,
+            );
+            let former = trefoil_model::format::decode(15, &postcard::to_stdvec(&old).unwrap());
+            assert_eq!(former, Ok(FormerDeclaration::whole(&own)));
         }
     }
 

@@ -11,6 +11,7 @@ mod capacity;
 mod change;
 mod cluster_id;
 mod coverage;
+mod encoding;
 mod epoch;
 #[cfg(test)]
 mod example;
@@ -51,6 +52,7 @@ pub use capacity::{Usage, is_current};
 pub use change::{Applicant, Change, table_was_dropped};
 pub use cluster_id::ClusterId;
 pub use coverage::Coverage;
+pub use encoding::CatalogFields;
 pub use epoch::{Basis, Epoch};
 pub use expectation::Expected;
 pub use feeds::{Feed, Feeds};

@@ -17,15 +17,15 @@ use crate::{Catalog, Feeds, Missed, Redefinition, TableEntry};
 
 /// The default is that of any other table.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "Stored", into = "Stored")]
+#[serde(remote = "Self")]
 pub struct Lineage {
     /// If it has been refreshed, the id that it was created with. An earlier copy that is restored gets an id that no table has.
     pub copy_of: Option<TableId>,
-    /// The [first ids](TableEntry::first_id) of the tables whose rows may count in it. Since format 17.
+    /// The [first ids](TableEntry::first_id) of the tables whose rows may count in it.
     pub(crate) origins: BTreeSet<TableId>,
-    /// The first id of the table that each of its sources last led to, by their positions. Since format 17.
+    /// The first id of the table that each of its sources last led to, by their positions.
     pub(crate) ties: BTreeMap<usize, TableId>,
-    /// If it has come from a backup, which any table may. Since format 17.
+    /// If it has come from a backup, which any table may.
     pub(crate) restored: Option<Restored>,
     /// The rows that it was filled with, which any table may have.
     pub(crate) fillings: Fillings,
@@ -35,7 +35,7 @@ pub struct Lineage {
     pub feeds: Arc<Feeds>,
     /// Its stored columns whose adding was rolled back.
     pub spare_columns: BTreeSet<usize>,
-    /// What its expired windows have missed, by their starts and when they expired. Since format 17.
+    /// What its expired windows have missed, by their starts and when they expired.
     pub(crate) missed: BTreeSet<(i64, Stamp, Missed)>,
 }
 
@@ -50,63 +50,6 @@ pub struct FormerSource {
 impl FormerSource {
     fn of(entry: &Arc<TableEntry>) -> Self {
         Self { name: entry.table.name.clone(), request: entry.request, id: entry.id }
-    }
-}
-
-/// The first two are an `Option`, as format 15 has it.
-#[derive(Serialize, Deserialize)]
-enum Stored {
-    First,
-    CopyOf(TableId),
-    Traced(Option<TableId>, BTreeSet<TableId>, BTreeMap<usize, TableId>, Option<Restored>),
-    Filled(Fillings, Box<Stored>),
-    Upgraded(Stamp, Box<Stored>),
-    Missed(BTreeSet<(i64, Stamp, Missed)>, Box<Stored>),
-    Fed(Arc<Feeds>, Box<Stored>),
-    Spare(BTreeSet<usize>, Box<Stored>),
-}
-
-impl From<Stored> for Lineage {
-    fn from(stored: Stored) -> Self {
-        match stored {
-            Stored::First => Self::default(),
-            Stored::CopyOf(first) => Self { copy_of: Some(first), ..Self::default() },
-            Stored::Traced(copy_of, origins, ties, restored) => {
-                Self { copy_of, origins, ties, restored, ..Self::default() }
-            }
-            Stored::Upgraded(at, rest) => Self { upgraded: Some(at), ..Self::from(*rest) },
-            Stored::Missed(missed, rest) => Self { missed, ..Self::from(*rest) },
-            Stored::Spare(spare_columns, rest) => Self { spare_columns, ..Self::from(*rest) },
-            Stored::Fed(feeds, rest) => Self { feeds, ..Self::from(*rest) },
-            Stored::Filled(fillings, rest) => Self { fillings, ..Self::from(*rest) },
-        }
-    }
-}
-
-impl From<Lineage> for Stored {
-    fn from(
-        Lineage {
-            copy_of,
-            origins,
-            ties,
-            restored,
-            fillings,
-            feeds,
-            spare_columns,
-            upgraded,
-            missed,
-        }: Lineage,
-    ) -> Self {
-        let rest = match origins.is_empty() && ties.is_empty() && restored.is_none() {
-            true => copy_of.map_or(Self::First, Self::CopyOf),
-            false => Self::Traced(copy_of, origins, ties, restored),
-        };
-        let rest = upgraded.into_iter().fold(rest, |rest, at| Self::Upgraded(at, rest.into()));
-        let rest = if missed.is_empty() { rest } else { Self::Missed(missed, rest.into()) };
-        let rest = if *feeds == Feeds::default() { rest } else { Self::Fed(feeds, rest.into()) };
-        let rest =
-            if spare_columns.is_empty() { rest } else { Self::Spare(spare_columns, rest.into()) };
-        if fillings == Fillings::default() { rest } else { Self::Filled(fillings, rest.into()) }
     }
 }
 
@@ -127,16 +70,10 @@ impl Catalog {
         }
     }
 
-    /// Whether a snapshot at `stamp` is from after the upgrade to format 17.
-    pub fn had_format_17_at(&self, stamp: Stamp) -> bool {
-        let oldest = self.tables.values().next();
-        self.has_format_17() && oldest.and_then(|it| it.lineage.upgraded) <= Some(stamp)
-    }
-
-    /// The change which notes that a view is filled by a query at `stamp`, if every node knows such changes.
-    pub fn tracing(&self, view: TableId, query: &View, stamp: Stamp) -> Option<Redefinition> {
+    /// The change which notes that a view is filled by a query at `stamp`.
+    pub fn tracing(&self, view: TableId, query: &View, stamp: Stamp) -> Redefinition {
         let reached = behind(query, &by_name(&self.tables, stamp), stamp);
-        self.has_format_17().then(|| Redefinition::Trace(view, with_origins(&reached).collect()))
+        Redefinition::Trace(view, with_origins(&reached).collect())
     }
 
     /// What a backup records of a materialized view: the tables that filled it. Its names may lead elsewhere by its restore.
@@ -207,7 +144,7 @@ impl Catalog {
     pub(crate) fn trace_origins(&mut self, stamp: Stamp) {
         let views =
             Vec::from_iter(self.tables.values().filter(|it| it.table.materialized().is_some()));
-        if views.is_empty() || !self.has_format_17() {
+        if views.is_empty() || self.replays_before(17) {
             return;
         }
         let guarded =

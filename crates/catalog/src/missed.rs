@@ -23,7 +23,7 @@ pub enum Missed {
 impl Catalog {
     /// The change which notes what a table's expired windows have missed at some times, unless that is known.
     pub fn missing(&self, table: TableId, missed: Missed, times: &TimeSet) -> Option<Change> {
-        let entry = self.tables.get(&table).filter(|_| self.has_format_17())?;
+        let entry = self.tables.get(&table)?;
         let new = entry.trashed_times().intersect(times).without(&entry.times_that_missed(missed));
         (!new.is_empty()).then_some(Change::NoteMissed(table, missed, new))
     }

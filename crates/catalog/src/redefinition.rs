@@ -268,7 +268,7 @@ impl Catalog {
     /// [Locks](Table::locked) a materialized view as it is dropped, or as a view that it reads is replaced.
     /// From format 17 on, its [lineage](crate::Lineage) does that.
     fn lock_stored_view(&mut self, stamp: Stamp, id: TableId) -> Result<()> {
-        if self.has_format_17() {
+        if !self.replays_before(17) {
             return Ok(());
         }
         // Its sources may be dropped at the same stamp.
@@ -299,7 +299,7 @@ impl Catalog {
         let entry = self.tables.get(&id).filter(|it| it.dropped.is_none());
         let before = entry.ok_or_else(crate::table_was_dropped)?.table.clone();
         let mut after = before.edited(edit)?;
-        if let (Edit::Column(at, ColumnEdit::Drop), true) = (edit, self.has_format_17()) {
+        if let (Edit::Column(at, ColumnEdit::Drop), true) = (edit, !self.replays_before(17)) {
             Arc::make_mut(&mut after.declaration).notes.dropped.insert(*at);
         }
         let mut sources = before.view().into_iter().flat_map(|it| &it.sources);

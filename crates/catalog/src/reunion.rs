@@ -43,8 +43,8 @@ impl Change {
 }
 
 impl Catalog {
-    /// Refuses a change that has turned `before` into this, if a view would then answer wrongly or go by the
-    /// wrong grants. Only the leader asks, since 0.2.0 has logged such changes.
+    /// Refuses a change that has turned `before` into this, if a view would then answer wrongly.
+    /// Only the leader asks, since 0.2.0 has logged such changes.
     pub fn check_reunions(&self, before: &Self, stamp: Stamp, change: &Change) -> Result<()> {
         self.check_returned(before, change)?;
         if !change.may_name() {
@@ -64,22 +64,7 @@ impl Catalog {
                     )));
             }
         }
-        if self.has_format_17() {
-            return Ok(());
-        }
-        let opened = self.opened_by(&meetings, stamp);
-        let has_wrong_grants = |it: &&Arc<TableEntry>| {
-            opened.contains(&it.id) && !it.table.declaration.rights.grants.is_empty()
-                || before.successor_of(it.id).is_some()
-        };
-        self.tables_at(stamp).find(has_wrong_grants).map_or(Ok(()), |view| {
-            let name = &view.table.name;
-            Err(ErrorKind::Unsupported
-                .error(format!(
-                    "the restored view \"{name}\" could open rows that were not granted"
-                ))
-                .with_hint("Run FINISH UPGRADE first, or create the view again."))
-        })
+        Ok(())
     }
 
     /// Takes their grants from the views that a change has led to other tables.
@@ -97,7 +82,7 @@ impl Catalog {
     /// Notes which tables the names of each live view lead to.
     pub(crate) fn tie_views(&mut self, stamp: Stamp) {
         let (named, mut ties) = (by_name(&self.tables, stamp), Vec::new());
-        for view in named.values().filter(|_| self.has_format_17()) {
+        for view in named.values().filter(|_| !self.replays_before(17)) {
             for (at, source) in view.table.query().iter().flat_map(|it| &it.sources).enumerate() {
                 let table = named.get(&*source.table).map(|it| it.first_id());
                 let new = table.filter(|it| view.lineage.ties.get(&at) != Some(it));
@@ -129,7 +114,7 @@ impl Catalog {
                     true
                 } else if was.restoring.is_none() && was_parted {
                     let presumed =
-                        (!self.has_format_17()).then(|| presumed_ties(was, before, stamp));
+                        self.replays_before(17).then(|| presumed_ties(was, before, stamp));
                     presumed.as_ref().unwrap_or(&was.lineage.ties).get(&at)
                         != Some(&table.first_id())
                 } else {

@@ -13,6 +13,7 @@ use crate::{AuditLog, Epoch, Phase, Requests, Secrets, Timekeeping, Trash, Users
 
 /// Everything that the cluster has agreed on, at one version. Cheap to clone.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Catalog {
     /// Counts the changes so far.
     pub version: u64,

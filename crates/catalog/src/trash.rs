@@ -114,7 +114,8 @@ impl Catalog {
             items.extend(dropped.map(|at| item(None, at, entry.table.table_grace())));
         }
         let latest = BTreeMap::from_iter(self.tables.values().map(|it| (it.first_id(), it.id)));
-        let is_replaced = |it: &TableEntry| self.has_format_17() && it.id < latest[&it.first_id()];
+        let is_replaced =
+            |it: &TableEntry| !self.replays_before(17) && it.id < latest[&it.first_id()];
         items.sort_by_key(|item| (!is_replaced(&item.entry), item.trashed));
         items
     }
@@ -132,7 +133,7 @@ impl Catalog {
 
     pub(crate) fn purge(&mut self, key: &TrashKey) {
         let goes = |it: &Arc<TableEntry>| it.dropped == Some(key.trashed) && !it.is_purged();
-        if self.has_format_17()
+        if !self.replays_before(17)
             && key.window.is_none()
             && self.tables.get(&key.table).is_some_and(goes)
         {
@@ -163,7 +164,7 @@ impl Catalog {
                 .error(format!("table \"{name}\" already exists"))
                 .with_hint("Give the old one another name: RESTORE TABLE name AS other."));
         }
-        if let Some(successor) = self.successor_of(id).filter(|_| self.has_format_17()) {
+        if let Some(successor) = self.successor_of(id).filter(|_| !self.replays_before(17)) {
             // It becomes a view of its own. Grants that were revoked since the refresh do not come back.
             let rights = successor.table.declaration.rights.clone();
             self.last_id += 1;

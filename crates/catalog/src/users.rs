@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trefoil_model::format::Until15;
+use trefoil_model::format::{Until15, since_18};
 use trefoil_model::{
     Client, Error, ErrorKind, FIRST_USER, Grantee, Result, Role, Secret, Stamp, UserId, Verifier,
 };
@@ -13,8 +13,6 @@ use trefoil_model::{
 const MAX_USERS: usize = 10_000;
 /// As in PostgreSQL.
 pub const MAX_USER_NAME_BYTES: usize = 63;
-/// Among a user's settings, the stamp at which it last got a stronger role. Format 15 has no other room for that.
-const PROMOTED: &str = " promoted";
 
 /// Everyone who may log in, by name. There is always the [`FIRST_USER`], an admin.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,6 +32,7 @@ pub struct Secrets {
 
 /// One user.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct User {
     /// Tells it from an earlier user of the same name.
     pub id: UserId,
@@ -47,7 +46,10 @@ pub struct User {
     pub can_login: bool,
     /// The PostgreSQL connections that it may have to each node.
     pub connection_limit: Option<u32>,
-    settings: BTreeMap<String, String>,
+    pub(crate) settings: BTreeMap<String, String>,
+    /// When it last got a stronger role, unless that was before format 17.
+    #[serde(default, deserialize_with = "since_18")]
+    pub(crate) promoted: Option<Stamp>,
 }
 
 /// A change to some users, which is made to all of them or to none.
@@ -195,7 +197,7 @@ impl Users {
     pub(crate) fn note_promotions(&mut self, before: &Self, stamp: Stamp) {
         for (name, user) in &mut self.by_name {
             if user.role() > before.get(name).and_then(|it| it.role()) {
-                Arc::make_mut(user).settings.insert(PROMOTED.into(), stamp.0.to_string());
+                Arc::make_mut(user).promoted = Some(stamp);
             }
         }
     }
@@ -251,18 +253,28 @@ impl Users {
 
 impl User {
     fn new(id: UserId) -> Self {
-        let (roles, password, password_id, connection_limit, settings) = Default::default();
-        Self { id, roles, password, password_id, can_login: true, connection_limit, settings }
+        let (roles, password, password_id, connection_limit, settings, promoted) =
+            Default::default();
+        Self {
+            id,
+            roles,
+            password,
+            password_id,
+            can_login: true,
+            connection_limit,
+            settings,
+            promoted,
+        }
     }
 
     /// The settings that its sessions begin with.
     pub fn settings(&self) -> impl Iterator<Item = (&String, &String)> {
-        self.settings.iter().filter(|it| it.0 != PROMOTED)
+        self.settings.iter()
     }
 
-    /// When it last got a stronger role, if that was in format 17.
+    /// When it last got a stronger role, if that is known.
     pub fn promoted(&self) -> Option<Stamp> {
-        self.settings.get(PROMOTED)?.parse().ok().map(Stamp)
+        self.promoted
     }
 
     /// The strongest of its roles.
@@ -284,7 +296,7 @@ impl User {
             UserEdit::ConnectionLimit(limit) => self.connection_limit = limit,
             UserEdit::Set(name, value) => drop(self.settings.insert(name, value)),
             UserEdit::Reset(Some(name)) => drop(self.settings.remove(&name)),
-            UserEdit::Reset(None) => self.settings.retain(|name, _| name == PROMOTED),
+            UserEdit::Reset(None) => self.settings.clear(),
         }
     }
 }

@@ -193,7 +193,7 @@ pub trait Cluster: Send + Sync + 'static {
     }
 
     /// Saves nothing, but fails if the stored rows are not as these expect, or if one that they delete has been written
-    /// again with the same values. The stamp is a fresh one. Like the next two, it needs format 17.
+    /// again with the same values. The stamp is a fresh one.
     fn check_ahead(&self, _: Stamp, _: TableId, _: Gathered) -> BoxFuture<'_, Result<()>> {
         Box::pin(async { Ok(()) })
     }
@@ -225,7 +225,7 @@ pub trait Cluster: Send + Sync + 'static {
     }
 
     /// Fails unless the cluster agrees that only this author holds the [serial order](crate::turnstile::SERIAL_ORDER).
-    /// Says whether another may have held it since a moment. It needs format 17.
+    /// Says whether another may have held it since a moment.
     fn confirm_serial_turn(
         &self,
         _: Author,
@@ -271,7 +271,7 @@ pub trait Cluster: Send + Sync + 'static {
         Box::pin(async { Ok(true) })
     }
 
-    /// Whether it would change nothing to write these rows now, whatever they expect. It needs format 17.
+    /// Whether it would change nothing to write these rows now, whatever they expect.
     fn holds(&self, _: Stamp, _: TableId, _: Gathered) -> BoxFuture<'_, Result<bool>> {
         Box::pin(async { Ok(true) })
     }

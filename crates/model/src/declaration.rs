@@ -11,7 +11,6 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::declaration_format::{StoredDeclaration, StoredView};
 use crate::table::MAX_WINDOW;
 use crate::{
     Column, ColumnType, DateOrder, ErrorKind, Result, Table, TableDefinition, cut_name, find_named,
@@ -26,7 +25,7 @@ const WRITER: &str = "trefoil_writer";
 
 /// The default declares nothing: the table is in `public`, and is just what is stored.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "StoredDeclaration", into = "StoredDeclaration")]
+#[serde(remote = "Self")]
 pub struct Declaration {
     /// Its schema, unless that is `public`. The table's name then begins with this and a dot.
     pub schema: Option<String>,
@@ -40,9 +39,9 @@ pub struct Declaration {
     pub comment: Option<String>,
     /// Its grants and row policies.
     pub rights: Arc<crate::Rights>,
-    /// What `CONSTRAINT` called its primary key. It never changes. Since format 17.
+    /// What `CONSTRAINT` called its primary key. It never changes.
     pub key_name: Option<String>,
-    /// What the catalog has noted. No snapshot's answer depends on it. Since format 17.
+    /// What the catalog has noted. No snapshot's answer depends on it.
     pub notes: ColumnNotes,
 }
 
@@ -71,7 +70,7 @@ pub enum TableKind {
 
 /// A stored query. It keeps what its names and literals meant when it was made.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "StoredView", into = "StoredView")]
+#[serde(remote = "Self")]
 pub struct View {
     /// As it was written.
     pub text: String,

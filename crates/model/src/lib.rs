@@ -7,7 +7,6 @@ mod content;
 mod conventions;
 mod cost;
 mod declaration;
-mod declaration_format;
 mod deletion;
 mod edit;
 mod error;

@@ -69,11 +69,9 @@ impl From<Grid> for Buckets {
 
 impl Buckets {
     /// Those with these starts, which ascend. All earlier ones are treated as one, and so are all later ones.
-    /// Before format 17, the first of an `is_old` calendar began at the year 1.
-    pub fn starting_at(starts: &[i64], is_old: bool) -> Self {
+    pub fn starting_at(starts: &[i64]) -> Self {
         let starts = starts.iter().copied().filter(|&it| it > DAWN);
-        let first = if is_old { DAWN } else { 2 * DAWN };
-        let all = Vec::from_iter([first].into_iter().chain(starts).chain([i64::MAX / 2]));
+        let all = Vec::from_iter([2 * DAWN].into_iter().chain(starts).chain([i64::MAX / 2]));
         let each = all.windows(2).map(|pair| Grid { origin: pair[0], width: pair[1] - pair[0] });
         let mut grids = Vec::from_iter(each);
         grids.dedup_by_key(|it| it.width);

@@ -6,6 +6,7 @@ use std::time::Duration;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
 use serde::{Deserialize, Serialize};
 
+use crate::format::named::nested;
 use crate::format::since_15;
 use crate::layout::{layouts, with_grains};
 use crate::stamp::micros;
@@ -141,13 +142,15 @@ pub struct TableChanges {
     /// The tags by which new windows may split large keys, or none.
     pub split_by: Option<Vec<String>>,
     /// How long rows are kept, or that they are kept for ever.
+    #[serde(with = "nested")]
     pub retention: Option<Option<Duration>>,
     /// How long the table or a window of it waits in the trash, or that this is the default.
+    #[serde(with = "nested")]
     pub trash_retention: Option<Option<Duration>>,
     /// Value columns to add. One that the table has already is passed over, so that a retry is harmless.
     pub added_columns: Vec<Column>,
     /// How far ahead of the present a row may be, or that this is the default.
-    #[serde(default, deserialize_with = "since_15")]
+    #[serde(default, serialize_with = "nested::serialize", deserialize_with = "nested::since_15")]
     pub max_ahead: Option<Option<Duration>>,
     /// Its layouts. If empty, three are derived from the key.
     #[serde(default, deserialize_with = "since_15")]
@@ -156,7 +159,7 @@ pub struct TableChanges {
     #[serde(default, deserialize_with = "since_15")]
     pub grains: Option<Vec<(String, Duration)>>,
     /// The time that each new window covers, or that this is the default.
-    #[serde(default, deserialize_with = "since_15")]
+    #[serde(default, serialize_with = "nested::serialize", deserialize_with = "nested::since_15")]
     pub time_window: Option<Option<Duration>>,
 }
 

@@ -132,20 +132,6 @@ impl Disk {
         write().map_err(|error| Error::from(error).context(path.display()))
     }
 
-    /// The version in which a small file was saved, if it ever was.
-    pub fn version_of(&self, name: &str) -> Result<Option<u8>> {
-        Ok(self.read(name)?.map(|(version, _)| version))
-    }
-
-    fn read(&self, name: &str) -> Result<Option<(u8, Vec<u8>)>> {
-        let path = self.root.join(name);
-        match fs::read(&path) {
-            Ok(bytes) => body_of(&path, &bytes).map(Some),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-            Err(error) => Err(Error::from(error).context(path.display())),
-        }
-    }
-
     /// Removes a small file, durably.
     pub fn forget(&self, name: &str) -> Result<()> {
         match fs::remove_file(self.root.join(name)) {
@@ -156,13 +142,32 @@ impl Disk {
 
     /// Reads what [`save`](Self::save) wrote, if it ever did.
     pub fn load<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>> {
-        let Some((version, body)) = self.read(name)? else { return Ok(None) };
-        format::decode(version, &body).map(Some).map_err(|_| {
-            ErrorKind::UnknownFormat.error(format!(
-                "{} is from another version of Trefoil; run the one that wrote it",
-                self.root.join(name).display()
-            ))
-        })
+        load_from(&self.root, name)
+    }
+}
+
+/// As [`Disk::load`], from a data directory that is not open.
+pub(crate) fn load_from<T: DeserializeOwned>(root: &Path, name: &str) -> Result<Option<T>> {
+    let path = root.join(name);
+    let Some((version, body)) = read(&path)? else { return Ok(None) };
+    format::decode(version, &body).map(Some).map_err(|_| {
+        ErrorKind::UnknownFormat.error(format!(
+            "{} is from another version of Trefoil; run the one that wrote it",
+            path.display()
+        ))
+    })
+}
+
+/// The version in which a small file was saved, if it ever was.
+pub(crate) fn version_in(root: &Path, name: &str) -> Result<Option<u8>> {
+    Ok(read(&root.join(name))?.map(|(version, _)| version))
+}
+
+fn read(path: &Path) -> Result<Option<(u8, Vec<u8>)>> {
+    match fs::read(path) {
+        Ok(bytes) => body_of(path, &bytes).map(Some),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(Error::from(error).context(path.display())),
     }
 }
 

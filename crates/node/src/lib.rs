@@ -129,6 +129,7 @@ impl Node {
         let cores = config.threads.unwrap_or_else(all_cores).max(1);
         let threads = Threads::start(cores)?;
         let supervisor = Supervisor::default();
+        threads.control.block_on(upgrade::older_peers::check(&config, &peers))?;
         let disk = Arc::new(Disk::open(&config.data_dir)?);
         let was_suspended = suspension::is_suspended(&disk).unwrap_or(false);
         let assembly =

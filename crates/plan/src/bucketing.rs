@@ -88,9 +88,7 @@ fn grid_of(key: &Expr, aggregate: &Aggregate, table: &Table, planner: &Planner) 
     let width = &value_of(width, planner)?;
     Some(match bucket.even_grid(width, &rest, &ty) {
         Some((width, origin)) => Grid { width, origin }.into(),
-        None => {
-            Buckets::starting_at(&bucket.calendar(width, &rest, &ty)?, planner.has_old_buckets())
-        }
+        None => Buckets::starting_at(&bucket.calendar(width, &rest, &ty)?),
     })
 }
 

@@ -82,8 +82,6 @@ pub(super) enum Found<'v> {
 /// The users' tables and views that a plan's names have meant.
 #[derive(Default)]
 pub struct Named {
-    /// Whether it was planned before format 17, with the `time_bucket` of then.
-    pub has_old_buckets: bool,
     /// Those that its own text names.
     pub sources: Vec<ViewSource>,
     /// Every view that it has been made from.

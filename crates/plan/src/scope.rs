@@ -13,13 +13,8 @@ use trefoil_scan::serve::tag_tests;
 
 use crate::tag_set::Intervals;
 
-/// The rows of `filter` that are in `scope`. Before format 17, replicas can test only what fits an expression.
-pub fn narrowed(
-    table: &Table,
-    filter: &Filter,
-    scope: &Scope,
-    has_format_17: bool,
-) -> Result<Filter> {
+/// The rows of `filter` that are in `scope`.
+pub fn narrowed(table: &Table, filter: &Filter, scope: &Scope) -> Result<Filter> {
     let boxes = &scope.0;
     let Some(first) = boxes.first() else {
         return Ok(Filter { time: TimeRange { first: 1, last: 0 }, ..filter.clone() });
@@ -36,11 +31,10 @@ pub fn narrowed(
     if boxes.len() > 1 && !is_of_one_tag {
         let any = balanced(boxes.iter().map(|it| in_box(table, it)).collect(), Expr::or, false);
         let quick = tag_tests::split(table, "+00:00", vec![any]).0.pop();
-        let test = quick.or_else(|| tag_tests::of_scope(scope).filter(|_| has_format_17));
+        let test = quick.or_else(|| tag_tests::of_scope(scope));
         let test = test.ok_or_else(|| {
             ErrorKind::TooLarge
                 .error(format!("your policies on \"{}\" are too involved", table.name))
-                .with_hint("Ask an admin to run FINISH UPGRADE.")
         })?;
         filter.tests.push(test);
     }

@@ -146,9 +146,7 @@ impl Host for Statement {
             }
             let is_explained = is_explained || self.run.is_none();
             let scope = self.settings.clearance.scope(entry.id);
-            let shown = scope
-                .map(|it| narrowed(&entry.table, filter, it, catalog.has_format_17()))
-                .transpose()?;
+            let shown = scope.map(|it| narrowed(&entry.table, filter, it)).transpose()?;
             let filter = shown.as_ref().unwrap_or(filter);
             self.settings
                 .clearance

@@ -174,7 +174,7 @@ impl Session {
     async fn check_first_writes(&mut self, statement: &Statement) -> Result<()> {
         let (cluster, memory) = (self.engine.cluster().clone(), self.loads.clone());
         let held = &mut self.current().held;
-        if !held.has_read && cluster.catalog().has_format_17() {
+        if !held.has_read {
             held.first_writes.get_or_insert_with(|| FirstWrites::new(memory).into());
         } else if let Some(writes) = held.first_writes.take() {
             let changed = writes.changed(&*cluster, self.sender.author).await?;
@@ -242,8 +242,7 @@ impl Session {
         Ok(statement.has_name(|name| names.contains(name)))
     }
 
-    /// Whether an `UPDATE` or a `DELETE` has a join or a subquery of a table. Before format 17 none counts: a deletion
-    /// is then saved at once, and to refuse the rows that should follow it would lose them.
+    /// Whether an `UPDATE` or a `DELETE` has a join or a subquery of a table.
     async fn reads_other_rows(&self, change: &Modification) -> Result<bool> {
         if !change.reads_more() {
             return Ok(false);
@@ -251,9 +250,8 @@ impl Session {
         let (snapshot, own) = (self.fresh_snapshot().await?, cut_name(&change.table));
         let names = table_names(&snapshot);
         let is_other = |name: &str| name != own && names.contains(name);
-        Ok(snapshot.catalog.has_format_17()
-            && (change.names_again(own)
-                || Lexer::new(&change.rows.text).names().any(|it| is_other(cut_name(&it)))))
+        Ok(change.names_again(own)
+            || Lexer::new(&change.rows.text).names().any(|it| is_other(cut_name(&it))))
     }
 
     /// Gives a later snapshot to an `UPDATE` or a `DELETE` that is the transaction's first read, and begins again.

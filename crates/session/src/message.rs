@@ -51,11 +51,9 @@ impl Session {
         Box::pin(self.commit_or_refresh(changes, replacements)).await
     }
 
-    /// Whether a deletion from this table should wait. Before format 17, nothing could hold the table or check the commit.
+    /// Whether a deletion from this table should wait.
     pub(super) fn defers_deletions(&self, table: TableId) -> bool {
-        self.defers()
-            && self.engine.cluster().catalog().has_format_17()
-            && !self.open().is_some_and(|it| it.definitions.creates(table))
+        self.defers() && !self.open().is_some_and(|it| it.definitions.creates(table))
     }
 
     /// Whether every other write should too. One that came before the snapshot of a [serializable](super::isolation)

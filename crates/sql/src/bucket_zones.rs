@@ -9,14 +9,14 @@ use crate::lexer::Lexer;
 pub const OLD_BUCKETS: &str = "with the buckets of 0.2.0";
 const MARK: char = ' ';
 
-/// A default that is written in format 17, as it is stored.
+/// A new default, as it is stored.
 pub fn as_stored(default: &str) -> String {
     if has_unmarked_buckets(default) { format!("{MARK}{default}") } else { default.into() }
 }
 
 /// A stored default, as it is run.
-pub fn as_run(default: &str, has_format_17: bool) -> String {
-    match has_format_17 && has_unmarked_buckets(default) {
+pub fn as_run(default: &str) -> String {
+    match has_unmarked_buckets(default) {
         true => format!("\"{OLD_BUCKETS}\"(({default}))"),
         false => default.into(),
     }

@@ -126,7 +126,7 @@ impl Catalog {
             let raw = self.tables.get(&(*source)?)?;
             Some(holdings.replaced_by(raw.id, &raw.live_times()))
         };
-        self.has_format_17().then(found).flatten().unwrap_or_default()
+        found().unwrap_or_default()
     }
 
     /// The change that must come before a table's expired windows are emptied at some times, if it has such buckets.
@@ -163,12 +163,12 @@ impl Catalog {
             [writable, outdated].iter().any(|it| !buckets.intersect(it).is_empty())
         };
         self.aggregate_that_needs(raw, window, stamp).is_some()
-            || self.has_format_17() && self.aggregates_of(raw.id).any(may_compute)
+            || !self.replays_before(17) && self.aggregates_of(raw.id).any(may_compute)
     }
 
     /// Whether later windows no longer wait for one that is needed, as they would for ever if its query fails.
     pub(crate) fn is_passed_over(&self, raw: &Table, window: TimeRange, stamp: Stamp) -> bool {
-        self.has_format_17()
+        !self.replays_before(17)
             && window.last.saturating_add(OVERDUE) < self.accepted_times(raw, stamp).first
     }
 
@@ -210,9 +210,9 @@ impl Catalog {
         match *step {
             Upkeep::Reopen(raw, ref times) => {
                 for id in Vec::from_iter(self.aggregates_of(raw).map(|it| it.0.id)) {
-                    self.change_aggregate(id, |this, it| match this.has_format_17() {
-                        true => it.holdings.reopen(stamp, times),
-                        false => it.holdings.reopen_until_17(stamp, times),
+                    self.change_aggregate(id, |this, it| match this.replays_before(17) {
+                        true => it.holdings.reopen_until_17(stamp, times),
+                        false => it.holdings.reopen(stamp, times),
                     });
                 }
             }

@@ -34,7 +34,7 @@ impl TableEntry {
 impl Catalog {
     /// Brings every aggregate in line with whatever has just been changed.
     pub(crate) fn reconcile_aggregates(&mut self, stamp: Stamp) {
-        if self.has_format_17() {
+        if !self.replays_before(17) {
             self.match_columns(stamp);
             let missed = self.tables_at(stamp).filter_map(|it| self.missed_windows(it, stamp));
             for (raw, windows) in Vec::from_iter(missed) {
@@ -42,7 +42,8 @@ impl Catalog {
                 windows.iter().for_each(|&first| Arc::make_mut(raw).restore_window(stamp, first));
             }
         }
-        let rules = if self.has_format_17() { Self::reconcile } else { Self::reconcile_until_17 };
+        let rules =
+            if self.replays_before(17) { Self::reconcile_until_17 } else { Self::reconcile };
         self.change_aggregates(|this, entry, it| rules(this, entry, it, stamp));
     }
 
@@ -171,7 +172,7 @@ impl Catalog {
         holdings.forget_stamps_below(Stamp(i64::MAX));
     }
 
-    /// Every copy of the catalog must compute the same, so these rules hold for as long as a node may run 0.2.0.
+    /// The rules by which logs from before format 17 are replayed.
     fn reconcile_until_17(&self, entry: &TableEntry, aggregate: &mut Continuous, stamp: Stamp) {
         let Continuous { holdings, source, switched, is_following, .. } = aggregate;
         if entry.restoring.is_some() {

@@ -147,7 +147,7 @@ pub struct Typer<'a> {
     pub literal_style: Option<TimeStyle>,
     /// The literals outside views that have been read as times, each with its type.
     pub time_literals: RefCell<Vec<(String, Type)>>,
-    /// Whether buckets must be those of 0.2.0: a node may still run that, or it has stored them.
+    /// Whether buckets follow the rules from before format 17, as the views and defaults of that time do.
     pub has_old_buckets: bool,
     /// Which expressions have been given a collation.
     pub collation: collation::Collation,

@@ -1,10 +1,9 @@
 //! The version of the formats on disk and between nodes.
 //!
-//! A release knows two versions: its own, and that of the release before it. It reads both, and writes
-//! the *active* one, which the catalog names for the whole cluster. So a new program behaves like the old
-//! until every node runs it and an operator finishes the upgrade. Code that writes something new, to a file
-//! or to a peer, asks [`active`] first. Code that reads a file goes by the version in its header.
-//! Files of version 12 are [read](decode) too, but that version is neither written nor spoken.
+//! A release writes the *active* version, which the catalog names for the whole cluster. During a rolling upgrade
+//! that is the [previous](PREVIOUS) release's, until every node runs the new one and an operator finishes the upgrade.
+//! Code that reads a file goes by the version in its header. Files of versions 12, 15 and 17 are [read](decode) too,
+//! but those versions are neither written nor spoken, so a cluster leaves them by a full stop.
 //!
 //! A file of an unknown version must be told from one with a damaged header. The two call for opposite
 //! things. A damaged file is replaced from the other replicas. A file of
@@ -13,26 +12,29 @@
 //! elsewhere. So any two version numbers differ in at least two bits, and one that is a single bit away
 //! from ours is damage. Worse damage that spares the name before it only stops a node needlessly.
 
-mod fields;
+pub mod named;
+mod old;
 
 use std::fmt::Display;
 use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
 
-pub use self::fields::{Until15, as_12, decode, is_reading_12, since_15};
+pub use self::old::{
+    Until15, as_12, as_17, decode, is_reading_before, reading, since_15, since_18,
+};
 use crate::{ErrorKind, Result};
 
 /// This release's own version. It must have an even number of one bits, so the
-/// next are 18, 20 and 23.
-pub const VERSION: u8 = 17;
+/// next are 20, 23 and 24.
+pub const VERSION: u8 = 18;
 const _: () = assert!(VERSION.count_ones().is_multiple_of(2));
 
-/// The version of the release before this one, 0.2.0, which can share a cluster with it.
-pub const PREVIOUS: u8 = 15;
+/// The oldest version that this release can write, and so share a cluster with. No earlier release has one, so far.
+pub const PREVIOUS: u8 = 18;
 
 /// The oldest version whose files can be read.
 pub const OLDEST: u8 = 12;
 
-const READABLE: [u8; 3] = [OLDEST, PREVIOUS, VERSION];
+const READABLE: [u8; 4] = [OLDEST, 15, 17, VERSION];
 
 /// What a file begins with. Its version follows.
 pub const NAME: [u8; 7] = *b"trefoil";

@@ -96,8 +96,7 @@ impl Job<'_> {
                 if let Some(snapshot) = own {
                     former_sources.extend(known.former_sources_then(table, &all, snapshot));
                 }
-                if known.has_format_17()
-                    && table.continuous().is_some_and(|it| it.is_following)
+                if table.continuous().is_some_and(|it| it.is_following)
                     && let Some(raw) = all.iter().find(|it| table.reads(&it.name))
                     && let Some(noted) = trefoil_catalog::Catalog::noting_columns(table, raw)
                 {
@@ -136,22 +135,19 @@ impl Job<'_> {
                 let schemas = backup.schemas.iter().cloned().map(Redefinition::CreateSchema);
                 self.change(Change::Redefine(schemas.collect())).await?;
             }
-            if snapshot.catalog.has_format_17() {
-                let originals = backup.tables.iter().map(|it| it.original).collect();
-                step(RestoreStep::Trace(backup.time, originals)).await?;
-                let pairs = snapshot.catalog.tables_of_restore(id).zip(&backup.tables);
-                let traces =
-                    Vec::from_iter(pairs.filter_map(|(view, it)| {
-                        snapshot.catalog.retracing(view, &it.former_sources)
-                    }));
-                if !traces.is_empty() {
-                    self.change(Change::Redefine(traces)).await?;
-                }
-                let tables = Vec::from_iter(snapshot.catalog.tables_of_restore(id).map(|it| it.id));
-                for (table, it) in tables.into_iter().zip(&backup.tables) {
-                    if it.feeds != Default::default() {
-                        self.change(Change::Feed(table, it.feeds.clone())).await?;
-                    }
+            let originals = backup.tables.iter().map(|it| it.original).collect();
+            step(RestoreStep::Trace(backup.time, originals)).await?;
+            let pairs = snapshot.catalog.tables_of_restore(id).zip(&backup.tables);
+            let traces = Vec::from_iter(
+                pairs.filter_map(|(view, it)| snapshot.catalog.retracing(view, &it.former_sources)),
+            );
+            if !traces.is_empty() {
+                self.change(Change::Redefine(traces)).await?;
+            }
+            let tables = Vec::from_iter(snapshot.catalog.tables_of_restore(id).map(|it| it.id));
+            for (table, it) in tables.into_iter().zip(&backup.tables) {
+                if it.feeds != Default::default() {
+                    self.change(Change::Feed(table, it.feeds.clone())).await?;
                 }
             }
             let (users, decoys) = (backup.users.clone(), backup.decoys);

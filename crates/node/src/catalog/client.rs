@@ -47,24 +47,14 @@ pub(crate) enum Past {
     DamagedCopy,
 }
 
-/// Has a node bring its copy of the catalog up to a version at once.
+/// Has a node bring its copy of the catalog up to a version at once. Says whether it has got that far.
 #[derive(Serialize, Deserialize)]
 struct CatchUp(u64);
 
 impl Call for CatchUp {
-    type Reply = ();
+    type Reply = bool;
     const NAME: &'static str = "catch-up-catalog";
     const TIMEOUT: Duration = Duration::from_secs(2);
-}
-
-/// As [`CatchUp`], but says whether the node has got that far. Since format 17.
-#[derive(Serialize, Deserialize)]
-struct ConfirmVersion(u64);
-
-impl Call for ConfirmVersion {
-    type Reply = bool;
-    const NAME: &'static str = "confirm-catalog-version";
-    const TIMEOUT: Duration = CatchUp::TIMEOUT;
 }
 
 type Reopener = (Transition, oneshot::Sender<Result<()>>);
@@ -124,7 +114,8 @@ impl CatalogClient {
         });
         batch::serve(&client, handlers);
         handlers.serve(&client, |client, CatchUp(version)| async move {
-            client.catch_up(version).await
+            client.catch_up(version).await;
+            client.copy.get().version >= version
         });
         handlers.serve(&client, |client, Save(version)| async move {
             client.catch_up(version).await;
@@ -132,10 +123,6 @@ impl CatalogClient {
                 saved.as_ref().is_some_and(|it| it.version >= version)
             };
             drop(client.copy.settled().wait_for(is_saved).await);
-        });
-        handlers.serve(&client, |client, ConfirmVersion(version)| async move {
-            client.catch_up(version).await;
-            client.copy.get().version >= version
         });
         {
             // A query then gets its stamp without waking any other thread of this node.
@@ -303,10 +290,10 @@ impl CatalogClient {
     /// Waits until no node serves stale reads by rights that a change has withdrawn.
     async fn outlast_old_rights(&self, change: &Change) {
         let catalog = self.copy.get();
-        if change.withdraws_rights() && catalog.has_format_17() {
+        if change.withdraws_rights() {
             // Another node's clock may run slower.
             let lease = tokio::time::sleep(Change::RIGHTS_LEASE.mul_f32(1.05));
-            let (peers, call) = (&self.leaders.peers, ConfirmVersion(catalog.version));
+            let (peers, call) = (&self.leaders.peers, CatchUp(catalog.version));
             let nodes = catalog.nodes.keys().filter(|&&node| !catalog.is_removed(node));
             let replies =
                 join_all(Vec::from_iter(nodes.map(|&node| peers.call(node, &call)))).await;
@@ -358,7 +345,7 @@ impl CatalogClient {
     /// Has every node that answers save the columns that are new since `before`.
     async fn secure_columns(&self, before: &Catalog) {
         let now = self.copy.get();
-        if now.has_format_17() && has_new_columns(&now, before) {
+        if has_new_columns(&now, before) {
             let call = Save(now.version);
             join_all(now.nodes.keys().map(|&node| self.peers().call(node, &call))).await;
         }
@@ -398,22 +385,11 @@ impl CatalogClient {
             })
         };
         while !is_known(self.copy.get()) && !self.is_suspended() {
-            if let Err(error) = self.enter(applicant).await {
+            if let Err(error) = self.change(Change::Join(applicant.clone())).await {
                 tracing::warn!("cannot tell the catalog this node's addresses: {error}");
                 tokio::time::sleep(RETRY_AFTER).await;
             }
         }
-    }
-
-    /// A founder first gives its catalog this release's format, while there is no node that must prepare for it.
-    /// So no fault can leave a new cluster with the previous one.
-    async fn enter(&self, applicant: &Applicant) -> Result<()> {
-        let catalog = self.copy.get();
-        let (format, nodes_version) = (trefoil_model::format::VERSION, catalog.nodes_version);
-        if catalog.founder.is_none() && catalog.format < format {
-            self.change(Change::SetFormat { format, nodes_version }).await?;
-        }
-        self.change(Change::Join(applicant.clone())).await
     }
 
     /// Announces this node again whenever the catalog says otherwise. The copy that a node starts with may

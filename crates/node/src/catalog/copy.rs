@@ -36,6 +36,7 @@ pub(crate) enum Update {
         after: u64,
         /// The stamp of the change that made that version, if it is remembered.
         base: Option<Stamp>,
+        #[serde(with = "trefoil_model::format::named")]
         changes: Vec<(Stamp, Change)>,
     },
     Whole(Whole),

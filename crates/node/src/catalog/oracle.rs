@@ -18,6 +18,7 @@ use trefoil_catalog::{
     WriteWatermarks, request_is_too_old,
 };
 use trefoil_log::{Failure, Group, Roster, Status};
+use trefoil_model::format::named;
 use trefoil_model::{Error, ErrorKind, Secret, Stamp, TableId, Term, TimeRange};
 use trefoil_resources::metrics;
 
@@ -46,7 +47,7 @@ pub(super) struct CatalogRequest {
 pub(super) enum CatalogOp {
     Stamps(StampsWanted),
     /// It is granted also if the request is settled already. The asker finds its fate in the catalog.
-    Change(trefoil_catalog::Request, Change),
+    Change(trefoil_catalog::Request, #[serde(with = "named")] Change),
     /// These need no request, since each names the phase that it was made for.
     Transitions(Vec<Transition>),
     /// The partitions of the window that holds `time`, wherever the leader sees fit.
@@ -57,8 +58,8 @@ pub(super) enum CatalogOp {
     },
     /// An operator's word that the voters' clocks are right.
     AcceptClocks(trefoil_catalog::Request),
-    /// As `Change`, on a condition. Since format 17.
-    ChangeIf(trefoil_catalog::Request, Change, Unwritten),
+    /// As `Change`, on a condition.
+    ChangeIf(trefoil_catalog::Request, #[serde(with = "named")] Change, Unwritten),
 }
 
 /// That no write to these tables has been stamped since a stamp.
@@ -367,6 +368,10 @@ impl LeaderTerm {
             let stamp = leader_term.issuer.issue(1, time, time).expect("none is above the ceiling");
             leader_term.commit(Command::Change(stamp, Change::SkipStamps(ceiling))).await?;
         }
+        let raising = crate::upgrade::raising(&voter.state.borrow().catalog);
+        if let Some(raising) = raising {
+            leader_term.change(raising, leader_term.timekeeper.running()).await?;
+        }
         for lapse in voter.lapses.unnoted() {
             leader_term.change(lapses::noting(lapse), leader_term.timekeeper.running()).await?;
         }
@@ -552,6 +557,15 @@ impl LeaderTerm {
 async fn wait_for(voter: &Voter, condition: impl FnMut(&State) -> bool) -> State {
     let mut state = voter.state.subscribe();
     state.wait_for(condition).await.expect("the voter holds the sender").clone()
+}
+
+/// Stands in for the catalog's leader, and gives every request the stamp zero.
+#[cfg(test)]
+pub(crate) fn serve_stamps(handlers: &mut Handlers) {
+    handlers.serve(&Arc::new(()), |_, CatalogRequest { version, .. }| async move {
+        let update = Update::Changes { after: version, base: None, changes: Vec::new() };
+        Ok((CatalogResponse::default(), update))
+    });
 }
 
 #[cfg(test)]

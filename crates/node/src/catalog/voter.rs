@@ -15,7 +15,7 @@ use tokio::sync::watch;
 use trefoil_catalog::{Catalog, Change};
 use trefoil_log::{Entry, Group, GroupSpec, Log};
 use trefoil_model::{
-    ErrorKind, LogIndex, LogPosition, NodeId, PartitionId, Problem, Result, Stamp,
+    ErrorKind, LogIndex, LogPosition, NodeId, PartitionId, Problem, Result, Stamp, format,
 };
 
 use super::copy::{CatalogCopy, Update};
@@ -38,24 +38,33 @@ const TELL_OF_FORK_EVERY: Duration = Duration::from_millis(500);
 const SAVE_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 /// An entry of the catalog's log.
-#[derive(Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub(super) enum Command {
     /// Lets the leader issue stamps up to here.
     Ceiling(Stamp),
     /// A change as format 12 logged it.
-    Change12(Stamp, #[serde(deserialize_with = "trefoil_model::format::as_12")] Change),
-    Change(Stamp, Change),
+    Change12(Stamp, #[serde(deserialize_with = "format::as_12")] Change),
+    /// A change as formats 15 and 17 logged it.
+    Change17(Stamp, #[serde(deserialize_with = "format::as_17")] Change),
+    Change(Stamp, #[serde(with = "format::named")] Change),
 }
 
 impl Command {
     pub fn encode(&self) -> Bytes {
-        postcard::to_stdvec(self).expect("commands always serialise").into()
+        let bytes = postcard::to_stdvec(self).expect("commands always serialise");
+        // An `Option` within an `Option` would not, without `named::nested`.
+        debug_assert_eq!(
+            postcard::from_bytes(&bytes).as_ref(),
+            Ok(self),
+            "a command survives its encoding"
+        );
+        bytes.into()
     }
 }
 
 /// The change in an entry, if somebody asked for it and the cluster would not make it again by itself.
 pub(crate) fn requested_change(entry: &Entry) -> Option<Change> {
-    let (Command::Change(_, change) | Command::Change12(_, change)) =
+    let (Command::Change(_, change) | Command::Change17(_, change) | Command::Change12(_, change)) =
         postcard::from_bytes(&entry.data).ok()?
     else {
         return None;
@@ -95,7 +104,9 @@ impl State {
                 Ok(None)
             }
             // The leader tried it first. If it fails after all, it does so on every voter.
-            Command::Change(stamp, change) | Command::Change12(stamp, change) => {
+            Command::Change(stamp, change)
+            | Command::Change17(stamp, change)
+            | Command::Change12(stamp, change) => {
                 self.ceiling = self.ceiling.max(stamp);
                 let applied = Arc::make_mut(&mut self.catalog).apply(stamp, &change);
                 Ok(applied.ok().map(|()| (stamp, change)))

@@ -32,9 +32,6 @@ impl ClusterHandle {
             return Ok(true);
         }
         partitions.retain(|it| self.last_write(&[it.id], now) > stamps[0]);
-        if !catalog.has_format_17() {
-            return Ok(!partitions.is_empty());
-        }
         let thresholds = self.thresholds(&partitions, now);
         let ask = |(partition, threshold): (Arc<Partition>, _)| async move {
             let call =

@@ -38,9 +38,7 @@ pub(crate) fn serve(handlers: &mut Handlers) -> Arc<Turnstile> {
 impl ClusterHandle {
     pub(crate) async fn spread_hold(&self, hold: Hold) {
         let (catalog, peers) = (self.catalog(), &self.leaders.peers);
-        if catalog.has_format_17() {
-            join_all(catalog.nodes.keys().map(|&node| peers.call(node, &hold))).await;
-        }
+        join_all(catalog.nodes.keys().map(|&node| peers.call(node, &hold))).await;
     }
 
     pub(crate) async fn change_unless_written(
@@ -49,7 +47,7 @@ impl ClusterHandle {
         author: Author,
         replaced: Vec<(TableId, Stamp)>,
     ) -> Result<()> {
-        if replaced.is_empty() || !self.catalog().has_format_17() {
+        if replaced.is_empty() {
             return self.catalog.change(change).await;
         }
         let since = self.unwritten_until(author, &replaced).await?;

@@ -19,7 +19,7 @@ use crate::net::call::{Call, Handlers};
 const PATIENCE: Duration = Duration::from_secs(15);
 const ASK_EVERY: Duration = Duration::from_millis(10);
 
-/// Asks a node for its [vote](Turnstile::vote_for). Since format 17.
+/// Asks a node for its [vote](Turnstile::vote_for).
 #[derive(Serialize, Deserialize)]
 struct VoteFor(Author);
 

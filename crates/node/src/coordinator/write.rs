@@ -31,8 +31,8 @@ use crate::catalog::client::CatalogClient;
 use crate::net::leaders::{GroupMembers, Leaders, Unconfirmed, log_is_overloaded};
 use crate::replica::backpressure::stores_are_catching_up;
 use crate::replica::deduplication::may_be_duplicates;
-use crate::replica::delete::{LogDelete, LogDeleteAsCounted, LogDeleteIf};
-use crate::replica::lead::{AwaitApplying, LARGE_WRITE, Logged, Save, SaveIf, into_message};
+use crate::replica::delete::LogDelete;
+use crate::replica::lead::{AwaitApplying, LARGE_WRITE, Logged, Save, into_message};
 use crate::replica::premise::Premise;
 use crate::replica::verdict::{GetVerdict, attempt_is_stale};
 use crate::runtime::threads::blocking;
@@ -93,7 +93,7 @@ impl Writer {
 
         let catalog = self.catalog.copy.get();
         origin.premise.check_table(&catalog, table, catalog.changed)?;
-        if writes.len() > 1 && catalog.has_format_17() {
+        if writes.len() > 1 {
             // Finds a duplicate key before any partition has saved its rows, unless another statement brings it meanwhile.
             let check =
                 self.check_expectations(writes.iter().filter(|it| it.needs_new_keys).collect());
@@ -126,9 +126,8 @@ impl Writer {
         } else {
             blocking(move || encode(&entry, rows, now)).await?
         };
-        let catalog = self.catalog.copy.get();
         let has_expired = |it: &Write| trashed.iter().any(|time| time.overlaps(it.partition.time));
-        if writes.iter().any(|it| (it.has_values || !catalog.has_format_17()) && has_expired(it)) {
+        if writes.iter().any(|it| it.has_values && has_expired(it)) {
             return Err(trefoil_catalog::window_has_expired());
         }
         Ok(writes)
@@ -218,11 +217,7 @@ impl Writer {
             }
         };
         if let Some(stamped) = &origin.stamped {
-            let stamp = match write.stamp {
-                None => self.catalog.stamp().await.ok(),
-                known => known,
-            };
-            stamp.into_iter().for_each(|it| _ = stamped.send((it, write.rows.clone())));
+            write.stamp.into_iter().for_each(|it| _ = stamped.send((it, write.rows.clone())));
         }
         if is_long(&std::mem::take(&mut write.rows)) {
             while let Ok(true) = self.leaders.ask(&group_members, &AwaitApplying(partition)).await {
@@ -302,6 +297,7 @@ impl Writer {
         let size = write.rows.size();
         let premise = self.premise_now(origin, size, deadlines).await?;
         let mut save = Save {
+            premise,
             partition: write.partition.id,
             id,
             may_be_duplicates: write.may_be_duplicates,
@@ -310,30 +306,21 @@ impl Writer {
             message: None,
             rows: std::mem::take(&mut write.rows),
         };
-        let Some(premise) = premise else {
-            save.message = (size >= LARGE_WRITE).then(|| into_message(&mut save));
-            write.rows = save.rows.clone();
-            return self.leaders.ask_unless(Some(abandoned), group_members, &save).await;
-        };
-        let mut save = SaveIf(premise, save);
-        save.1.message = (size >= LARGE_WRITE).then(|| into_message(&mut save));
-        write.rows = save.1.rows.clone();
+        save.message = (size >= LARGE_WRITE).then(|| into_message(&mut save));
+        write.rows = save.rows.clone();
         let (logged, stamp) =
             self.leaders.ask_unless(Some(abandoned), group_members, &save).await?;
         write.stamp = Some(stamp);
         Ok(logged)
     }
 
-    /// The premise of a write of so many bytes that is sent now, if every leader knows of premises.
+    /// The premise of a write of so many bytes that is sent now.
     async fn premise_now(
         &self,
         origin: &Origin,
         bytes: usize,
         deadlines: &mut Deadlines,
-    ) -> Result<Option<Premise>, Unconfirmed> {
-        if !self.catalog.copy.get().has_format_17() {
-            return Ok(None);
-        }
+    ) -> Result<Premise, Unconfirmed> {
         let now = match origin.seen_at.is_some_and(|it| it.elapsed() < STAMP_LASTS) {
             true => Ok(origin.premise.seen),
             false => self.catalog.write_stamps(None, 1).await,
@@ -346,7 +333,7 @@ impl Writer {
         }
         let deadline = deadlines.next(now, bytes);
         origin.sender.iter().for_each(|it| deadlines.tell(it));
-        Ok(Some(Premise { deadline, ..origin.premise.clone() }))
+        Ok(Premise { deadline, ..origin.premise.clone() })
     }
 
     /// Has a partition log a deletion, given the content that its rows had at a stamp.
@@ -377,20 +364,12 @@ impl Writer {
         let (members, mut deadlines) = (&GroupMembers::from(partition), Deadlines::default());
         let id = self.in_flight.lock().begin();
         let outcome = loop {
-            let call =
-                LogDelete(partition.id, trefoil_store::Delete { id, rows: rows.clone(), counted });
+            let delete = trefoil_store::Delete { id, rows: rows.clone(), counted };
             let outcome = match self.premise_now(origin, 0, &mut deadlines).await {
-                Ok(Some(it)) if as_counted => self
-                    .leaders
-                    .ask_unless(abandoned, members, &LogDeleteAsCounted(it, call))
-                    .await
-                    .map(Some),
-                Ok(Some(it)) => self
-                    .leaders
-                    .ask_unless(abandoned, members, &LogDeleteIf(it, call))
-                    .await
-                    .map(|()| None),
-                Ok(None) => self.leaders.ask_unless(abandoned, members, &call).await.map(|()| None),
+                Ok(premise) => {
+                    let call = LogDelete { premise, partition: partition.id, delete, as_counted };
+                    self.leaders.ask_unless(abandoned, members, &call).await
+                }
                 Err(failure) => Err(failure),
             };
             let Err(failure) = outcome else { break outcome };
@@ -399,7 +378,7 @@ impl Writer {
             }
         };
         let verdict = match outcome {
-            Ok(Some(index)) => self
+            Ok(index) if as_counted => self
                 .verdict_on(partition, id, index)
                 .await
                 .map_err(|error| Unconfirmed { maybe_done: true, error }),
@@ -487,7 +466,7 @@ struct Write {
     may_be_refused: bool,
     skips_collisions: bool,
     expectation: Option<Expectation>,
-    /// Once it is logged, unless that was before format 17.
+    /// Once it is logged.
     stamp: Option<Stamp>,
 }
 
@@ -660,20 +639,15 @@ mod tests {
 
     impl Leader {
         fn with_writer(reply: Result<(), LeaderError>) -> (Arc<Self>, Arc<Writer>) {
-            Self::with_writer_in(Catalog::default(), reply)
-        }
-
-        fn with_writer_in(
-            catalog: Catalog,
-            reply: Result<(), LeaderError>,
-        ) -> (Arc<Self>, Arc<Writer>) {
             let leader = Self { reply, calls: Default::default(), replies: Semaphore::new(0) };
             let (leader, mut handlers) = (Arc::new(leader), Handlers::default());
             handlers.serve(&leader, |leader, _: Save| async {
-                leader.answer().await.map(|()| Logged::default())
+                leader.answer().await.map(|()| (Logged::default(), Stamp(0)))
             });
-            handlers.serve(&leader, |leader, _: LogDelete| leader.answer());
-            let copy = CatalogCopy::new(catalog);
+            handlers.serve(&leader, |leader, _: LogDelete| async {
+                leader.answer().await.map(|()| LogIndex(0))
+            });
+            let copy = CatalogCopy::new(Catalog { voters: vec![ME], ..Catalog::default() });
             let peers = Peers::new(crate::Identity::of(ME), None, copy.watch(), Handle::current());
             let (leaders, supervisor) = (Leaders::new(peers.clone()), Supervisor::default());
             let catalog = CatalogClient::start(
@@ -684,6 +658,7 @@ mod tests {
                 &mut handlers,
                 &supervisor,
             );
+            crate::catalog::oracle::serve_stamps(&mut handlers);
             peers.serve(handlers);
             (leader, Writer::new(catalog, leaders))
         }
@@ -751,8 +726,7 @@ mod tests {
 
     #[tokio::test]
     async fn no_write_is_sent_whose_client_has_hung_up_unnoticed() {
-        let catalog = Catalog { format: trefoil_model::format::VERSION, ..Catalog::default() };
-        let (_, writer) = Leader::with_writer_in(catalog, Ok(()));
+        let (_, writer) = Leader::with_writer(Ok(()));
         let sender = Sender::new(trefoil_model::Author(1));
         sender.watch(|| true);
         let origin =

@@ -194,7 +194,7 @@ pub(crate) async fn rejoin_if_retired(config: &Config, disk: &Disk) -> Result<bo
 }
 
 /// Whether the disk was retired while its node was drained. The catalog takes the next for a new one if
-/// the node was removed, or the upgrade to format 17 is unfinished.
+/// the node was removed.
 pub(crate) fn is_retired_while_drained(disk: &Disk) -> bool {
     let look = || {
         // An old disk may know of a drain that was called off since.
@@ -326,7 +326,9 @@ pub fn trust_disk(config: &Config, is_clone: bool) -> Result<()> {
 
 /// Replaces a damaged id or catalog, so that a disk which was kept for that damage can be read.
 fn mend(disk: &Disk, member: MemberId) -> Result<()> {
-    let is_damaged = |name| disk.version_of(name).is_err_and(|it| it.kind == ErrorKind::Corrupt);
+    let is_damaged = |name| {
+        crate::disk::version_in(disk.root(), name).is_err_and(|it| it.kind == ErrorKind::Corrupt)
+    };
     if is_damaged("catalog") {
         let lost =
             || ErrorKind::Corrupt.error("its `catalog` is damaged, and it has no other copy");

@@ -1,6 +1,7 @@
 //! Opening a connection to a peer.
 
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -108,6 +109,16 @@ pub(crate) async fn dial(
     say(&mut stream, &handshake).await.map(|()| stream)
 }
 
+/// The same, with a handshake that every release takes for one of its own.
+pub(crate) async fn dial_any_release(
+    address: &str,
+    tls: Option<&Arc<Tls>>,
+    handshake: &Handshake,
+) -> io::Result<Stream> {
+    let mut stream = connect(address, tls).await?;
+    say_since(format::OLDEST, &mut stream, handshake).await.map(|()| stream)
+}
+
 async fn connect(address: &str, tls: Option<&Arc<Tls>>) -> io::Result<Stream> {
     let connecting = first_to_end(|| TcpStream::connect(address));
     let socket = tokio::time::timeout(CONNECT_TIMEOUT, connecting).await??;
@@ -149,8 +160,8 @@ pub(crate) fn caller(
     })
 }
 
-/// One that the previous release answers even after the upgrade, for a call that is the same in both formats.
-pub(crate) fn caller_of_either_release(
+/// One that earlier releases answer too, for a call that is the same in their formats.
+pub(crate) fn caller_of_any_release(
     runtime: &Handle,
     address: &str,
     tls: Option<Arc<Tls>>,
@@ -160,10 +171,9 @@ pub(crate) fn caller_of_either_release(
     Caller::new(runtime.clone(), PROBE_AFTER, move || {
         let (address, tls, handshake) = (address.clone(), tls.clone(), handshake.clone());
         async move {
-            let mut stream = connect(&address, tls.as_ref()).await?;
-            say_since(format::PREVIOUS, &mut stream, &handshake)
+            dial_any_release(&address, tls.as_ref(), &handshake)
                 .await
-                .map(|()| stream.split().into())
+                .map(|stream| stream.split().into())
         }
     })
 }
@@ -204,13 +214,13 @@ async fn say_since(oldest: u8, stream: &mut Stream, message: &impl Serialize) ->
 
 /// Receives what [`say`] sent, and not a byte more.
 pub(crate) async fn hear<T: serde::de::DeserializeOwned>(stream: &mut Stream) -> io::Result<T> {
-    let (body, has_our_format) = hear_any(stream).await?;
-    has_our_format?;
+    let (body, formats) = hear_any(stream).await?;
+    versions::check_peer(formats).map_err(|why| io::Error::new(io::ErrorKind::Unsupported, why))?;
     postcard::from_bytes(&body).map_err(io::Error::other)
 }
 
-/// Receives its bytes, and whether its sender has a format in common with this node.
-pub(crate) async fn hear_any(stream: &mut Stream) -> io::Result<(Vec<u8>, io::Result<()>)> {
+/// Receives its bytes, and the formats that its sender speaks.
+pub(crate) async fn hear_any(stream: &mut Stream) -> io::Result<(Vec<u8>, RangeInclusive<u8>)> {
     let mut magic = [0; MAGIC.len()];
     stream.read_exact(&mut magic).await?;
     if magic != MAGIC {
@@ -221,8 +231,7 @@ pub(crate) async fn hear_any(stream: &mut Stream) -> io::Result<(Vec<u8>, io::Re
     let theirs = stream.read_u8().await?..=stream.read_u8().await?;
     let mut body = vec![0; stream.read_u16().await?.into()];
     stream.read_exact(&mut body).await?;
-    let unsupported = |why| io::Error::new(io::ErrorKind::Unsupported, why);
-    Ok((body, versions::check_peer(theirs).map_err(unsupported)))
+    Ok((body, theirs))
 }
 
 #[cfg(test)]

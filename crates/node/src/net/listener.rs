@@ -140,7 +140,8 @@ impl PeerListener {
             Some(tls) => tls.accept(socket, Protocol::Peer).await?.0,
             None => socket.into(),
         };
-        let (body, has_our_format) = connection::hear_any(&mut stream).await?;
+        let (body, formats) = connection::hear_any(&mut stream).await?;
+        let has_our_format = super::versions::check_peer(formats);
         let handshake = postcard::from_bytes(&body).map_err(io::Error::other);
         let may_only_introduce = has_our_format.is_err();
         if let Err(error) = has_our_format

@@ -137,11 +137,6 @@ impl Peers {
         self.catalog.borrow().epoch.cluster_id(self.first_id)
     }
 
-    /// Whether every peer knows the calls of that format.
-    pub fn has_format_17(&self) -> bool {
-        self.catalog.borrow().has_format_17()
-    }
-
     /// Makes a call, once.
     pub async fn call<C: Call>(
         self: &Arc<Self>,
@@ -205,7 +200,7 @@ impl Peers {
         };
         let (runtime, tls) = (&self.control, self.tls.clone());
         let caller = match may_be_previous {
-            true => connection::caller_of_either_release(runtime, address, tls, handshake),
+            true => connection::caller_of_any_release(runtime, address, tls, handshake),
             false => connection::caller(runtime, address, tls, move || handshake.clone()),
         };
         call::send_encoded(&caller, name, call).await

@@ -3,39 +3,19 @@
 use std::collections::BTreeSet;
 
 use trefoil_catalog::{Basis, Catalog, Filling, Partition};
-use trefoil_model::{ErrorKind, Result, Stamp};
+use trefoil_model::Stamp;
 
-use super::party::{Losses, list};
+use super::party::Losses;
 use super::plan::{Holder, Holders};
 use super::survey::Holdings;
 
 /// Has the `catalog` do without those that the `holders` may lack, unless they are among the `losses`. That can be
 /// since most of a partition's disks are gone, or since the rows came after the oldest copy.
-pub(super) fn check(
+pub(super) fn do_without(
     catalog: &mut Catalog,
-    disks: (&[Holdings], &Holders),
+    (all, holders): (&[Holdings], &Holders),
     losses: &Losses,
-) -> Result<()> {
-    do_without(catalog, disks, losses);
-    check_can_be_stored(catalog, losses)
-}
-
-/// The `losses`, with the partitions that [`check`] would ask an operator for. So one refusal can name all.
-pub(super) fn with_undecided(
-    catalog: &Catalog,
-    disks: (&[Holdings], &Holders),
-    losses: &Losses,
-) -> Losses {
-    let mut all = losses.clone();
-    if !catalog.has_format_17() {
-        let mut trial = catalog.clone();
-        do_without(&mut trial, disks, losses);
-        all.partitions.extend(trial.tables_at(trial.changed).flat_map(|it| it.short_partitions()));
-    }
-    all
-}
-
-fn do_without(catalog: &mut Catalog, (all, holders): (&[Holdings], &Holders), losses: &Losses) {
+) {
     catalog.give_up_fillings(catalog.changed, &losses.partitions);
     let copies = all.iter().filter(|it| it.basis != Basis::Originals);
     let oldest = copies.map(|it| &*it.catalog).min_by_key(|it| it.changed);
@@ -83,25 +63,6 @@ fn presume(
     let later = all.iter().filter(|it| !latest.may_lack_note_since(partition, &it.catalog));
     let noted = later.map(|it| it.catalog.changed).fold(latest.changed, Stamp::min);
     Some(Filling { noted, last_write: noted, is_only_renamed: false, stands_in: true })
-}
-
-/// A catalog of format 15 cannot say that a table is short, so an operator must decide before it starts.
-fn check_can_be_stored(catalog: &mut Catalog, losses: &Losses) -> Result<()> {
-    if catalog.has_format_17() {
-        return Ok(());
-    }
-    let tables = || catalog.tables_at(catalog.changed).filter(|it| it.check_whole().is_err());
-    if tables().next().is_none() {
-        catalog.forget_fillings();
-        return Ok(());
-    }
-    let names = list(tables().map(|it| &it.table.name));
-    let command = losses.command_with(tables().flat_map(|it| it.short_partitions()));
-    Err(ErrorKind::Unavailable
-        .error(format!(
-            "tables {names} were filled while the disks were being copied, and the copies may lack some of that"
-        ))
-        .with_hint(format!("Use later copies, or take those tables as they are with `{command}`.")))
 }
 
 /// A filling's last stamp may be that of no write that was logged, so there are two more ways to show it.

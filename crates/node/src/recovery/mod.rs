@@ -24,7 +24,6 @@ mod sides;
 mod survey;
 mod waiting;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -34,7 +33,7 @@ use tokio::sync::{Mutex, watch};
 use tokio::time::timeout;
 use trefoil_catalog::{Applicant, Basis, Catalog, Change};
 use trefoil_log::Log;
-use trefoil_model::{Error, ErrorKind, MemberId, NodeId, PartitionId, Result, Stamp};
+use trefoil_model::{Error, ErrorKind, MemberId, NodeId, PartitionId, Result};
 
 pub(crate) use self::adopt::prepare;
 use self::party::{Losses, Party};
@@ -99,16 +98,6 @@ impl Call for Survey {
     type Reply = Result<Holdings>;
     const NAME: &'static str = "survey-disk";
     const TIMEOUT: Duration = Duration::from_secs(300);
-}
-
-/// The same, and asks for each replica's last write too. Since format 17.
-#[derive(Serialize, Deserialize)]
-struct SurveyWithWrites(Addressee);
-
-impl Call for SurveyWithWrites {
-    type Reply = Result<(BTreeMap<PartitionId, Stamp>, Holdings)>;
-    const NAME: &'static str = "survey-disk-with-writes";
-    const TIMEOUT: Duration = Survey::TIMEOUT;
 }
 
 /// Gives a node the plan.
@@ -183,10 +172,6 @@ impl Recovery {
             finish(tokio::spawn(it.coordinate(to, party)))
         });
         handlers.serve(&recovery, |it, Survey(to)| finish(tokio::spawn(it.survey(to))));
-        handlers.serve(&recovery, |it, SurveyWithWrites(to)| async move {
-            let holdings = finish(tokio::spawn(it.survey(to))).await?;
-            Ok((holdings.last_writes.clone(), holdings))
-        });
         handlers.serve(&recovery, |it, Adopt(plan)| finish(tokio::spawn(it.accept(plan))));
         handlers.serve(&recovery, |it, FetchCatalog| async move { it.parts.client.copy.get() });
         handlers.serve(&recovery, |it, FetchPlan(ticket)| async move {
@@ -305,20 +290,8 @@ impl Recovery {
         if let Stage::Restarting(Some(plan)) = &*self.stage.borrow() {
             return Ok(plan.summary.clone());
         }
-        let survey = async |node: &Introduction, has_format_17: bool| {
-            if !has_format_17 {
-                return self.ask(node, &Survey(node.into())).await?;
-            }
-            let (last_writes, holdings) = self.ask(node, &SurveyWithWrites(node.into())).await??;
-            Ok(Holdings { last_writes, ..holdings })
-        };
-        let has_format_17 = self.parts.client.copy.get().has_format_17();
-        let mut holdings =
-            try_join_all(party.nodes.iter().map(|it| survey(it, has_format_17))).await?;
-        // This node's copy may be from before the upgrade.
-        if !has_format_17 && plan::latest_catalog(&holdings).has_format_17() {
-            holdings = try_join_all(party.nodes.iter().map(|it| survey(it, true))).await?;
-        }
+        let survey = async |node: &Introduction| self.ask(node, &Survey(node.into())).await?;
+        let holdings = try_join_all(party.nodes.iter().map(survey)).await?;
         party.check_is_enough_for(plan::latest_catalog(&holdings))?;
         let id = rand::random();
         let losses = party.losses.clone();

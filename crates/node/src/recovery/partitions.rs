@@ -57,7 +57,7 @@ impl Call for Survey {
     const TIMEOUT: Duration = Duration::from_secs(40);
 }
 
-/// Asks whether a replica has a write with this stamp or a later one, if only in its log. Since format 17.
+/// Asks whether a replica has a write with this stamp or a later one, if only in its log.
 #[derive(Serialize, Deserialize)]
 struct Reaches(PartitionId, Stamp);
 

@@ -115,10 +115,9 @@ impl Plan {
         let details = String::from_iter(stranded.iter().map(|(id, node)| {
             format!("; node {node} has more of {id} than any sound replica, but is damaged")
         }));
-        fillings::with_undecided(&catalog, (all, &holders), losses)
-            .check_has(&catalog, lacking, &details)?;
+        losses.check_has(&catalog, lacking, &details)?;
         let left_out = &left_out((&catalog, &known), all, &holders) | &estranged;
-        fillings::check(&mut catalog, (all, &holders), losses)?;
+        fillings::do_without(&mut catalog, (all, &holders), losses);
         let basis = all.iter().map(|it| it.basis).max().unwrap_or_default();
         leave_addresses(&mut catalog, basis);
         let written_off = seat(&mut catalog, all, ceiling);

@@ -38,8 +38,7 @@ pub(super) struct Holdings {
     /// What its wall clock says.
     pub clock: i64,
     pub replicas: BTreeMap<PartitionId, Holding>,
-    /// The stamp of the last write in each one's store or log. Format 15 does not send these.
-    #[serde(skip)]
+    /// The stamp of the last write in each one's store or log.
     pub last_writes: BTreeMap<PartitionId, Stamp>,
 }
 

@@ -4,7 +4,6 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::TryFutureExt;
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 use trefoil_model::{Content, Deletion, Filter, LogIndex, PartitionId, Result, Stamp, Threshold};
@@ -35,7 +34,7 @@ impl Call for Count {
     const TIMEOUT: Duration = Duration::from_secs(6 * 3600);
 }
 
-/// Asks a replica whether a filter's rows at one stamp [may be gone](trefoil_store::View::may_lose) at another. Since format 17.
+/// Asks a replica whether a filter's rows at one stamp [may be gone](trefoil_store::View::may_lose) at another.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct FindLosses {
     pub partition: PartitionId,
@@ -51,37 +50,21 @@ impl Call for FindLosses {
     const TIMEOUT: Duration = Count::TIMEOUT;
 }
 
-/// Has a leader log a deletion. The reply comes once a majority holds it durably.
+/// Has a leader log a deletion, if its premise holds. The reply comes once a majority holds it durably.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct LogDelete(pub PartitionId, pub Delete);
+pub(crate) struct LogDelete {
+    pub premise: Premise,
+    pub partition: PartitionId,
+    pub delete: Delete,
+    /// Whether it must find its rows as it counted them.
+    pub as_counted: bool,
+}
 
 impl Call for LogDelete {
-    type Reply = Result<(), LeaderError>;
+    type Reply = Result<LogIndex, LeaderError>;
     const NAME: &'static str = "delete";
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Bulk;
     const TIMEOUT: Duration = Duration::from_secs(30);
-}
-
-/// The same, if its premise holds. Since format 17.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct LogDeleteIf(pub Premise, pub LogDelete);
-
-impl Call for LogDeleteIf {
-    type Reply = <LogDelete as Call>::Reply;
-    const NAME: &'static str = "delete-if";
-    const TRAFFIC_CLASS: TrafficClass = LogDelete::TRAFFIC_CLASS;
-    const TIMEOUT: Duration = LogDelete::TIMEOUT;
-}
-
-/// The same, for one that must find its rows as it counted them. The reply says where it is logged. Since format 17.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct LogDeleteAsCounted(pub Premise, pub LogDelete);
-
-impl Call for LogDeleteAsCounted {
-    type Reply = Result<LogIndex, LeaderError>;
-    const NAME: &'static str = "delete-as-counted";
-    const TRAFFIC_CLASS: TrafficClass = LogDelete::TRAFFIC_CLASS;
-    const TIMEOUT: Duration = LogDelete::TIMEOUT;
 }
 
 pub(crate) fn serve(local: &Arc<LocalReplicas>, leaders: &Arc<Leaders>, handlers: &mut Handlers) {
@@ -104,22 +87,12 @@ pub(crate) fn serve(local: &Arc<LocalReplicas>, leaders: &Arc<Leaders>, handlers
         let view = replica.view_at(threshold, leaders, CATCH_UP_TIMEOUT).await?;
         local.context.counts.run(move || view.may_lose(&filter, stamps)).await
     });
-    handlers.serve(local, |local, LogDelete(partition, delete)| {
-        log(local, partition, Payload::Delete(delete), None).map_ok(drop)
-    });
-    handlers.serve(local, |local, LogDeleteIf(premise, LogDelete(partition, delete))| {
-        log(local, partition, Payload::Delete(delete), Some(premise)).map_ok(drop)
-    });
-    handlers.serve(local, |local, LogDeleteAsCounted(premise, LogDelete(partition, delete))| {
-        log(local, partition, Payload::DeleteAsCounted(delete), Some(premise))
-    });
+    handlers.serve(local, log);
 }
 
 async fn log(
     local: Arc<LocalReplicas>,
-    partition: PartitionId,
-    delete: Payload,
-    premise: Option<Premise>,
+    LogDelete { premise, partition, delete, as_counted }: LogDelete,
 ) -> Result<LogIndex, LeaderError> {
     let (replica, arrived) = (local.member_of(partition)?, Instant::now());
     leading_term(&replica.group)?;
@@ -127,6 +100,7 @@ async fn log(
         .hold_back(&Default::default(), &local.context.peers)
         .await
         .map_err(LeaderError::Refused)?;
-    let premise = premise.map(|it| it.held_for(arrived.elapsed()));
-    replica.append(delete, premise).await.map(|it| it.0)
+    let delete =
+        if as_counted { Payload::DeleteAsCounted(delete) } else { Payload::Delete(delete) };
+    replica.append(delete, Some(premise.held_for(arrived.elapsed()))).await.map(|it| it.0)
 }

@@ -23,30 +23,18 @@ use crate::runtime::threads::blocking;
 /// How often a node looks whether an operator has taken a kept replica away.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
-/// Asks a member what it makes of a former member's log.
+/// Asks a member what it makes of a former member's log, and says whose that is, if known.
 #[derive(Serialize, Deserialize)]
-struct Conflicts(PartitionId, Fingerprint);
+struct Conflicts(PartitionId, Fingerprint, Option<MemberId>);
 
 impl Call for Conflicts {
     type Reply = Result<Verdict>;
     const NAME: &'static str = "conflicts";
 }
 
-/// The same, and says whose it is. Since format 17.
-#[derive(Serialize, Deserialize)]
-struct ConflictsOf(Conflicts, MemberId);
-
-impl Call for ConflictsOf {
-    type Reply = Result<Verdict>;
-    const NAME: &'static str = "conflicts-of";
-}
-
 pub(super) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
-    handlers.serve(local, |local, Conflicts(id, theirs)| async move {
-        local.log.judge(id, theirs, None).await
-    });
-    handlers.serve(local, |local, ConflictsOf(Conflicts(id, theirs), member)| async move {
-        local.log.judge(id, theirs, Some(member)).await
+    handlers.serve(local, |local, Conflicts(id, theirs, member)| async move {
+        local.log.judge(id, theirs, member).await
     });
 }
 
@@ -96,17 +84,8 @@ pub(crate) async fn compare_with_successors(
     let former = blocking(read).await?;
     let committed = former.committed;
     let others = partition.replicas.iter().filter(|it| it.member != peers.me);
-    let member = member.filter(|_| peers.has_format_17());
-    let ask = |node| {
-        let call = Conflicts(partition.id, former.clone());
-        async move {
-            match member {
-                Some(member) => peers.call(node, &ConflictsOf(call, member)).await,
-                None => peers.call(node, &call).await,
-            }
-        }
-    };
-    let replies = join_all(others.map(|it| ask(it.member.node))).await;
+    let call = Conflicts(partition.id, former, member);
+    let replies = join_all(others.map(|it| peers.call(it.member.node, &call))).await;
     let asked = replies.len();
     let answers = replies.into_iter().flatten().flatten().filter(|it| *it != Verdict::Behind);
     let answers = Vec::from_iter(answers);

@@ -1,5 +1,4 @@
 //! What a leader can tell of a write before it is sent, so that no other partition need save its share in vain.
-//! All of these calls are of format 17.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -20,7 +20,7 @@ use crate::net::peers::Peers;
 /// How long a replica is given to apply its log.
 const PATIENCE: Duration = Duration::from_secs(1);
 
-/// Asks for the stamp of the last write in each of these replicas' logs. Since format 17.
+/// Asks for the stamp of the last write in each of these replicas' logs.
 #[derive(Serialize, Deserialize)]
 struct LastWritesOf(Vec<PartitionId>);
 

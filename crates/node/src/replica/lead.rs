@@ -59,9 +59,10 @@ pub(super) const APPLYING_PATIENCE: Duration = Duration::from_secs(20);
 /// Once to find the partition sealed, once to find buckets closed, once more after reopening both, and two to spare.
 const STAMPINGS: usize = 5;
 
-/// Saves one write. The reply comes once a majority holds it durably.
+/// Saves one write, if its premise holds. The reply comes once a majority holds it durably.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Save {
+    pub premise: Premise,
     pub partition: PartitionId,
     pub id: WriteId,
     /// Whether the leader should first see if they are [repeats](super::deduplication).
@@ -75,10 +76,6 @@ pub(crate) struct Save {
     /// Last, since one more byte after them would have the buffer of the message copied.
     pub rows: Parts,
 }
-
-/// The same, if its premise holds. Since format 17.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct SaveIf(pub Premise, pub Save);
 
 /// Moves a call's rows into its message, so that to send it takes no second copy of them.
 pub(crate) fn into_message<C: Call>(call: &mut C) -> Bytes {
@@ -98,25 +95,14 @@ pub(crate) struct Logged {
 }
 
 impl Call for Save {
-    type Reply = Result<Logged, LeaderError>;
+    /// With the write's last stamp.
+    type Reply = Result<(Logged, Stamp), LeaderError>;
     const NAME: &'static str = "save";
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Bulk;
     const TIMEOUT: Duration = Duration::from_secs(30);
 
     fn encoded(&self) -> Bytes {
         self.message.clone().unwrap_or_else(|| encode(self))
-    }
-}
-
-impl Call for SaveIf {
-    /// With the write's last stamp.
-    type Reply = Result<(Logged, Stamp), LeaderError>;
-    const NAME: &'static str = "save-if";
-    const TRAFFIC_CLASS: TrafficClass = Save::TRAFFIC_CLASS;
-    const TIMEOUT: Duration = Save::TIMEOUT;
-
-    fn encoded(&self) -> Bytes {
-        self.1.message.clone().unwrap_or_else(|| encode(self))
     }
 }
 
@@ -187,8 +173,7 @@ pub(super) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
         let fence = |id| fence(local.clone(), PlaceFence(id, firmness)).map(Result::ok);
         join_all(partitions.into_iter().map(fence))
     });
-    handlers.serve(local, |local, write| save(local, write, None).map_ok(|it| it.0));
-    handlers.serve(local, |local, SaveIf(premise, write)| save(local, write, Some(premise)));
+    handlers.serve(local, save);
     handlers.serve(local, |local, AwaitApplying(partition)| async move {
         let replica = local.member_of(partition)?;
         let fence = replica.committed_fence().await?;
@@ -206,11 +191,7 @@ pub(super) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
     });
 }
 
-async fn save(
-    local: Arc<LocalReplicas>,
-    save: Save,
-    premise: Option<Premise>,
-) -> Result<(Logged, Stamp), LeaderError> {
+async fn save(local: Arc<LocalReplicas>, save: Save) -> Result<(Logged, Stamp), LeaderError> {
     let arrived = Instant::now();
     let replica = local.member_of(save.partition)?;
     leading_term(&replica.group)?;
@@ -224,7 +205,7 @@ async fn save(
     };
     let table = replica.partition.lock().table;
     let (index, stamp) =
-        replica.clone().save(save.id, rows, (premise, arrived), &local.context).await?;
+        replica.clone().save(save.id, rows, (save.premise, arrived), &local.context).await?;
     let verdict = match save.wants_verdict {
         true => verdict::if_prompt(&replica, save.id, index).await,
         false => None,
@@ -352,7 +333,7 @@ impl Replica {
         self: Arc<Self>,
         id: WriteId,
         rows: Parts,
-        (premise, arrived): (Option<Premise>, Instant),
+        (premise, arrived): (Premise, Instant),
         context: &ReplicaContext,
     ) -> Result<(LogIndex, Stamp), LeaderError> {
         // Damaged rows would stop every replica that tried to apply them.
@@ -373,7 +354,7 @@ impl Replica {
             self.claim_room_for_series(&rows, context).await.map_err(LeaderError::Refused)?;
 
         let sizes = Vec::from_iter(rows.iter().map(EncodedRows::decoded_bytes));
-        let premise = premise.map(|it| it.held_for(arrived.elapsed()));
+        let premise = Some(premise.held_for(arrived.elapsed()));
         let (index, stamp) = self.append(Payload::Rows(id, rows), premise).await?;
         self.backlogs.lock().note(stamp, &sizes);
         self.inbox.shares.lock().push((index, share, claim));

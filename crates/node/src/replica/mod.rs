@@ -108,7 +108,7 @@ enum Command {
         stamp: Stamp,
         delete: trefoil_store::Delete,
     },
-    /// The same, unless its rows have changed since they were counted. Since format 17.
+    /// The same, unless its rows have changed since they were counted.
     DeleteAsCounted {
         stamp: Stamp,
         delete: trefoil_store::Delete,

@@ -70,7 +70,6 @@ pub(super) fn bind(
     parameters: &[Option<DataType>],
 ) -> Result<LogicalPlan> {
     let mut binder = Binder::new(planner, parameters);
-    binder.typer.has_old_buckets = planner.has_old_buckets();
     binder.typer.current_schema = planner.current_schema();
     let relation = binder.outermost(query)?;
     if let Some(parameters) = binder.typer.with_exact_decimals() {

@@ -10,7 +10,6 @@ use trefoil_scalar::Type;
 
 use super::expression::{Call, call, positional, without_brackets};
 use super::{Binder, error, folded, refusal};
-use crate::logical::Planner;
 
 /// Each aggregate, and what can be taken from it.
 const SUMMARIES: [(&str, &[&str]); 2] = [
@@ -56,15 +55,6 @@ pub(super) fn is_long_bucket(call: &Call) -> bool {
 
 pub(super) fn is_null(syntax: &ast::Expr) -> bool {
     syntax.to_string().eq_ignore_ascii_case("null")
-}
-
-impl Planner<'_> {
-    /// Whether a replica of 0.2.0 may compute some of a query's buckets, or has done at its snapshot.
-    pub(crate) fn has_old_buckets(&self) -> bool {
-        let is_old = self.snapshot.is_some_and(|it| !it.catalog.had_format_17_at(it.stamp));
-        self.named.borrow_mut().has_old_buckets = is_old;
-        is_old
-    }
 }
 
 pub(super) fn is_summary(name: &str) -> bool {

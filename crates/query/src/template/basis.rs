@@ -16,7 +16,6 @@ pub(crate) struct Basis {
     tables: Vec<Arc<Table>>,
     /// Those that its own text names, and that therefore need a grant.
     named: Vec<String>,
-    has_old_buckets: bool,
 }
 
 impl Basis {
@@ -28,11 +27,7 @@ impl Basis {
         tables.extend(named.views);
         tables.sort_by(|one, other| one.name.cmp(&other.name));
         tables.dedup();
-        Some(Self {
-            tables,
-            has_old_buckets: named.has_old_buckets,
-            named: named.sources.into_iter().map(|it| it.table).collect(),
-        })
+        Some(Self { tables, named: named.sources.into_iter().map(|it| it.table).collect() })
     }
 
     pub fn is_empty(&self) -> bool {
@@ -41,17 +36,12 @@ impl Basis {
 
     /// Whether the same plan would be made at a snapshot. Its names may mean other tables there, with other grants.
     pub fn holds_at(&self, snapshot: &Snapshot, clearance: &Clearance) -> bool {
-        let is_outdated = match snapshot.catalog.had_format_17_at(snapshot.stamp) {
-            true => self.has_old_buckets,
-            false => !self.has_old_buckets && !self.is_empty(),
-        };
-        !is_outdated
-            && self.tables.iter().all(|table| {
-                entry_of(table, snapshot).is_some_and(|entry| {
-                    !self.named.contains(&table.name)
-                        || clearance.check_may_name(entry, snapshot.stamp).is_ok()
-                })
+        self.tables.iter().all(|table| {
+            entry_of(table, snapshot).is_some_and(|entry| {
+                !self.named.contains(&table.name)
+                    || clearance.check_may_name(entry, snapshot.stamp).is_ok()
             })
+        })
     }
 
     /// One of its tables at a snapshot, if that has the same definition there.

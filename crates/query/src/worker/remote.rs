@@ -101,7 +101,7 @@ impl Remote {
         let (stamp, outline): (_, Option<Bytes>) = self.ask(Question::Snapshot(freshness)).await?;
         let mut catalog = self.worker.catalog.lock();
         if let Some(outline) = outline {
-            *catalog = Arc::new(decode(&outline)?);
+            *catalog = Arc::new(decode::<trefoil_catalog::CatalogFields>(&outline)?.0);
         }
         Ok(Snapshot { stamp, catalog: catalog.clone() })
     }

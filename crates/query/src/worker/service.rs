@@ -212,7 +212,7 @@ impl NodeService {
             return None;
         }
         *last = Arc::downgrade(catalog);
-        let outline = encode(&catalog.outline());
+        let outline = encode(&trefoil_catalog::CatalogFields(catalog.outline()));
         (std::mem::replace(sent, outline.clone()) != outline).then_some(outline)
     }
 }

@@ -29,7 +29,7 @@ use crate::states::States;
 /// A replica evaluates and remembers each test of a filter apart.
 const MAX_TESTS: usize = 16;
 const MAX_DESCRIPTION_BYTES: usize = 200;
-/// In place of the zone, this says that a test's code has a [`Scope`], and no fragment. Since format 17.
+/// In place of the zone, this says that a test's code has a [`Scope`], and no fragment.
 const OF_A_SCOPE: &str = "scope";
 
 /// Makes tests of those predicates that can be, and returns the others too.

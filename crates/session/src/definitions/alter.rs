@@ -96,17 +96,10 @@ impl Session {
                     }
                     _ => None,
                 };
-                changes.extend(expected.and_then(|it| snapshot.catalog.expecting(id, it)));
+                changes.extend(expected.map(|it| Redefinition::Expect(id, it)));
                 table = table.edited(&edit)?;
                 changes.push(Redefinition::Edit(id, edit));
             }
-        }
-        let is_guarded = |it: &Table| it.declaration.rights.has_row_security;
-        if table.query().is_none()
-            && is_guarded(&table)
-            && !is_guarded(&snapshot.catalog.tables[&id].table)
-        {
-            changes.extend(super::untraced::locks_for(id, &snapshot));
         }
         if table.view().is_none() {
             self.check_defaults(&table).await?;
@@ -134,7 +127,7 @@ impl Session {
             }
         }
         let (mut changes, catalog) = (Uncommitted::from(changes), cluster.catalog());
-        if self.defers() && catalog.has_format_17() && !added.is_empty() {
+        if self.defers() && !added.is_empty() {
             let columns = added.iter().filter_map(|it| catalog.tables.get(&id)?.table.column(it));
             changes.reserve(Reserved::new(self, id, columns.collect()));
         }

@@ -72,9 +72,7 @@ impl Session {
         };
         // The usual one follows a rename, and so leaves room for that of a new table.
         let key_name = &mut std::sync::Arc::make_mut(&mut table.declaration).key_name;
-        key_name.take_if(|it| {
-            !catalog.has_format_17() || is_taken(it) || it.strip_suffix("_pkey") == Some(&name)
-        });
+        key_name.take_if(|it| is_taken(it) || it.strip_suffix("_pkey") == Some(&name));
         for (at, column) in table.declared().into_iter().filter(|it| it.1.default.is_some()) {
             let default = self.fixed_default(&column).await?;
             table = table.edited(&Edit::Column(at, ColumnEdit::Default(default)))?;
@@ -104,8 +102,7 @@ impl Session {
         let may_be_time = |place: &Range<usize>, _: &str| is_time || place.len() < text.len();
         let fixed =
             self.with_times_fixed(text, &self.variables.settings, query, may_be_time).await?;
-        let is_upgraded = self.engine.cluster().catalog().has_format_17();
-        Ok(Some(if is_upgraded { bucket_zones::as_stored(&fixed) } else { fixed }))
+        Ok(Some(bucket_zones::as_stored(&fixed)))
     }
 
     /// SQL in which those `chosen` literals that its `query` reads as times are spelt so that everyone reads them as these settings do.
@@ -252,8 +249,7 @@ impl Session {
             ))
         }));
         let sources = std::mem::take(&mut prepared.sources);
-        let has_old_buckets = !snapshot.catalog.had_format_17_at(snapshot.stamp);
-        Ok((View { text, sources, zone, date_order, has_old_buckets }, ids, prepared))
+        Ok((View { text, sources, zone, date_order, has_old_buckets: false }, ids, prepared))
     }
 
     pub(super) async fn create_view(

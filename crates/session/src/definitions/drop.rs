@@ -45,7 +45,7 @@ pub(super) fn drops(
         // A view that has been replaced may no longer need what is dropped.
         let text = table.view().filter(|_| cascade).map(|it| Expected::Text(it.text.clone()));
         let all = [Expected::Name(table.name.clone())].into_iter().chain(text);
-        all.filter_map(move |it| catalog.expecting(id, it))
+        all.map(move |it| Redefinition::Expect(id, it))
     });
     expectations.chain(tables.iter().copied().map(Redefinition::Drop)).collect()
 }

@@ -127,8 +127,7 @@ impl Session {
                 self.at_held_snapshot(Cow::Borrowed(&self.variables.settings)).into_owned();
             let Snapshot { stamp, catalog } =
                 settings.view(self.engine.cluster().snapshot(settings.snapshot).await?);
-            let trace =
-                table.query().and_then(|it| catalog.tracing(created.new_table(), it, stamp));
+            let trace = table.query().map(|it| catalog.tracing(created.new_table(), it, stamp));
             rows =
                 Some(self.fill_unseen(name, &created, (&new.query, Vec::new(), &settings)).await?);
             created.append(Vec::from_iter(trace).into());
@@ -187,7 +186,7 @@ impl Session {
         let mut changes = Uncommitted::from(vec![supersede]);
         let trace = copy
             .query()
-            .and_then(|it| snapshot.catalog.tracing(created.new_table(), it, snapshot.stamp));
+            .map(|it| snapshot.catalog.tracing(created.new_table(), it, snapshot.stamp));
         changes.append(created);
         changes.append(Vec::from_iter(trace).into());
         if with_data {

@@ -10,7 +10,6 @@ mod grants;
 mod materialized;
 mod names;
 mod uncommitted;
-mod untraced;
 
 use datafusion::common::ScalarValue;
 use trefoil_catalog::{Catalog, Change, EventKind, Redefinition};

@@ -131,8 +131,7 @@ impl Session {
     /// Waits for the transaction's turn to commit. Fails if it may have missed the writes of one that came before.
     pub(crate) async fn serialize(&mut self) -> Result<()> {
         let (cluster, author) = (self.engine.cluster().clone(), self.sender.author);
-        if !self.is_serializable() || self.deferred.is_empty() || !cluster.catalog().has_format_17()
-        {
+        if !self.is_serializable() || self.deferred.is_empty() {
             return Ok(());
         }
         self.take_turn(SERIAL_ORDER).await;

@@ -114,7 +114,7 @@ impl Session {
         let (catalog, time) = (self.engine.cluster().catalog(), rows.time);
         let mut reach =
             Reach { follows: !waits, ..Reach::new(&catalog, table.0, time, Some(rows)) };
-        let back = catalog.tables.get(&table.0).filter(|_| catalog.has_format_17());
+        let back = catalog.tables.get(&table.0);
         let back = back.map(|it| it.times_back_since(table.1)).unwrap_or_default();
         reach.times = reach.times.iter().chain(back.intersect(&time.into()).iter()).collect();
         self.deferred.delete_expired(table, reach, waits).await
@@ -169,10 +169,6 @@ async fn try_delete_series(
     rows: &Deletion,
     back: &TimeSet,
 ) -> Result<bool> {
-    // Format 15 does not note which windows have missed a copy.
-    if !cluster.catalog().has_format_17() {
-        return Ok(false);
-    }
     let spared = cluster.catalog().tables.get(&table).map(|it| it.times_that_missed(Missed::Copy));
     let spared = spared.unwrap_or_default();
     let covers = |it: TimeRange| rows.time.intersect(it) == it && !spared.contains(it.first);

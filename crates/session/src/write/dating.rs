@@ -258,7 +258,6 @@ impl Load {
     async fn has_any_of(&self, keys: &Rows) -> Result<bool> {
         let (id, stamp) = (self.id, self.snapshot.stamp);
         let are_taken = match &self.deferred {
-            _ if !self.snapshot.catalog.has_format_17() => return Ok(true),
             Some(deferred) => deferred.are_taken((id, stamp), keys, false).await?,
             None => self.cluster.find_stored(stamp, id, keys).await?,
         };

@@ -111,8 +111,7 @@ impl Rules {
             return Ok(array.finish());
         }
         self.has_computed = true;
-        let is_upgraded = engine.cluster().catalog().has_format_17();
-        let expression = trefoil_sql::bucket_zones::as_run(expression, is_upgraded);
+        let expression = trefoil_sql::bucket_zones::as_run(expression);
         let query = Query::new(&format!("SELECT ({expression})"));
         let answer = engine.run(&query, Vec::new(), settings);
         let batches: Vec<_> = answer.await?.batches.try_collect().await?;

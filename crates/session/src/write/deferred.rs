@@ -317,7 +317,7 @@ impl Deferred {
         })?;
         let unknown =
             only(&Rows::new(rows.keys.clone(), Vec::new()), |(_, row)| known[row].is_none());
-        let stored = match unknown.is_empty() || !self.cluster.catalog().has_format_17() {
+        let stored = match unknown.is_empty() {
             true => Vec::new(),
             false => self.cluster.find_stored(table.1, table.0, &unknown).await?,
         };
@@ -368,9 +368,6 @@ impl Deferred {
                 counted.has_waited = true;
             }
             if self.is_written_since(table, verified, &snapshot) {
-                if !snapshot.catalog.has_format_17() {
-                    continue;
-                }
                 let of = |it: &Waiting| off_the_reactor(it.bytes, || it.expectations());
                 let keys = of(&self.tables.lock()[&table])?;
                 self.cluster.check_ahead(snapshot.stamp, table, keys).await?;
@@ -471,8 +468,7 @@ impl Deferred {
             self.cluster.count_to_delete(now, table, Deletion::clone(&counted.rows)).await?;
         let contents =
             |it: &Counted| BTreeMap::from_iter(it.partitions.iter().map(|it| (it.0.id, it.1)));
-        let is_repeated =
-            now.catalog.has_format_17() && self.cluster.may_have_repeated(&counted).await?;
+        let is_repeated = self.cluster.may_have_repeated(&counted).await?;
         match contents(&again) == contents(&counted) && !is_repeated {
             true => Ok(again),
             false => Err(ErrorKind::Conflict

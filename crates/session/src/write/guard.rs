@@ -67,7 +67,7 @@ impl Guard {
         cluster: &dyn Cluster,
         author: Author,
     ) -> Result<()> {
-        if !self.unlisted.lock().remove(&table) || !cluster.catalog().has_format_17() {
+        if !self.unlisted.lock().remove(&table) {
             return Ok(());
         }
         let now = cluster.snapshot(None).await?.stamp;

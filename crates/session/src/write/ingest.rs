@@ -212,7 +212,6 @@ impl Ingest {
         let rows = only(&rows, |(_, row)| rows.rounded.numbers.get(row) == Some(&1));
         if !rows.is_empty()
             && !rows.values.is_empty()
-            && snapshot.catalog.has_format_17()
             && !deferred.as_ref().is_some_and(|it| it.has(*id))
             && cluster.find_stored(snapshot.stamp, *id, &rows).await?.contains(&true)
         {
@@ -232,8 +231,7 @@ impl Ingest {
     /// Fails if a stored row has the key of one that must be new. Changes that wait may have deleted it, and then it is found later.
     async fn check_unstored(&self, rows: &Rows) -> Result<()> {
         let Load { cluster, snapshot, id, on_conflict, deferred, .. } = &self.load;
-        let can_tell =
-            snapshot.catalog.has_format_17() && !deferred.as_ref().is_some_and(|it| it.has(*id));
+        let can_tell = !deferred.as_ref().is_some_and(|it| it.has(*id));
         if *on_conflict == OnConflict::Fail
             && can_tell
             && cluster.find_stored(snapshot.stamp, *id, rows).await?.contains(&true)

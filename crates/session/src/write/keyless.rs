@@ -126,10 +126,6 @@ impl Load {
     /// An attempt under a name that only its user can come by. So it can neither take the keys of another's rows, nor
     /// call off another's attempts.
     pub(super) fn own_attempt(&mut self, attempt: Attempt) -> Attempt {
-        // The same rows may be sent again through a node of 0.2.0, which takes the digits as they are.
-        if !self.snapshot.catalog.has_format_17() {
-            return attempt;
-        }
         if self.is_keyless() && self.snapshot.catalog.tables[&self.id].lineage.upgraded.is_some() {
             self.former_attempt = Some(attempt);
         }

@@ -709,11 +709,6 @@ impl Load {
     }
 
     async fn defer(&mut self, deferred: &Deferred, rows: Gathered) -> Result<()> {
-        if self.on_conflict == OnConflict::Nothing && !self.snapshot.catalog.has_format_17() {
-            // Only saving them tells how many are new.
-            self.stop_deferring(deferred).await?;
-            return self.write(rows).await;
-        }
         let (count, effect) = (rows.rows(), self.effect());
         let added = deferred.add(effect, self.snapshot.stamp, rows, self.is_serializable);
         let added = added.await.map_err(|error| {

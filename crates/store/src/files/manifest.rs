@@ -26,6 +26,7 @@ use crate::write::writers::Writers;
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {
     /// Lets the files be checked and inspected without the catalog.
+    #[serde(with = "trefoil_model::format::named")]
     pub table: Arc<Table>,
     pub owner: Owner,
     pub progress: Progress,

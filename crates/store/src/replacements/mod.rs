@@ -15,7 +15,7 @@ use batch::Run;
 pub use batch::{Batch, Replacement};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use trefoil_kernels::varint::Cursor;
-use trefoil_model::format::is_reading_12;
+use trefoil_model::format::is_reading_before;
 use trefoil_model::{Stamp, TimeRange};
 
 use crate::memtable::Chunk;
@@ -190,7 +190,7 @@ impl Serialize for Replacements {
 
 impl<'de> Deserialize<'de> for Replacements {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        let batches = match is_reading_12() {
+        let batches = match is_reading_before(15) {
             true => vec![Batch::of_12(&Vec::deserialize(from)?)],
             false => {
                 Vec::deserialize(from)?.into_iter().map(|it| Batch::decode(Cursor(it))).collect()

@@ -36,7 +36,8 @@ impl Elected {
     async fn on(dir: tempfile::TempDir) -> Self {
         let me = MemberId { node: NodeId(1), incarnation: 0 };
         let disk = Arc::new(Disk::open(dir.path()).unwrap());
-        let copy = CatalogCopy::new(Catalog::default());
+        let catalog = Catalog { format: trefoil_model::format::VERSION, ..Catalog::default() };
+        let copy = CatalogCopy::new(catalog.clone());
         let peers = Peers::new(crate::Identity::of(me), None, copy.watch(), Handle::current());
         peers.running_clock.set(Running { stamp: Stamp(0), has_gap: false });
         let options = trefoil_log::Options { new_disk: true, ..Default::default() };
@@ -51,6 +52,7 @@ impl Elected {
         let group = log.start(spec).await.unwrap();
         let term = group.status().wait_for(|status| status.leading).await.unwrap().term;
         let voter = Voter::new(disk, copy, peers, &mut Handlers::default()).unwrap();
+        voter.state.send_modify(|state| state.catalog = catalog.into());
         Self { voter, group, term, _log: log, _dir: dir }
     }
 

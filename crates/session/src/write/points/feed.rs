@@ -102,10 +102,7 @@ impl Load {
         bucket: Option<ShardKey>,
         names: BTreeMap<ShardKey, ShardKey>,
     ) -> Result<Vec<usize>> {
-        if rows.is_empty()
-            || bucket.is_none() && names.is_empty()
-            || !self.snapshot.catalog.has_format_17()
-        {
+        if rows.is_empty() || bucket.is_none() && names.is_empty() {
             return Ok(Vec::new());
         }
         let keys = &rows.keys;

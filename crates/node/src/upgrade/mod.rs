@@ -11,8 +11,12 @@
 //! So no node that could be sent something in the new format can be running the old program. If the
 //! second step never comes, nothing new has been written, and the statement can be sent again.
 //!
-//! A new cluster needs neither step: its catalog names this release's version before it lists any node.
+//! A new cluster needs neither step, nor does one that has been stopped in a format which this release cannot write.
+//! The catalog's first leader [raises](raising) their versions before it serves.
 
+pub(crate) mod older_peers;
+
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -24,7 +28,7 @@ use trefoil_catalog::{Catalog, Change};
 use trefoil_model::{Error, ErrorKind, NodeId, Result, format};
 
 use crate::catalog::client::CatalogClient;
-use crate::disk::Disk;
+use crate::disk::{self, Disk};
 use crate::net::call::{Call, Handlers};
 use crate::net::leaders::Leaders;
 use crate::net::versions::{PREPARED, oldest_allowed};
@@ -46,14 +50,26 @@ impl Call for Prepare {
 
 /// Reads what an earlier process has prepared for. It must come before any peer is spoken to.
 pub(crate) fn recall(disk: &Disk) -> Result<()> {
-    let prepared = disk.load(FILE)?;
     // The log is about to get entries that an older program would take for damage. This file stops that
     // program before it reads them.
-    if prepared.is_none() && disk.version_of("identity")? == Some(format::OLDEST) {
+    if is_of_old_format(disk.root())? {
         disk.save_as(format::PREVIOUS, FILE, &format::PREVIOUS)?;
     }
-    PREPARED.fetch_max(prepared.unwrap_or(0), SeqCst);
+    PREPARED.fetch_max(disk.load(FILE)?.unwrap_or(0), SeqCst);
     Ok(())
+}
+
+/// Whether a release that shares no cluster with this one has written this data directory, and could still open it.
+fn is_of_old_format(root: &Path) -> Result<bool> {
+    let newest = disk::version_in(root, FILE)?.or(disk::version_in(root, "identity")?);
+    Ok(newest.is_some_and(|it| it < format::PREVIOUS))
+}
+
+/// The change that a leader must make before it serves, if its catalog is new or of a format that no node writes.
+pub(crate) fn raising(catalog: &Catalog) -> Option<Change> {
+    let format = if catalog.founder.is_none() { format::VERSION } else { format::PREVIOUS };
+    let nodes_version = catalog.nodes_version;
+    (catalog.format < format).then_some(Change::SetFormat { format, nodes_version })
 }
 
 pub(crate) fn serve(disk: &Arc<Disk>, handlers: &mut Handlers) {

@@ -1,15 +1,18 @@
-//! How declarations are stored. What format 17 has added is in variants that format 15 lacks, and never gets.
+//! How formats 15 and 17 stored declarations. What the latter added is in variants that the former lacks.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 
 use crate::declaration::ColumnNotes;
 use crate::{DateOrder, Declaration, Declared, Materialized, Rights, TableKind, View, ViewSource};
 
-#[derive(Serialize, Deserialize)]
-pub(crate) struct StoredDeclaration {
+crate::with_old_form!(Declaration, StoredDeclaration);
+crate::with_old_form!(View, StoredView);
+
+#[derive(Deserialize)]
+struct StoredDeclaration {
     schema: Option<String>,
     kind: Kind,
     materialized: Option<Materialized>,
@@ -18,7 +21,7 @@ pub(crate) struct StoredDeclaration {
     rights: Arc<Rights>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 enum Kind {
     Readings,
     Keyed,
@@ -27,21 +30,6 @@ enum Kind {
     ReadingsWithKeyName(String),
     KeyedWithKeyName(String),
     Noted(ColumnNotes, TableKind, Option<String>),
-}
-
-impl From<Declaration> for StoredDeclaration {
-    fn from(whole: Declaration) -> Self {
-        let Declaration { schema, kind, materialized, columns, comment, rights, key_name, notes } =
-            whole;
-        let kind = match kind {
-            _ if notes != ColumnNotes::default() => Kind::Noted(notes, kind, key_name),
-            TableKind::Readings => key_name.map_or(Kind::Readings, Kind::ReadingsWithKeyName),
-            TableKind::Keyed => key_name.map_or(Kind::Keyed, Kind::KeyedWithKeyName),
-            TableKind::Keyless => Kind::Keyless,
-            TableKind::View(view) => Kind::View(view),
-        };
-        Self { schema, kind, materialized, columns, comment, rights }
-    }
 }
 
 impl From<StoredDeclaration> for Declaration {
@@ -64,32 +52,20 @@ impl From<StoredDeclaration> for Declaration {
     }
 }
 
-#[derive(Serialize, Deserialize)]
-pub(crate) struct StoredView {
+#[derive(Deserialize)]
+struct StoredView {
     text: String,
     sources: Vec<ViewSource>,
     zone: String,
     date_order: Order,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 enum Order {
     Mdy,
     Dmy,
     Ymd,
     Since17(DateOrder),
-}
-
-impl From<View> for StoredView {
-    fn from(View { text, sources, zone, date_order, has_old_buckets }: View) -> Self {
-        let date_order = match date_order {
-            _ if !has_old_buckets => Order::Since17(date_order),
-            DateOrder::Mdy => Order::Mdy,
-            DateOrder::Dmy => Order::Dmy,
-            DateOrder::Ymd => Order::Ymd,
-        };
-        Self { text, sources, zone, date_order }
-    }
 }
 
 impl From<StoredView> for View {

@@ -1,9 +1,13 @@
-//! Reads records of format 12 into today's types.
+//! Reads records of formats 12, 15 and 17 into today's types, as a folder or a backup is opened.
 //!
 //! Postcard stores a struct's fields in order and without names, so it cannot tell that one is missing.
 //! A frozen copy of each old type would have to include every type that contains one. Instead, a field
 //! that has come or gone says so where it is declared, and [`decode`] tells it which version is being
 //! read. Serde passes no context down to a field, so that goes through a thread-local variable.
+//!
+//! So the fields and variants that those formats have must keep their order, and new variants go last.
+
+mod declaration;
 
 use std::cell::Cell;
 use std::fmt;
@@ -17,7 +21,8 @@ thread_local! {
     static READING: Cell<u8> = const { Cell::new(VERSION) };
 }
 
-fn reading<T>(version: u8, read: impl FnOnce() -> T) -> T {
+/// Runs a decoder on a record that was written in some version.
+pub fn reading<T>(version: u8, read: impl FnOnce() -> T) -> T {
     struct Restore(u8);
     impl Drop for Restore {
         fn drop(&mut self) {
@@ -28,9 +33,9 @@ fn reading<T>(version: u8, read: impl FnOnce() -> T) -> T {
     read()
 }
 
-/// Whether the record that this thread is decoding is of format 12: for a type whose whole form has changed.
-pub fn is_reading_12() -> bool {
-    READING.get() == OLDEST
+/// Whether the record that this thread is decoding is older than a format: for a type whose whole form has changed.
+pub fn is_reading_before(version: u8) -> bool {
+    READING.get() < version
 }
 
 /// Decodes a record that was written in some version.
@@ -42,7 +47,14 @@ pub fn decode<'de, T: Deserialize<'de>>(version: u8, bytes: &'de [u8]) -> postca
 pub fn since_15<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
     from: D,
 ) -> Result<T, D::Error> {
-    if is_reading_12() { Ok(T::default()) } else { T::deserialize(from) }
+    if is_reading_before(15) { Ok(T::default()) } else { T::deserialize(from) }
+}
+
+/// For `deserialize_with`, on a field that formats 12 to 17 lack. There it has its default.
+pub fn since_18<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    from: D,
+) -> Result<T, D::Error> {
+    if is_reading_before(18) { Ok(T::default()) } else { T::deserialize(from) }
 }
 
 /// For `deserialize_with`, on a field that is always in format 12. A log's entries have no header, so
@@ -51,13 +63,49 @@ pub fn as_12<'de, D: Deserializer<'de>, T: Deserialize<'de>>(from: D) -> Result<
     reading(OLDEST, || T::deserialize(from))
 }
 
+/// As [`as_12`], on a field that is always in format 15 or 17. The latter only added variants to the former.
+pub fn as_17<'de, D: Deserializer<'de>, T: Deserialize<'de>>(from: D) -> Result<T, D::Error> {
+    reading(17, || T::deserialize(from))
+}
+
+/// Implements serde's traits for a type that had another form before format 18.
+///
+/// The type derives them with `#[serde(remote = "Self")]`. The old form only deserializes, and converts into it.
+#[macro_export]
+macro_rules! with_old_form {
+    ($type:ty, $old:ty) => {
+        impl serde::Serialize for $type {
+            fn serialize<S: serde::Serializer>(
+                &self,
+                to: S,
+            ) -> std::result::Result<S::Ok, S::Error> {
+                <$type>::serialize(self, to)
+            }
+        }
+
+        impl<'de> serde::Deserialize<'de> for $type {
+            fn deserialize<D: serde::Deserializer<'de>>(
+                from: D,
+            ) -> std::result::Result<Self, D::Error> {
+                match $crate::format::is_reading_before(18) {
+                    true => <$old as serde::Deserialize>::deserialize(from).map(Self::from),
+                    false => <$type>::deserialize(from),
+                }
+            }
+        }
+    };
+}
+
 /// The place of a `T` that only format 12 has. It is passed over there, and takes no bytes now.
 pub struct Until15<T>(PhantomData<fn() -> T>);
 
 impl<'de, T: Deserialize<'de>> Deserialize<'de> for Until15<T> {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        let read =
-            if is_reading_12() { T::deserialize(from).map(drop) } else { <()>::deserialize(from) };
+        let read = if is_reading_before(15) {
+            T::deserialize(from).map(drop)
+        } else {
+            <()>::deserialize(from)
+        };
         read.map(|()| Self::default())
     }
 }
