@@ -166,7 +166,7 @@ def test_a_bucket_of_which_nothing_is_left_takes_rows_again(db):
 
 @pytest.fixture
 def old(up):
-    with releases.previous():
+    with releases.of_format_15():
         return up(keep_free="0")
 
 
@@ -201,7 +201,7 @@ UNTOLD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing s
     [(False, "1s", 0), (True, "1h", 0), (True, "1s", 0), pytest.param(True, "1s", 20, marks=UNTOLD)],
 )
 def test_an_aggregate_from_a_backup_of_the_previous_release_follows_later_corrections(up, tmp_path, expires, seal_after, other_windows):
-    with releases.previous():
+    with releases.of_format_15():
         old = up(keep_free="0", seal_after=seal_after)
     with old.connect() as db:
         run(db, READINGS, f"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS {QUERY.format(BY_DAY)}")
@@ -211,7 +211,7 @@ def test_an_aggregate_from_a_backup_of_the_previous_release_follows_later_correc
             db.execute(f"INSERT INTO other {days(other_windows + 1)}")
         db.execute(f"INSERT INTO r {days(8)}")
         refreshed(db)
-    with releases.previous():
+    with releases.of_format_15():
         trefoil("backup", tmp_path / "backups", "--url", old.url)
     upgrade(old)
     if seal_after == "1s":
@@ -228,7 +228,7 @@ def test_an_aggregate_from_a_backup_of_the_previous_release_follows_later_correc
 def test_such_an_aggregate_takes_no_window_with_a_stray_row_for_the_one_that_it_saw(old, tmp_path):
     with old.connect() as db:
         before = create(db)
-    with releases.previous():
+    with releases.of_format_15():
         trefoil("backup", tmp_path / "backups", "--url", old.url)
     upgrade(old)
     with old.connect() as db:
@@ -245,7 +245,7 @@ def test_an_aggregate_follows_only_its_own_table_from_such_a_backup(old, up, tmp
         before = create(db)
         db.execute(READINGS.replace("TABLE r", "TABLE other"))
         db.execute("INSERT INTO other SELECT * FROM r WHERE turbine = 'T1'")
-    with releases.previous():
+    with releases.of_format_15():
         trefoil("backup", tmp_path / "backups", "--url", old.url)
     upgrade(old)
     cluster = old if is_same_cluster else up(1, keep_free="0")

@@ -9,7 +9,7 @@ import pytest
 
 from harness import releases, trefoil, wait_until
 from harness.steps.final_buckets import rows, run
-from harness.steps.incomplete_copies import start_unfinished
+from harness.steps.incomplete_copies import start_in_format_15
 
 TABLE = "CREATE TABLE r (time timestamptz PRIMARY KEY, v bigint) WITH (time_window = '1 day', trash_retention = '1 day')"
 QUERY = "SELECT time_bucket('1 day', time) AS day, count(*) AS n, sum(10 / v) AS s FROM r GROUP BY 1"
@@ -141,12 +141,14 @@ SUMS = "CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS SELECT t
 
 @pytest.mark.parametrize(("from_trash", "columns"), [(False, "old bigint, v bigint"), (True, "v bigint, old bigint")])
 def test_an_aggregate_of_the_previous_format_sums_its_renamed_column_in_a_new_table(up, tmp_path, from_trash, columns):
-    cluster = start_unfinished(lambda nodes: up(nodes, keep_free="0"), 3)
+    cluster = start_in_format_15(lambda nodes: up(nodes, keep_free="0"), 3)
     with cluster.connect() as db:
         run(db, TABLE, SUMS, "ALTER TABLE r RENAME v TO old", "ALTER TABLE r ADD v bigint")
-        trefoil("backup", tmp_path / "backups", "--url", cluster.url)
+        with releases.of_format_15():
+            trefoil("backup", tmp_path / "backups", "--url", cluster.url)
         db.execute("DROP TABLE r CASCADE")
-        releases.finish_upgrade(cluster)
+    releases.upgrade(cluster)
+    with cluster.connect() as db:
         db.execute(TABLE.replace("v bigint", columns))
         db.execute("RESTORE TABLE daily" if from_trash else f"RESTORE FROM '{tmp_path}/backups' WITH (table = 'daily')")
         db.execute("INSERT INTO r (time, old, v) VALUES (now(), 1, -1)")
@@ -184,19 +186,21 @@ def test_a_replaced_column_is_not_null_in_windows_that_come_back(db):
 
 @pytest.mark.xfail(strict=True, raises=psycopg.errors.InvalidTableDefinition, reason="it goes by its columns' latest names")
 def test_an_aggregate_of_the_previous_format_follows_a_new_table_with_the_names_from_before_a_rename(up):
-    cluster = start_unfinished(lambda nodes: up(nodes, keep_free="0"), 3)
+    cluster = start_in_format_15(lambda nodes: up(nodes, keep_free="0"), 3)
     with cluster.connect() as db:
         run(db, TABLE, SUMS, "ALTER TABLE r RENAME v TO power", "DROP TABLE r CASCADE")
-        releases.finish_upgrade(cluster)
+    releases.upgrade(cluster)
+    with cluster.connect() as db:
         run(db, TABLE, "RESTORE TABLE daily", "INSERT INTO r VALUES (now(), 1)")
         assert rows(db, "SELECT s FROM daily") == [(1,)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="in format 15 a late row opens a bucket, whose stored rows then do not count")
-def test_a_late_row_costs_no_stored_bucket_before_the_upgrade_is_finished(up):
-    cluster = start_unfinished(lambda nodes: up(nodes, keep_free="0"), 3)
+def test_a_late_row_costs_no_bucket_that_was_stored_before_the_upgrade(up):
+    cluster = start_in_format_15(lambda nodes: up(nodes, keep_free="0"), 3)
     with cluster.connect() as db:
         store(db)
+    releases.upgrade(cluster)
+    with cluster.connect() as db:
         db.execute(put(101, 101, v=0))
         with pytest.raises(psycopg.errors.DivisionByZero):
             db.execute(REFRESH)

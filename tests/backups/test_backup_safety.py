@@ -15,7 +15,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from harness import PATIENCE, eventually, listing, releases, trefoil, wait_until
+from harness import PATIENCE, eventually, listing, trefoil, wait_until
 from harness.bucket import bucket
 from harness.command import spawn
 from harness.fsync import Fsyncs, Power
@@ -336,27 +336,6 @@ def test_a_file_that_cannot_be_read_is_sent_again(unstarted, tmp_path):
     assert backup(cluster, place)["moved_bytes"] > 10_000
     assert backup(cluster, place)["moved_bytes"] == 0
     assert restored(cluster, place, "--backup", first["backup"]) == rows(cluster)
-
-
-def test_backups_and_restores_keep_the_way_back_from_an_upgrade(up, tmp_path):
-    with releases.previous():
-        cluster, other, place = up(nodes=1), up(nodes=1), tmp_path / "place"
-    for node in [cluster.node(1), other.node(1)]:
-        node.kill(signal.SIGTERM)
-        node.start()
-    eventually(lambda: cluster.sql(TABLE))
-    add(cluster, 0, 100)
-    before = backup(cluster, place)["backup"]
-    releases.finish_upgrade(cluster)
-    backup(cluster, place, "--full")
-
-    eventually(lambda: other.sql("SELECT 1 FROM system.tables"))
-    assert "FINISH UPGRADE" in refusal(other, "restore", place)
-    other.node(1).kill(signal.SIGTERM)
-    with releases.previous():
-        other.node(1).start()
-    eventually(lambda: other.sql("SELECT 1 FROM system.tables"))
-    assert restored(other, place, "--backup", before) == rows(cluster)
 
 
 def test_a_table_whose_new_series_were_deleted_can_be_queried_when_restored(up, tmp_path):

@@ -186,7 +186,7 @@ def test_a_prefix_is_used_as_it_was_named(rig):
 
 def test_backups_stay_under_a_prefix_that_the_previous_release_has_encoded(rig, unstarted):
     place = "s3://bucket/südwind"
-    with releases.previous():
+    with releases.of_format_15():
         old, named, own = rig()
         trefoil("backup", place, "--url", old.url, env=named.env)
     new = unstarted(nodes=1).start(env=DIRECT | NODES_KEYS | {"AWS_ENDPOINT_URL": own.url})

@@ -114,7 +114,7 @@ def test_a_migration_that_the_previous_release_began_doubles_no_address(up, data
     insert = "INSERT INTO hosts VALUES ('{0}', '{{{0}}}');".format
     source = database(f"CREATE TABLE hosts (ip inet {key}, peers inet[]); {insert('10.0.0.1')} {insert('10.0.0.0/8')}")
     target = up(1)
-    with releases.previous():
+    with releases.of_format_15():
         migrate_postgres(source, target)
     migrate_postgres(database(insert("::1")), target)
     assert sorted(it.ip for it in target.sql("TABLE hosts")) == ["10.0.0.0/8", "10.0.0.1/32", "::1/128"]

@@ -1,4 +1,4 @@
-"""The previous release, 0.2.0, which `cargo xtask test` builds from the repository's history."""
+"""Earlier releases, which `cargo xtask test` builds from the repository's history, and the upgrade from them."""
 
 import contextlib
 import os
@@ -8,28 +8,38 @@ from unittest.mock import patch
 from . import command
 from .waiting import wait_until
 
-PREVIOUS_FORMAT, FORMAT = 15, 17
+PREVIOUS_FORMAT, FORMAT = 17, 18
 
 current = contextlib.nullcontext
 
 
 def previous():
-    """Every node and command that is started in this `with` block is the previous release's."""
+    """Every node and command that is started in this `with` block is of 72c7a752, which has format 17."""
     return patch.object(command, "BINARY", os.environ["TREFOIL_PREVIOUS_BIN"])
 
 
+def of_format_15():
+    """The same, for 0.2.0."""
+    return patch.object(command, "BINARY", os.environ["TREFOIL_FORMAT_15_BIN"])
+
+
 def restart(node, release):
-    """Takes the steps of docs/upgrading.md for one node. `release` is `current` or `previous`."""
-    command.trefoil("status", "--wait", "--url", node.url)
-    node.kill(signal.SIGTERM)
+    """Restarts one node once the cluster can spare it. `release` is one of the three above."""
     with release():
+        command.trefoil("status", "--wait", "--url", node.url)
+        node.kill(signal.SIGTERM)
         node.start()
         command.trefoil("status", "--wait", "--url", node.url)
 
 
-def finish_upgrade(cluster):
-    cluster.sql("FINISH UPGRADE")
-    until_current_format(cluster)
+def upgrade(cluster, release=current, how=signal.SIGTERM):
+    """Takes the steps of docs/upgrading.md. Connections to the cluster end."""
+    nodes = cluster.running()
+    cluster.kill(nodes, how)
+    with release():
+        for node in nodes:
+            node.start()
+        command.trefoil("status", "--wait", "--url", cluster.url)
 
 
 def until_current_format(cluster):

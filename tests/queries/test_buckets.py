@@ -75,15 +75,11 @@ def test_a_bucket_that_the_clocks_cut_short_is_filled_too(db):
     assert set(rows(db, filled)) == set(rows(db, f"SELECT time_bucket({rest})::text FROM {minutes}"))
 
 
-def test_buckets_change_with_finish_upgrade_and_then_in_cached_plans_too(unstarted):
+def test_buckets_change_with_the_upgrade_from_format_15(unstarted):
     queries = [f"SELECT time_bucket('1 day', {it})::text, count(*) FROM t GROUP BY 1" for it in ("time, 'CET'", "time::date")]
-    with releases.previous():
+    with releases.of_format_15():
         cluster = unstarted().start()
     cluster.sql("CREATE TABLE t (time timestamptz PRIMARY KEY); INSERT INTO t VALUES ('2026-07-01 12:00Z')")
     before = [cluster.sql(it) for it in queries]
-    for node in cluster.nodes:
-        releases.restart(node, releases.current)
-    for _ in range(5):
-        assert [cluster.sql(it) for it in queries] == before
-    releases.finish_upgrade(cluster)
-    assert [cluster.sql(it) for it in queries] == [[("2026-06-30 23:00:00+00", 1)], [("2026-07-01", 1)]]
+    releases.upgrade(cluster)
+    assert [cluster.sql(it) for it in queries] == [[("2026-06-30 23:00:00+00", 1)], [("2026-07-01", 1)]] != before

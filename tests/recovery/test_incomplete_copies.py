@@ -13,7 +13,7 @@ from harness.steps.incomplete_copies import (
     SWAP,
     holders_and_others,
     lose_the_holders_of_a_swapped_table,
-    start_unfinished,
+    start_in_format_15,
 )
 from harness.steps.last_copies import recover
 from harness.steps.recovery import back_up, restore_all, until_whole
@@ -87,11 +87,12 @@ def test_a_table_that_was_filled_before_the_copies_and_an_election_is_whole_alth
 
 
 def test_a_swapped_table_is_whole_although_only_its_last_copy_is_from_after_the_upgrade(up):
-    cluster = start_unfinished(up, 3)
+    cluster = start_in_format_15(up, 3)
     cluster.sql("CREATE TABLE t AS SELECT 1 AS k")
     *early, late = cluster.nodes
-    copy_disks(cluster, early)
-    releases.finish_upgrade(cluster)
+    with releases.of_format_15():
+        copy_disks(cluster, early)
+    releases.upgrade(cluster)
     late.sql(f"{CREATE.format(4)}; {FILL}; {SWAP}")
     cluster.settle()
     copy_disks(cluster, [late])
@@ -155,25 +156,20 @@ def test_a_bucket_that_became_final_between_the_copies_never_has_too_few_rows(up
     assert cluster.value("SELECT n FROM daily") == expected
 
 
-def test_copies_from_before_the_upgrade_wait_for_an_operator_if_they_may_lack_a_swapped_table(up):
-    cluster = start_unfinished(up, 4)
+def test_a_swapped_table_that_copies_of_format_15_may_lack_is_refused(up):
+    cluster = start_in_format_15(up, 4)
     cluster.sql(f"CREATE TABLE t AS SELECT 1 AS k; {CREATE.format(1)}; INSERT INTO next VALUES (-1), (0)")
     early, late = holders_and_others(cluster, "next")
-    copy_disks(cluster, early)
-    late[0].sql(FILL)
-    late[0].sql(SWAP)
-    late[0].sql("CREATE TABLE plain (k int PRIMARY KEY)")
-    late[0].sql("INSERT INTO plain VALUES (1)")
-    copy_disks(cluster, late)
-    restore_all(cluster)
-    advice = r"tables t were filled .* --lost-partitions ([\d,]+)"
-    partitions = wait_until(lambda: re.search(advice, late[0].log()), "it names the table")[1]
-    with pytest.raises(psycopg.errors.CannotConnectNow):
-        late[0].sql("TABLE t")
-    trefoil("recover", "--lost-partitions", partitions, "--url", late[0].url)
-    until_whole(cluster)
-    releases.restart(late[0], releases.previous)
-    assert eventually(lambda: late[0].value("SELECT count(*) FROM t")) == 2
+    with releases.of_format_15():
+        copy_disks(cluster, early)
+        for statement in FILL, SWAP, "CREATE TABLE plain (k int PRIMARY KEY)", "INSERT INTO plain VALUES (1)":
+            late[0].sql(statement)
+        copy_disks(cluster, late)
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
+        restored(cluster, "TABLE t")
+    partitions = re.search(r"--lost-partitions ([\d,]+)", warnings(cluster)[0].message)[1]
+    trefoil("recover", "--lost-partitions", partitions, "--url", cluster.url)
+    assert eventually(lambda: cluster.value("SELECT count(*) FROM t")) == 2
 
 
 @pytest.mark.parametrize(
@@ -255,19 +251,18 @@ def test_a_column_that_was_filled_before_the_copies_is_whole_although_it_was_swa
     assert restored(cluster, "SELECT v FROM next") == 5
 
 
-@pytest.mark.parametrize("is_finished", [True, False])
-def test_other_changes_of_columns_between_the_copies_hold_up_no_restore(up, is_finished):
-    cluster = up(nodes=4) if is_finished else start_unfinished(up, 4)
-    copy_around(cluster, ["INSERT INTO next VALUES (2)", *HARMLESS.split(";")])
+@pytest.mark.parametrize("release", [releases.current, releases.of_format_15])
+def test_other_changes_of_columns_between_the_copies_hold_up_no_restore(up, release):
+    with release():
+        copy_around(cluster := up(nodes=4), ["INSERT INTO next VALUES (2)", *HARMLESS.split(";")])
     assert restored(cluster, "SELECT sum(u) FROM next") == 5
 
 
-def test_copies_from_before_the_upgrade_wait_for_an_operator_if_they_may_lack_a_replaced_column(up):
-    late = copy_around(cluster := start_unfinished(up, 4), WIDEN)
-    restore_all(cluster)
-    wait_until(lambda: re.search(r"tables next were filled .* --lost-partitions", late.log()), "it names the table")
-    with pytest.raises(psycopg.errors.CannotConnectNow):
-        late.sql("TABLE next")
+def test_a_replaced_column_that_copies_of_format_15_may_lack_is_refused(up):
+    with releases.of_format_15():
+        copy_around(cluster := up(nodes=4), WIDEN)
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
+        restored(cluster, "TABLE next")
 
 
 @pytest.mark.parametrize("steps", [WIDEN, WIDEN[:3]], ids=["under its name", "under a new name"])

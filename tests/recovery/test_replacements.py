@@ -159,22 +159,23 @@ def test_a_sole_survivor_comes_back_from_a_reboot_alone_only_until_it_has_admitt
     assert_everywhere(cluster, rows)
 
 
+@pytest.mark.parametrize("release", [releases.previous, releases.of_format_15])
 @pytest.mark.parametrize("are_removed", [False, True])
-def test_machines_of_the_previous_release_give_way_to_a_replacement_that_has_finished_its_upgrade(up, are_removed):
-    with releases.previous():
+def test_machines_of_an_earlier_release_give_way_to_a_replacement_that_has_been_upgraded(up, are_removed, release):
+    with release():
         cluster = up()
     survivor, *lost = cluster.nodes
     cluster.sql("CREATE TABLE t AS SELECT 1 AS k")
-    releases.restart(survivor, releases.current)
-    cluster.kill(lost)
-    trefoil("recover", "--lost", "2,3", "--url", survivor.url)
-    eventually(lambda: survivor.sql("FINISH UPGRADE"))
+    cluster.kill(cluster.nodes)
+    survivor.start()
+    wait_until(lambda: not trefoil("recover", "--lost", "2,3", "--url", survivor.url, check=False).returncode, "it recovers")
+    assert eventually(lambda: survivor.sql("SELECT max(format) FROM system.nodes, t")) == [(releases.FORMAT,)]
     if are_removed:
         cluster.add_node(), cluster.add_node()
         for statement in "DRAIN NODE 2", "DRAIN NODE 3", "REMOVE NODE 2", "REMOVE NODE 3":
             command, _, number = statement.lower().split()
             wait_until(lambda: not trefoil(command, number, "--url", survivor.url, check=False).returncode, statement)
-    with releases.previous():
+    with release():
         for node in lost:
             cluster.processes.append(spawn("node", "--config", node.dir / "config.toml", output=node.dir / "log"))
     wait_until(lambda: all((node.data / "retired").exists() for node in lost), "they give way", 30)

@@ -1,14 +1,13 @@
 """What recoveries still get wrong, or need an operator for. See docs/known-issues.md."""
 
-import contextlib
 import shutil
 
 import psycopg
 import pytest
 
-from harness import eventually, readings, trefoil, wait_until
+from harness import eventually, readings, releases, trefoil, wait_until
 from harness.known_issues import StillBroken, known_issue
-from harness.steps.incomplete_copies import lose_the_holders_of_a_swapped_table, start_unfinished
+from harness.steps.incomplete_copies import lose_the_holders_of_a_swapped_table, start_in_format_15
 from harness.steps.old_disks import reboot, wipe
 from harness.steps.overdue_nodes import lose_the_third_node
 from harness.steps.recovery import until_whole
@@ -70,9 +69,8 @@ def test_a_disk_that_is_emptied_after_a_demotion_needs_no_operator(up):
     assert_serves_soon(survivor)
 
 
-@known_issue("format 15 has no note of the rows that a swap counts on")
-def test_a_swapped_table_is_whole_or_refused_after_a_loss_before_the_upgrade_is_finished(up):
-    survivor = lose_the_holders_of_a_swapped_table(start_unfinished(up, 5))
-    with contextlib.suppress(psycopg.errors.ObjectNotInPrerequisiteState):
-        if (rows := eventually(lambda: survivor.value("SELECT count(*) FROM t"))) != 1001:
-            raise StillBroken(f"it has {rows} rows")
+def test_a_table_that_is_swapped_right_after_the_upgrade_is_refused_if_its_survivor_lacks_it(up):
+    releases.upgrade(cluster := start_in_format_15(up, 5))
+    survivor = lose_the_holders_of_a_swapped_table(cluster)
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
+        eventually(lambda: survivor.sql("TABLE t"))

@@ -8,7 +8,7 @@ import pytest
 from harness import releases
 from harness.steps.expired_deletions import ALL, EXPIRED, expire, fill, left
 from harness.steps.identities import rows
-from harness.steps.incomplete_copies import start_unfinished
+from harness.steps.incomplete_copies import start_in_format_15
 
 
 @pytest.fixture
@@ -204,24 +204,14 @@ def test_final_buckets_follow_a_deletion_only_once_their_rows_are_back(db):
     assert left(db) == set(rows(db, "SELECT days, tag FROM daily")) == {(days, tag) for days in (0, 10, 20) for tag in "ab"}
 
 
-@pytest.mark.parametrize("deletion", ["DELETE FROM t WHERE time < now() + interval '1 day'", "TRUNCATE t"])
-def test_rows_that_a_copy_has_missed_are_kept_before_the_upgrade_is_finished(up, deletion):
-    with start_unfinished(lambda nodes: up(nodes, keep_free="0"), 3).connect() as db:
-        fill(db)
-        expire(db)
-        db.execute("CREATE TABLE archive AS TABLE t")
-        db.execute(deletion)
-        db.execute("RESTORE WINDOWS OF t")
-        assert set(rows(db, "SELECT days, tag FROM t UNION ALL SELECT days, tag FROM archive")) == ALL
-
-
 def test_rows_that_a_copy_before_the_upgrade_has_missed_are_kept_after_it(up):
-    cluster = start_unfinished(lambda nodes: up(nodes, keep_free="0"), 3)
+    cluster = start_in_format_15(lambda nodes: up(nodes, keep_free="0"), 3)
     with cluster.connect() as db:
         fill(db)
         expire(db)
         db.execute("CREATE TABLE archive AS TABLE t")
-        releases.finish_upgrade(cluster)
+    releases.upgrade(cluster)
+    with cluster.connect() as db:
         db.execute("TRUNCATE t")
         db.execute("RESTORE WINDOWS OF t")
         assert set(rows(db, "SELECT days, tag FROM t UNION ALL SELECT days, tag FROM archive")) == ALL
@@ -229,12 +219,13 @@ def test_rows_that_a_copy_before_the_upgrade_has_missed_are_kept_after_it(up):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="format 15 has no record of the deletion")
 def test_rows_that_were_deleted_before_the_upgrade_do_not_come_back_after_it(up):
-    cluster = start_unfinished(lambda nodes: up(nodes, keep_free="0"), 3)
+    cluster = start_in_format_15(lambda nodes: up(nodes, keep_free="0"), 3)
     with cluster.connect() as db:
         fill(db)
         expire(db)
         db.execute("DELETE FROM t WHERE tag = 'a'")
-        releases.finish_upgrade(cluster)
+    releases.upgrade(cluster)
+    with cluster.connect() as db:
         with contextlib.suppress(psycopg.errors.ObjectNotInPrerequisiteState):
             db.execute("ALTER TABLE t SET (retention = '1 year')")
         assert rows(db, "SELECT days FROM t WHERE tag = 'a'") == []
@@ -242,11 +233,12 @@ def test_rows_that_were_deleted_before_the_upgrade_do_not_come_back_after_it(up)
 
 @pytest.mark.xfail(strict=True, raises=psycopg.errors.ObjectNotInPrerequisiteState, reason="format 15 has no record of copies")
 def test_a_deletion_after_the_upgrade_reaches_the_older_trash_of_a_table_that_was_never_copied(up):
-    cluster = start_unfinished(lambda nodes: up(nodes, keep_free="0"), 3)
+    cluster = start_in_format_15(lambda nodes: up(nodes, keep_free="0"), 3)
     with cluster.connect() as db:
         fill(db)
         expire(db)
-        releases.finish_upgrade(cluster)
+    releases.upgrade(cluster)
+    with cluster.connect() as db:
         db.execute("DELETE FROM t WHERE tag = 'a'")
         db.execute("ALTER TABLE t RESET (retention)")
         assert not rows(db, "SELECT 1 FROM t WHERE tag = 'a'")

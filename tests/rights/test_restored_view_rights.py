@@ -7,7 +7,7 @@ from harness import releases, trefoil
 from harness.steps.final_buckets import LATE, READINGS, upgrade
 
 
-@pytest.mark.parametrize("release", [releases.current, releases.previous])
+@pytest.mark.parametrize("release", [releases.current, releases.of_format_15])
 @pytest.mark.parametrize("is_copy", [False, True])
 def test_a_restored_view_is_locked_although_another_table_has_taken_the_name_of_its_own(up, tmp_path, release, is_copy):
     with release():
@@ -16,7 +16,7 @@ def test_a_restored_view_is_locked_although_another_table_has_taken_the_name_of_
         for statement in READINGS, LATE, "CREATE MATERIALIZED VIEW m AS TABLE r":
             cluster.sql(statement)
         trefoil("backup", tmp_path / "backups", "--url", cluster.url)
-    if release is releases.previous:
+    if release is releases.of_format_15:
         upgrade(cluster)
     if is_copy:
         cluster.sql("DROP TABLE r CASCADE")

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from psycopg import errors
 
-from harness import PATIENCE, eventually, releases, wait_until
+from harness import PATIENCE, eventually, wait_until
 from harness.steps.rollbacks import FILL, KINDS, LOOK, ROWS, put, rows
 from harness.steps.waiting_writes import goes_as_with
 
@@ -302,19 +302,6 @@ def test_a_pin_shows_no_row_that_was_deleted_in_the_transaction_that_gave_it(one
         one.execute("DELETE FROM t WHERE k = 2; CREATE POLICY two ON t USING (k = 2)")
         with pytest.raises(errors.InsufficientPrivilege):
             narrow.execute(f"SET trefoil.snapshot = {before}; TABLE t")
-
-
-def test_no_write_waits_until_the_upgrade_is_finished(up):
-    with releases.previous():
-        cluster = up()
-    for node in cluster.nodes:
-        releases.restart(node, releases.current)
-    cluster.sql(f"CREATE TABLE t {KINDS['keyed']}; {FILL}")
-    with cluster.connect() as one:
-        one.execute("BEGIN; DELETE FROM t WHERE k = 1; UPDATE t SET v = v + 1 WHERE k = 2")
-        cluster.sql(f"{UPSERT((1, 10))}; UPDATE t SET v = v + 1 WHERE k = 2")
-        one.execute("COMMIT")
-    assert rows(cluster) == [(1, 10), (2, 22), (3, 30)]
 
 
 def test_a_writer_gets_its_turn_between_transactions_that_delete(one, shared_cluster):

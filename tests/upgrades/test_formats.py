@@ -10,7 +10,7 @@ from harness.readings import grid
 from harness.steps.corruption import assert_repaired, file_of, until_copied
 from harness.steps.verify import ROWS, load
 
-NEXT_VERSION = 18
+NEXT_VERSION = 20
 
 
 def set_version(file, at, version=NEXT_VERSION):
@@ -47,8 +47,8 @@ def test_a_file_of_another_version_stops_the_node_before_it_changes_anything(clu
     for pattern, at in versions_at.items():
         file = max(node.data.glob(pattern))
         original = file.read_bytes()
-        set_version(file, at, NEXT_VERSION + 6)
-        assert_refuses_to_start(node, file, NEXT_VERSION + 6)
+        set_version(file, at, NEXT_VERSION + 4)
+        assert_refuses_to_start(node, file, NEXT_VERSION + 4)
         file.write_bytes(original)
 
     # The first version of the small files was one bit away, but its checksum says that it is whole.

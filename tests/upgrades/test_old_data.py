@@ -1,34 +1,26 @@
 """A data folder and a backup of each earlier format that is still read open with every row."""
 
-import re
-import tarfile
-from pathlib import Path
-
 import psycopg
 import pytest
 
 from harness import listing, releases, trefoil, wait_until
 from harness.command import spawn
 from harness.fsync import Power
-from old_data import contents, objects
+from old_data import archives, contents, late, objects
 
-ARCHIVES = sorted((Path(__file__).parents[1] / "old_data").glob("*.tar.xz"))
+WITH_BACKUPS = ["format-12", "format-15", "format-17"]
 IN_BACKUP = list(contents.before_backup())
 IN_FOLDER = IN_BACKUP + list(contents.after_backup())
 
-only_format_12 = pytest.mark.parametrize("old", ARCHIVES[:1], ids=["format-12"], indirect=True)
+only_format_12 = pytest.mark.parametrize("old", ["format-12"], indirect=True)
 
 
-@pytest.fixture(params=ARCHIVES, ids=lambda archive: archive.name.partition(".")[0])
+@pytest.fixture(params=[*WITH_BACKUPS, "format-15-unfinished"])
 def old(request, unstarted):
-    """The saved cluster, not yet started. Only its ports have changed."""
-    cluster = unstarted()
+    """The saved cluster, not yet started."""
+    cluster = archives.unpack(request.param, unstarted())
     cluster.format = contents.format_of(request.param)
-    with tarfile.open(request.param) as tar:
-        tar.extractall(cluster.dir, filter="tar")
-    for node in cluster.nodes:
-        config = node.dir / "config.toml"
-        config.write_text(re.sub(r"\b99(\d\d)\b", lambda it: str(cluster.base_port + int(it[1])), config.read_text()))
+    cluster.has_late_changes = request.param in ("format-17", "format-15-unfinished")
     assert listing(cluster.dir, "node-*/data/replicas/*/*.rollup")
     return cluster
 
@@ -41,6 +33,10 @@ def spelled(rows):
 def assert_holds(cluster, steps):
     if cluster.format >= 15:
         objects.assert_whole(cluster, "kept")
+    if cluster.format >= 17:
+        late.assert_has_since_17(cluster)
+    if steps is not IN_BACKUP and cluster.has_late_changes:
+        late.assert_whole(cluster)
     tables = contents.rows_after(steps, cluster.format)
     for table, rows in tables.items():
         layouts, expected = {replica.layout for replica in cluster.replicas(table)}, spelled(rows)
@@ -78,13 +74,13 @@ def test_a_folder_that_was_killed_opens_with_every_row_and_user(old):
     assert_holds(old, IN_FOLDER)
     assert_has_users(old)
     assert old.value("SELECT max(incarnation) FROM system.nodes") == 0
+    assert old.sql("SELECT DISTINCT format FROM system.nodes") == [(releases.FORMAT,)]
     old.sql("RESTORE TABLE dropped")
 
 
-def test_every_object_goes_on_working_once_the_upgrade_is_finished(old):
+def test_every_object_goes_on_working_after_the_upgrade(old):
     old.start()
     trefoil("status", "--wait", "--url", old.url)
-    releases.finish_upgrade(old)
     old.kill(old.nodes)
     old.stop()
     old.start()
@@ -140,7 +136,6 @@ def test_its_rows_can_be_corrected_merged_and_opened_again(old):
     assert_holds(old, [*IN_FOLDER, correction])
 
 
-@only_format_12
 def test_an_opened_folder_has_a_file_that_stops_the_old_program(old):
     old.start()
     version = old.value("SELECT min(format) FROM system.nodes")
@@ -155,9 +150,10 @@ def test_keep_leaves_a_backup_that_names_no_cluster(old, cluster):
     trefoil("backup", place, "--keep", 1, "--url", cluster.url)
     trefoil("backup", place, f"--verify={name}", "--url", cluster.url)
     [stop] = listing(place, "finishing/*")
-    assert stop.read_text().startswith('{"format":17}'), "the old program's prune must stop at it"
+    assert stop.read_text().startswith(f'{{"format":{releases.FORMAT}}}'), "the old program's prune must stop at it"
 
 
+@pytest.mark.parametrize("old", WITH_BACKUPS, indirect=True)
 def test_a_backup_restores_with_every_row_and_user(old, cluster):
     trefoil("restore", old.dir / "backup", "--url", cluster.url)
     trefoil("status", "--wait", "--url", cluster.url)

@@ -1,4 +1,4 @@
-"""Views and snapshots of 0.2.0 keep their meaning, and their grants, through FINISH UPGRADE."""
+"""Views and defaults of 0.2.0 keep their meaning, and their grants, through the upgrade."""
 
 import pytest
 from psycopg import errors
@@ -11,31 +11,19 @@ GRANTS = "SELECT table_name FROM information_schema.table_privileges WHERE grant
 
 @pytest.fixture
 def old(up):
-    with releases.previous():
+    with releases.of_format_15():
         cluster = up(keep_free="0")
     cluster.sql("CREATE TABLE t (time timestamptz PRIMARY KEY); INSERT INTO t VALUES ('2026-07-01 12:00Z')")
     return cluster
 
 
-def restart(cluster):
-    for node in cluster.nodes:
-        releases.restart(node, releases.current)
-
-
-def test_views_and_pins_keep_their_buckets(old):
+def test_views_keep_their_buckets(old):
     old.sql(f"CREATE VIEW plain AS {BUCKETS}; CREATE MATERIALIZED VIEW stored AS {BUCKETS}")
     before = old.sql(BUCKETS)
-    restart(old)
-    pin = old.value("SELECT trefoil_snapshot()")
-    releases.finish_upgrade(old)
+    releases.upgrade(old)
     old.sql(f"REFRESH MATERIALIZED VIEW stored; CREATE VIEW later AS {BUCKETS}; CREATE VIEW above AS TABLE plain")
     assert [old.sql(f"TABLE {it}") for it in ("plain", "stored", "above")] == [before] * 3
-    with old.node(1).connect() as fresh, old.node(1).connect() as pinned:
-        pinned.execute(f"SET trefoil.snapshot = {pin}")
-        # By then, the node has a plan for it.
-        for _ in range(4):
-            assert fresh.execute(BUCKETS).fetchall() == old.sql("TABLE later") != before
-        assert pinned.execute(BUCKETS).fetchall() == before
+    assert old.sql(BUCKETS) == old.sql("TABLE later") != before
 
 
 def test_a_view_that_was_dropped_before_keeps_its_grants_with_its_own_table(old):
@@ -44,9 +32,8 @@ def test_a_view_that_was_dropped_before_keeps_its_grants_with_its_own_table(old)
         old.sql(f"CREATE TABLE {name}_t AS TABLE t; CREATE TABLE {name}_twin AS TABLE t")
         old.sql(f'CREATE VIEW "{name}" AS TABLE {name}_t; GRANT SELECT ON "{name}" TO eve')
     old.sql("DROP VIEW early, alone; DROP TABLE both_t, swapped_t CASCADE; ALTER TABLE swapped_twin RENAME TO swapped_t")
-    restart(old)
     old.sql("RESTORE TABLE early")
-    releases.finish_upgrade(old)
+    releases.upgrade(old)
     for name in "alone", "both", "both_t", "swapped":
         old.sql(f'RESTORE TABLE "{name}"')
     assert sorted(old.sql(GRANTS)) == [("alone",), ("both",), ("early",)]
@@ -60,9 +47,9 @@ def test_views_that_were_restored_onto_a_dropped_column_hold_up_no_expiry_and_no
     old.sql(f"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS {query} WITH NO DATA")
     for step in "ALTER TABLE r DROP wind CASCADE", "RESTORE TABLE daily", "RESTORE TABLE plain":
         old.sql(step)
-    trefoil("backup", "--url", old.url, tmp_path / "before")
-    restart(old)
-    releases.finish_upgrade(old)
+    with releases.of_format_15():
+        trefoil("backup", "--url", old.url, tmp_path / "before")
+    releases.upgrade(old)
     totals = "SELECT sum(kw), sum(wind) FROM daily"
     assert old.sql(totals) == [(7, 70)]
     old.sql("ALTER TABLE r SET (retention = '5 days')")
@@ -87,9 +74,9 @@ def test_a_default_keeps_the_bucket_that_it_had_when_it_was_written(old):
         return old.sql(f"SELECT {', '.join(f'{it} AS c{n}' for n, it in enumerate(calls))}")
 
     meant = {"early": create("early")}
-    restart(old)
+    releases.upgrade(old, releases.previous)
     meant["midway"] = create("midway")
-    releases.finish_upgrade(old)
+    releases.upgrade(old)
     meant["late"] = create("late")
     for name, [row] in meant.items():
         old.sql(f"INSERT INTO {name} VALUES (2), (3); UPDATE {name} SET c0 = DEFAULT, c6 = DEFAULT WHERE k = 3")
@@ -97,25 +84,21 @@ def test_a_default_keeps_the_bucket_that_it_had_when_it_was_written(old):
             assert dict(zip(rests, stored[1:])) == dict(zip(rests, row)), (name, stored.k)
 
 
-@pytest.mark.parametrize("is_finished", [False, True])
 @pytest.mark.parametrize("is_own", [False, True])
-def test_a_view_that_came_back_first_keeps_its_grants_only_for_its_own_table(up, is_finished, is_own):
-    with releases.previous():
+def test_a_view_that_came_back_first_keeps_its_grants_only_for_its_own_table(up, is_own):
+    with releases.of_format_15():
         cluster = up(keep_free="0")
     cluster.sql("CREATE USER eve PASSWORD 'a long phrase'")
     for statement in "CREATE TABLE t AS SELECT 7 AS k", "CREATE VIEW v AS TABLE t", "GRANT SELECT ON v TO eve":
         cluster.sql(statement)
-    for node in cluster.nodes:
-        releases.restart(node, releases.current)
     for statement in "DROP TABLE t CASCADE", "RESTORE TABLE v":
         cluster.sql(statement)
-    if is_finished:
-        releases.finish_upgrade(cluster)
+    releases.upgrade(cluster)
     with cluster.connect(user="eve", password="a long phrase") as eve:
         if is_own:
             cluster.sql("RESTORE TABLE t")
             assert eve.execute("TABLE v").fetchall() == [(7,)]
             return
-        with pytest.raises(errors.InsufficientPrivilege if is_finished else errors.FeatureNotSupported):
+        with pytest.raises(errors.InsufficientPrivilege):
             cluster.sql("CREATE TABLE t AS SELECT 8 AS k")
             eve.execute("TABLE v")

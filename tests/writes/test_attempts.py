@@ -95,13 +95,11 @@ def test_a_batch_that_is_sent_again_across_the_upgrade_is_saved_once(up):
         assert eventually(copy) == len(rows)
         assert eventually(lambda: cluster.sql("SELECT count(*), count(DISTINCT n) FROM t")) == [(rows.stop, rows.stop)]
 
-    with releases.previous():
+    with releases.of_format_15():
         cluster = up()
     cluster.sql("CREATE TABLE t (n int) WITH (shards = 3)")
     send(1, range(10))
-    for node in cluster.nodes:
-        releases.restart(node, releases.current)
     send(2, range(20))
-    releases.finish_upgrade(cluster)
+    releases.upgrade(cluster)
     for attempt, rows in enumerate([range(20), range(10, 200_000), range(10, 200_000), range(100, 200_010)], 3):
         send(attempt, rows)

@@ -185,7 +185,7 @@ def test_a_new_field_keeps_both_a_long_integer_and_a_fraction(node):
 
 
 def test_values_that_the_previous_release_saved_out_of_range_can_be_found_and_mended(up):
-    with releases.previous():
+    with releases.of_format_15():
         node = up(1).node(1)
     node.sql("CREATE TABLE alarms (id int, codes smallint[], took interval)")
     node.sql("INSERT INTO alarms VALUES (1, '{1}', '1 hour'), (2, ARRAY[3, 40000], '3000000 hours')")

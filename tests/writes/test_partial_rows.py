@@ -295,7 +295,7 @@ def test_a_write_keeps_the_text_of_a_column_that_an_open_transaction_has_added_o
 
 
 def test_a_row_can_be_changed_whose_long_text_the_previous_release_added_and_dropped(up):
-    with releases.previous():
+    with releases.of_format_15():
         cluster = up()
     cluster.sql("CREATE TABLE t (time timestamptz PRIMARY KEY, v int)")
     cluster.sql("ALTER TABLE t ADD doc text, ADD note text")
@@ -308,7 +308,7 @@ def test_a_row_can_be_changed_whose_long_text_the_previous_release_added_and_dro
 
 
 def test_a_dropped_text_stays_while_an_aggregate_that_the_previous_release_restored_reads_it(up):
-    with releases.previous():
+    with releases.of_format_15():
         cluster = up()
     cluster.sql("CREATE TABLE t (time timestamptz PRIMARY KEY, v int, doc text)")
     cluster.sql("INSERT INTO t VALUES ('2026-01-01', 1, 'hi')")

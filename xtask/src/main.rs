@@ -64,7 +64,7 @@ const OTHER_FAULT_RUNS: &[&str] = &[
     "--seed 4 --duration 1s --nodes 4 --faults restore,recover,readdress",
 ];
 
-/// The faults at each stage of an upgrade from the previous release.
+/// The faults before and after an upgrade from the previous release.
 const UPGRADE_RUN: &str = "--seed 11 --duration 1s --derived --changes --faults kill,isolate";
 
 const NEEDS_PYTHON: &str = "the tests need Python 3.11 or later as `python3`, with its venv module \
@@ -166,6 +166,7 @@ fn python_in_tests(module: &str) -> Result<Command> {
     command.args(["-m", module]).current_dir(root().join("tests")).env("TREFOIL_BIN", server()?);
     if module == "pytest" {
         command.env("TREFOIL_PREVIOUS_BIN", old_releases::previous()?);
+        command.env("TREFOIL_FORMAT_15_BIN", old_releases::of_format_15()?);
     }
     Ok(command)
 }

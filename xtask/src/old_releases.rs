@@ -8,8 +8,10 @@ use anyhow::{Context, Result};
 
 use crate::{PROFILE, cargo, cargo_in, python_in_tests, root, run, target};
 
-/// Release 0.2.0, which can share a cluster with this one.
-const PREVIOUS: &str = "27786b8d";
+/// The previous release, of format 17.
+const PREVIOUS: &str = "72c7a752";
+/// Release 0.2.0. It writes the old data that no archive can hold, since its age matters: trash, retention and aggregates.
+const OF_FORMAT_15: &str = "27786b8d";
 /// Those of formats 3 and 10, whose files no longer open.
 const COMMITS: [&str; 2] = ["6e7019f", "860ddf4"];
 
@@ -22,11 +24,19 @@ pub fn migrate_from_each() -> Result<()> {
     outcomes.into_iter().collect()
 }
 
-/// The program of the previous release. It is kept with the compiled libraries, which it shares.
 pub fn previous() -> Result<PathBuf> {
+    build_beside_ours(PREVIOUS)
+}
+
+pub fn of_format_15() -> Result<PathBuf> {
+    build_beside_ours(OF_FORMAT_15)
+}
+
+/// The program of a recent commit. It is kept with the compiled libraries, which it shares.
+fn build_beside_ours(commit: &str) -> Result<PathBuf> {
     let libraries =
         root().join(env::var_os("CARGO_BUILD_BUILD_DIR").map_or_else(target, PathBuf::from));
-    kept_in(&libraries, PREVIOUS, |source| {
+    kept_in(&libraries, commit, |source| {
         // Another level of optimisation keeps its crates apart from ours, which have the same names.
         // Naming the examples resolves the features that the tests do.
         run(cargo("build")

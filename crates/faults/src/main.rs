@@ -97,7 +97,7 @@ struct Options {
     #[arg(long, env = "TREFOIL_BIN", default_value = "target/release/trefoil")]
     binary: PathBuf,
 
-    /// Start on this program of the previous release, and upgrade. Each stage has a round of the faults
+    /// Start on this program of the previous release, and upgrade by a full stop, between two rounds of the faults
     #[arg(long, value_name = "PROGRAM", conflicts_with_all = ["stalls", "url"])]
     upgrade_from: Option<PathBuf>,
 

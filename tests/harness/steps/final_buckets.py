@@ -61,6 +61,4 @@ def assert_live(db):
 
 
 def upgrade(cluster):
-    for node in cluster.nodes:
-        releases.restart(node, releases.current)
-    releases.finish_upgrade(cluster)
+    releases.upgrade(cluster)

@@ -15,12 +15,9 @@ def holders_and_others(cluster, table):
     return [[node for node in cluster.nodes if (node.number in numbers) == holds] for holds in (True, False)]
 
 
-def start_unfinished(up, nodes):
-    with releases.previous():
-        cluster = up(nodes=nodes)
-    for node in cluster.nodes:
-        releases.restart(node, releases.current)
-    return cluster
+def start_in_format_15(up, nodes):
+    with releases.of_format_15():
+        return up(nodes=nodes)
 
 
 def lose_the_holders_of_a_swapped_table(cluster, swap=SWAP, is_behind=True, create=CREATE):

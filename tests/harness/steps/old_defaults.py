@@ -5,7 +5,7 @@ from harness.steps.final_buckets import upgrade
 
 
 def upgraded(up, *statements):
-    with releases.previous():
+    with releases.of_format_15():
         cluster = up()
     for statement in statements:
         cluster.sql(statement)

@@ -31,7 +31,7 @@ const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 /// How to run nodes.
 pub struct Plan {
     pub binary: PathBuf,
-    /// The release that each node runs until it is upgraded.
+    /// The release that the nodes run until they are upgraded.
     pub previous: Option<PathBuf>,
     pub dir: PathBuf,
     pub ports: Ports,
@@ -68,7 +68,6 @@ pub struct Cluster {
     ids: Vec<usize>,
     processes: Vec<Option<Child>>,
     marks: TempDir,
-    upgraded: Vec<bool>,
 }
 
 impl Cluster {
@@ -76,9 +75,7 @@ impl Cluster {
         let ids: Vec<_> = workload.nodes().collect();
         let processes = ids.iter().map(|_| None).collect();
         let marks = TempDir::with_prefix_in("trefoil-faults-", "/dev/shm")?;
-        let upgraded = vec![false; ids.len()];
-        let mut cluster =
-            Self { plan, network: Arc::default(), workload, ids, processes, marks, upgraded };
+        let mut cluster = Self { plan, network: Arc::default(), workload, ids, processes, marks };
         for node in cluster.workload.nodes() {
             cluster.install(node, &[1, 2, 3]).await?;
             if node == 1 {
@@ -153,19 +150,18 @@ impl Cluster {
         self.plan.faketime.is_some()
     }
 
-    /// Installs either release on a node's machine, for its next start.
-    pub fn set_upgraded(&mut self, node: usize, is_upgraded: bool) {
-        self.upgraded[node - 1] = is_upgraded;
+    /// Replaces the previous release on every machine, for the nodes' next starts.
+    pub fn install_new_release(&mut self) {
+        self.plan.previous = None;
     }
 
-    fn binary(&self, node: usize) -> &Path {
-        let previous = self.plan.previous.as_ref().filter(|_| !self.upgraded[node - 1]);
-        previous.unwrap_or(&self.plan.binary)
+    fn binary(&self) -> &Path {
+        self.plan.previous.as_ref().unwrap_or(&self.plan.binary)
     }
 
     /// Runs an operator's command on a node's machine, and returns its complaint if it fails.
     pub async fn command(&self, node: usize, arguments: &[&str]) -> Result<Option<String>> {
-        let mut command = Command::new(self.binary(node));
+        let mut command = Command::new(self.binary());
         command.args(arguments).env("TREFOIL_MARK_DIR", self.mark(node));
         let output = command.output().await?;
         Ok((!output.status.success()).then(|| String::from_utf8_lossy(&output.stderr).into()))
@@ -188,7 +184,7 @@ impl Cluster {
             return Ok(());
         }
         let log = File::options().create(true).append(true).open(self.path(node, "log"))?;
-        let mut command = Command::new(self.binary(node));
+        let mut command = Command::new(self.binary());
         command.args(["node", "--tethered", "--config"]).arg(self.path(node, "config.toml"));
         command.stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log).kill_on_drop(true);
         command.env("TREFOIL_MARK_DIR", self.mark(node));
@@ -200,7 +196,7 @@ impl Cluster {
         if let Some(library) = &self.plan.fsyncs {
             command.env("LD_PRELOAD", library).env("FSYNC_RULES", self.path(node, ""));
         }
-        let binary = self.binary(node).display();
+        let binary = self.binary().display();
         let child = command.spawn().with_context(|| format!("cannot run {binary}"))?;
         self.network.runs_as(node, child.id().expect("it was not waited for"));
         self.processes[node - 1] = Some(child);

@@ -1,4 +1,4 @@
-//! A rolling upgrade from the previous release, with a round of faults at each of its stages.
+//! An upgrade from the previous release by a full stop, with a round of faults before and after it.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -14,36 +14,38 @@ use crate::workload::persist;
 const BEFORE_THE_BODY: usize = 12;
 
 impl Nemesis<'_> {
-    /// Upgrades the nodes from the last to the founder. Before that one, it puts the last back for a stage.
+    /// Kills every node under load, and starts all on the new release. One is killed again before they have settled.
     pub async fn upgrade(mut self, kinds: &[Kind], duration: Duration) -> Result<()> {
-        let nodes = Vec::from_iter(self.workload.nodes());
-        let last = nodes.len();
-        let others = nodes[1..].iter().rev().map(|&node| (node, true));
-        let steps = Vec::from_iter(others.chain([(last, false), (1, true), (last, true)]));
-        let stage = duration / (steps.len() as u32 + 1);
-        for (node, is_new) in steps {
-            self.cluster.set_upgraded(node, is_new);
-            self.inject(Kind::Rolling, &[node]).await?;
-            if !(self.rounds(kinds, stage).await? && self.until_all_agree().await?) {
-                return Ok(());
-            }
+        let (nodes, stage) = (Vec::from_iter(self.workload.nodes()), duration / 2);
+        if !(self.rounds(kinds, stage).await? && self.until_all_agree().await?) {
+            return Ok(());
         }
-        let sql = "SELECT node FROM system.nodes WHERE format < newest_format";
-        let is_unfinished = async || Ok(self.ask(1, sql).await.is_some_and(|it| it.len() == last));
-        if !persist(self.patience, is_unfinished).await? {
-            return self.stuck("the cluster did not begin in an earlier format".into());
-        }
-        let is_finished = async || {
-            let is_accepted = self.ask(1, "FINISH UPGRADE").await.is_some();
-            Ok(is_accepted && self.ask(1, sql).await.is_some_and(|behind| behind.is_empty()))
+        let Some(before) = self.shared_format().await? else {
+            return self.stuck("the nodes name no one format before the upgrade".into());
         };
-        if !persist(self.patience, is_finished).await? {
-            return self.stuck("the upgrade cannot be finished".into());
+        self.cluster.install_new_release();
+        self.inject(Kind::KillAll, &nodes).await?;
+        self.inject_at_random(Kind::Kill).await?;
+        if self.shared_format().await?.is_none_or(|after| after <= before) {
+            return self.stuck(format!("the cluster has not left format {before}"));
         }
         if self.rounds(kinds, stage).await? && self.until_all_agree().await? {
             self.power_cuts.into_inner().finish(self.patience).await?;
         }
         Ok(())
+    }
+
+    /// Waits until every node says that it writes its release's own format, and returns that.
+    async fn shared_format(&self) -> Result<Option<u8>> {
+        let sql = "SELECT min(format) FROM system.nodes HAVING count(format) = count(*) AND min(format) = max(newest_format)";
+        let found = parking_lot::Mutex::new(None);
+        let is_known = async || {
+            let rows = self.ask(1, sql).await.unwrap_or_default();
+            *found.lock() = rows.first().and_then(|row| row.parse().ok());
+            Ok(found.lock().is_some())
+        };
+        persist(self.patience, is_known).await?;
+        Ok(found.into_inner())
     }
 
     /// Waits until the digests agree, and all nodes have saved the same catalog, which each has worked out by itself.
