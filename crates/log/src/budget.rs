@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use tokio::sync::oneshot;
 
 use crate::Failure;
+use crate::prerequisites::Dependency;
 
 /// What an item costs besides its payload, so that empty ones are bounded too.
 const OVERHEAD: usize = 256;
@@ -46,15 +47,19 @@ impl Drop for Permit {
 pub(crate) struct Reply<T> {
     sender: oneshot::Sender<Result<T, Failure>>,
     permit: Permit,
+    pub dependency: Dependency,
 }
 
 impl<T> Reply<T> {
     pub fn new(permit: Permit) -> (Self, oneshot::Receiver<Result<T, Failure>>) {
         let (sender, receiver) = oneshot::channel();
-        (Self { sender, permit }, receiver)
+        (Self { sender, permit, dependency: Dependency::None }, receiver)
     }
 
     pub fn send(self, outcome: Result<T, Failure>) {
+        if let Err(failure) = &outcome {
+            self.dependency.note_failure(failure);
+        }
         // The room is free by the time the caller wakes, if it still listens.
         drop(self.permit);
         let _ = self.sender.send(outcome);

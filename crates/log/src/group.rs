@@ -16,6 +16,7 @@ use crate::disk::Disk;
 use crate::driver::{Input, Running};
 use crate::lead::Request;
 use crate::lineage::{Recollection, SharedLineage};
+use crate::prerequisites::{Dependency, Prerequisites};
 use crate::threads::{Inbox, closed};
 use crate::{Log, Roster, Status};
 
@@ -136,25 +137,69 @@ impl Group {
         term: Term,
         data: Bytes,
     ) -> BoxFuture<'static, Result<LogIndex, Failure>> {
+        self.propose_with(term, data, Dependency::None)
+    }
+
+    /// The same, but it is refused if one of the `earlier` proposals was.
+    pub fn propose_after(
+        &self,
+        term: Term,
+        data: Bytes,
+        earlier: &Prerequisites,
+    ) -> BoxFuture<'static, Result<LogIndex, Failure>> {
+        self.propose_with(term, data, Dependency::After(earlier.clone()))
+    }
+
+    /// As [`Self::propose_after`], and it becomes one of the `earlier` proposals itself.
+    pub fn propose_prerequisite(
+        &self,
+        term: Term,
+        data: Bytes,
+        earlier: &Prerequisites,
+    ) -> BoxFuture<'static, Result<LogIndex, Failure>> {
+        self.propose_with(term, data, Dependency::Among(earlier.clone()))
+    }
+
+    fn propose_with(
+        &self,
+        term: Term,
+        data: Bytes,
+        dependency: Dependency,
+    ) -> BoxFuture<'static, Result<LogIndex, Failure>> {
         let permit = self.proposals.take(data.len()).filter(|_| data.len() <= LARGEST_ENTRY);
-        self.request(term, permit, |reply| Request::Propose(data.into(), reply), Failure::Unknown)
+        let propose = |reply| Request::Propose(data.into(), reply);
+        self.request(term, (permit, dependency), propose, Failure::Unknown)
     }
 
     /// Notes the last index, after every earlier proposal, if this member leads in `term`. Resolves
     /// once a majority has confirmed, after this call, that it still does. Costs no fsync.
     pub fn fence(&self, term: Term) -> BoxFuture<'static, Result<Fence, Failure>> {
-        self.request(term, self.requests.take(0), Request::Fence, Failure::NotLeader)
+        self.fence_after(term, &Prerequisites::default())
+    }
+
+    /// The same, but it is refused if one of the `earlier` proposals was.
+    pub fn fence_after(
+        &self,
+        term: Term,
+        earlier: &Prerequisites,
+    ) -> BoxFuture<'static, Result<Fence, Failure>> {
+        let (permit, dependency) = (self.requests.take(0), Dependency::After(earlier.clone()));
+        self.request(term, (permit, dependency), Request::Fence, Failure::NotLeader)
     }
 
     fn request<T: Send + 'static>(
         &self,
         term: Term,
-        permit: Option<Permit>,
+        (permit, dependency): (Option<Permit>, Dependency),
         request: impl FnOnce(Reply<T>) -> Request,
         if_unanswered: Failure,
     ) -> BoxFuture<'static, Result<T, Failure>> {
-        let Some(permit) = permit else { return ready(Err(Failure::Overloaded)).boxed() };
-        let (reply, outcome) = Reply::new(permit);
+        let Some(permit) = permit else {
+            dependency.note_failure(&Failure::Overloaded);
+            return ready(Err(Failure::Overloaded)).boxed();
+        };
+        let (mut reply, outcome) = Reply::new(permit);
+        reply.dependency = dependency;
         if !self.send(Input::Request(self.id, term, request(reply)), None) {
             return ready(Err(Failure::NotLeader)).boxed();
         }

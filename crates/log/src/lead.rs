@@ -29,6 +29,13 @@ pub(crate) enum Request {
 }
 
 impl Request {
+    fn failure_of_prerequisite(&self) -> Option<Failure> {
+        match self {
+            Self::Propose(_, reply) => reply.dependency.refusal(),
+            Self::Fence(reply) => reply.dependency.refusal(),
+        }
+    }
+
     pub fn refuse(self, failure: Failure) {
         match self {
             Self::Propose(_, reply) => reply.send(Err(failure)),
@@ -154,6 +161,9 @@ impl Lead {
     }
 
     pub fn request(&mut self, raft: &mut Raft<Storage>, request: Request) {
+        if let Some(failure) = request.failure_of_prerequisite() {
+            return request.refuse(failure);
+        }
         let needs_room = !matches!(&request, Request::Propose(it, _) if fits_the_reserve(&it.data));
         let has_room =
             if needs_room { Condition::has_room } else { |it: Condition| !it.is_clogged };

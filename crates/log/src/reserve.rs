@@ -10,14 +10,25 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
+use bytes::Bytes;
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
 use trefoil_model::Result;
 
-/// Whether an entry's data is small enough to go into the reserve: none, or a one-byte marker. Moving a
-/// replica takes only such entries, so a full disk can still be emptied.
+/// Ends the data of an entry that asks for the reserve, and the longest that such an entry may be.
+const MARK: &[u8] = b"\0reserve";
+const LONGEST_MARKED: usize = 4096;
+
+/// The data of a small entry with a mark at its end, by which a full disk still takes it. It is for entries that free
+/// room, or that finish what has been promised. Their reader must ignore the bytes that follow its own.
+pub fn for_the_reserve(data: &[u8]) -> Bytes {
+    [data, MARK].concat().into()
+}
+
+/// Whether an entry's data may go into the reserve: none, one byte, or a little that is [marked](for_the_reserve).
+/// Moving a replica takes only such entries, so a full disk can still be emptied.
 pub(crate) fn fits_the_reserve(data: &[u8]) -> bool {
-    data.len() <= 1
+    data.len() <= 1 || (data.len() <= LONGEST_MARKED && data.ends_with(MARK))
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

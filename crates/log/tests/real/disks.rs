@@ -6,7 +6,10 @@ use std::path::Path;
 use futures::FutureExt;
 use futures::future::select_all;
 use tokio::task::unconstrained;
-use trefoil_log::{Failure, Fingerprint, Group, GroupSpec, Options, Roster, Verdict};
+use trefoil_log::{
+    Failure, Fingerprint, Group, GroupSpec, Options, Prerequisites, Roster, Verdict,
+    for_the_reserve,
+};
 use trefoil_model::{ErrorKind, LogIndex, LogPosition, PartitionId};
 
 use crate::cluster::{Cluster, GROUP, member, poll, read, soon, until, write};
@@ -156,6 +159,29 @@ async fn a_full_disk_refuses_proposals_but_still_elects_and_fences() {
     assert_eq!(soon(group.propose(term, vec![1, 2].into())).await, Err(Failure::DiskFull));
     assert_eq!(soon(group.fence(term)).await.unwrap().index, LogIndex(1));
     assert_eq!(soon(group.propose(term, vec![1].into())).await, Ok(LogIndex(2)), "a marker fits");
+    assert_eq!(soon(group.propose(term, for_the_reserve(&[1, 2]))).await, Ok(LogIndex(3)));
+}
+
+#[tokio::test]
+async fn nothing_is_appended_after_a_prerequisite_that_was_refused() {
+    let (_cluster, group, term) = alone(Options { wal_bytes: 1 << 60, ..Options::default() }).await;
+    let (earlier, fits) = (Prerequisites::default(), || for_the_reserve(&[1, 2]));
+    let taken = group.propose_prerequisite(term, fits(), &earlier);
+    let too_large = group.propose_after(term, vec![1, 2].into(), &earlier);
+    assert_eq!(
+        (soon(taken).await, soon(too_large).await),
+        (Ok(LogIndex(2)), Err(Failure::DiskFull))
+    );
+    assert!(!earlier.have_failed());
+
+    drop(group.propose_prerequisite(term, vec![1, 2].into(), &earlier));
+    let (next, fence) =
+        (group.propose_after(term, fits(), &earlier), group.fence_after(term, &earlier));
+    assert_eq!(
+        (soon(next).await, soon(fence).await),
+        (Err(Failure::DiskFull), Err(Failure::DiskFull))
+    );
+    assert_eq!(soon(group.propose(term, fits())).await, Ok(LogIndex(3)));
 }
 
 #[tokio::test]
