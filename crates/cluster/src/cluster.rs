@@ -252,7 +252,8 @@ pub trait Cluster: Send + Sync + 'static {
 
     /// Saves rows, whose times must all be accepted at `snapshot`, which is a fresh one.
     ///
-    /// `Ok` means that a majority holds every [`Saved`] row durably. `OutcomeUnknown` means that some may be
+    /// They show at one stamp or not at all, unless they [may be partial](Gathered::may_be_partial) or their table is unseen.
+    /// `Ok` means that a majority holds every [`Saved`] row durably. `OutcomeUnknown` means that they may be
     /// saved. Any other error means that none is. Dropping the future stops only what has yet to be sent.
     fn write<'a>(
         &'a self,

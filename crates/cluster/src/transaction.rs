@@ -1,6 +1,7 @@
 //! A transaction's changes of rows, as the node that coordinates it offers them to SQL.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
@@ -52,11 +53,20 @@ pub trait Transaction: Send + Sync {
     /// Adds a deletion that this transaction has counted. It commits only if nobody else changes that range.
     fn delete(&self, table: TableId, counted: Counted) -> BoxFuture<'_, Result<()>>;
 
-    /// Marks the changes so far.
+    /// Waits until it has locked all the rows of a table.
+    fn lock_table(&self, table: TableId) -> BoxFuture<'_, Result<()>>;
+
+    /// From now on, a wait for locks fails with `LockNotAvailable` after so long.
+    fn limit_lock_waits(&self, longest: Option<Duration>);
+
+    /// Marks the changes and the locks so far.
     fn savepoint(&self) -> Savepoint;
 
     /// Undoes the changes that were added after the mark. It sends nothing, and keeps the locks.
     fn roll_back_to(&self, savepoint: Savepoint);
+
+    /// Releases the locks that were first taken after the mark. The changes since must have been undone.
+    fn release_locks_since(&self, savepoint: Savepoint);
 
     /// Whether it has no change of rows to commit.
     fn is_empty(&self) -> bool;
@@ -67,11 +77,19 @@ pub trait Transaction: Send + Sync {
     /// Makes all its changes at one stamp. `Ok` means that they are durable, and that every later snapshot has them.
     /// `OutcomeUnknown` means all or none. Any other error means none. Dropping the future leaves the outcome unknown.
     fn commit(&self, commit: Commit) -> BoxFuture<'_, Result<()>>;
+
+    /// Whether it has committed, or something that could commit it is on its way or unanswered.
+    fn may_have_committed(&self) -> bool;
 }
 
-/// A point in a transaction, which counts the calls that had added changes by then.
+/// A point in a transaction. The default is its beginning.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Savepoint(pub u64);
+pub struct Savepoint {
+    /// How many calls had added changes by then.
+    pub changes: u64,
+    /// How many had asked for locks.
+    pub locks: u64,
+}
 
 /// What a transaction commits besides rows, and on which further conditions.
 #[derive(Clone, Debug, Default)]

@@ -189,6 +189,8 @@ pub enum ErrorKind {
     UndefinedParameter,
     /// Transactions waited for one another's locks.
     Deadlock,
+    /// A wait for a lock passed `lock_timeout`.
+    LockNotAvailable,
 }
 
 impl ErrorKind {
@@ -266,6 +268,7 @@ impl ErrorKind {
             Self::NotPopulated => "55000",
             Self::Conflict => "40001",
             Self::Deadlock => "40P01",
+            Self::LockNotAvailable => "55P03",
             Self::UndefinedSavepoint => "3B001",
             Self::UndefinedStatement => "26000",
             Self::DuplicateStatement => "42P05",

@@ -154,8 +154,13 @@ impl EncodedRows {
 
     /// The time of each burst, and the rule, of rows that are not of format 12. It decodes no value.
     pub fn times_and_rule(&self) -> Option<(Vec<i64>, OnConflict)> {
-        let (keys, .., Some((rule, _))) = take_sections(&self.bytes)? else { return None };
-        Some((take_keys(&mut &unpack(keys)?[..])?.times, rule))
+        self.keys_and_rule().map(|(keys, rule, _)| (keys.times, rule))
+    }
+
+    /// Likewise their keys, their rule, and whether any is [rounded](Rounded).
+    pub fn keys_and_rule(&self) -> Option<(Keys, OnConflict, bool)> {
+        let (keys, .., Some((rule, rounded))) = take_sections(&self.bytes)? else { return None };
+        Some((take_keys(&mut &unpack(keys)?[..])?, rule, rounded.is_some()))
     }
 
     /// The rows again, bit for bit.

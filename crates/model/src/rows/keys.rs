@@ -5,6 +5,8 @@
 
 use std::ops::Range;
 
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
 use super::Tag;
 
 /// One tag of many rows.
@@ -101,6 +103,22 @@ impl Keys {
     #[inline]
     pub fn tag(&self, tag: usize, place: (usize, usize)) -> &Tag {
         &self.tags[tag].dictionary[self.code(tag, place) as usize]
+    }
+
+    /// A hash of each row's key, which is the same on every node.
+    pub fn hashes(&self) -> Vec<u64> {
+        let of_tag = |tag: &Tag| match tag {
+            Tag::Integer(integer) => xxh3_64(&integer.to_le_bytes()),
+            Tag::Text(text) => xxh3_64(text.as_bytes()),
+        };
+        let of_column = |column: &TagColumn| Vec::from_iter(column.dictionary.iter().map(of_tag));
+        let tags = Vec::from_iter(self.tags.iter().map(of_column));
+        let of_row = |place: (usize, usize)| {
+            let own = tags.iter().enumerate().map(|(tag, all)| all[self.code(tag, place) as usize]);
+            let time = xxh3_64(&self.times[place.0].to_le_bytes());
+            own.fold(time, |hash, tag| xxh3_64_with_seed(&tag.to_le_bytes(), hash))
+        };
+        self.rows().map(of_row).collect()
     }
 
     /// The time of each row.

@@ -98,6 +98,8 @@ pub struct Gathered {
     pub last: Option<Rows>,
     /// The client's number for the statement, if it gave one.
     pub attempt: Option<Attempt>,
+    /// Whether each partition may save its share by itself, as for line protocol. An `attempt` always may.
+    pub may_be_partial: bool,
     /// The connection that sends them, unless the cluster does so by itself.
     pub sender: Option<Sender>,
     /// The table's columns that the statement gives values.

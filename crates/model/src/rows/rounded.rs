@@ -64,3 +64,12 @@ pub struct Saved {
     /// Nor did these, nor the rest of their partitions' rows unless the write [skips](Rounded::skips_collisions) them.
     pub collisions: Collisions,
 }
+
+impl Saved {
+    /// Adds what came of other rows.
+    pub fn and(mut self, other: Self) -> Self {
+        self.rows += other.rows;
+        self.collisions.merge(other.collisions);
+        self
+    }
+}
