@@ -135,6 +135,18 @@ impl Cluster for ClusterHandle {
         })
     }
 
+    fn branch<'a>(
+        &'a self,
+        partition: PartitionId,
+        at: (Threshold, Stamp),
+        staged: &'a trefoil_model::Staged,
+    ) -> BoxFuture<'a, Result<View>> {
+        Box::pin(async move {
+            self.local.counted_replica(partition).await.map_err(as_missing)?;
+            self.local.branch(partition, at, staged, &self.leaders).await
+        })
+    }
+
     fn lag(&self, partition: PartitionId) -> Duration {
         self.local.lag(partition)
     }

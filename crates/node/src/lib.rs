@@ -368,6 +368,7 @@ async fn start_services(
     );
     replica::audit::serve(&local, &mut handlers);
     replica::delete::serve(&local, &leaders, &mut handlers);
+    replica::branches::serve(&local, &leaders, &mut handlers);
     replica::backup::serve((&local, &leaders), &threads.backups, &mut handlers, supervisor);
     let (seat, replicas) = (voter.clone(), local.clone());
     let member_of = move |group| match group {

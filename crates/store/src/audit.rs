@@ -44,6 +44,7 @@ fn audit_since(version: &Version, horizon: Stamp) -> Result<Audit> {
         }
     }
     version.rollups.iter().try_for_each(check_rollup)?;
+    version.flushed_transactions.check()?;
     for chunk in &version.memtable {
         chunk.read_stored(&Predicate::ALL, &mut rows)?;
         tally.add(&rows, &version.dictionary);
@@ -64,6 +65,7 @@ fn audit_since(version: &Version, horizon: Stamp) -> Result<Audit> {
 pub fn check_all_bytes(version: &Version) -> Result<()> {
     check_manifest(version)?;
     version.series_file.iter().try_for_each(|series| series.read(&version.table).map(drop))?;
+    version.flushed_transactions.check()?;
     version.indexed_files().try_for_each(|it| check_bytes(&it.file.path, it.index_extent))
 }
 
@@ -100,6 +102,7 @@ impl Scrub {
         let Some(left) = &mut self.left else {
             self.left = Some(version.indexed_files().map(|it| it.file.number).collect());
             check_manifest(version)?;
+            version.flushed_transactions.check()?;
             let mut series = version.series_file.iter();
             return series.try_for_each(|series| series.read(&version.table).map(drop));
         };

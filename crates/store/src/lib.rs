@@ -14,7 +14,8 @@
 //! A write of a key that exists is resolved into a whole row on applying, so a scan never compares rows: it reads the blocks that
 //! the index cannot rule out, and skips the rows that were not live at its stamp.
 //!
-//! Merging also makes *rollups*, which summarise hours and days.
+//! Merging also makes *rollups*, which summarise hours and days. A transaction's rows are *staged* beside all that, until
+//! it commits and they are applied like a write.
 //!
 //! The store owns no threads and reads no clock. Its node applies entries from one task, runs
 //! [`Replica::flush`] and [`Replica::merge`] on background threads, and scans from any number more.
@@ -28,6 +29,7 @@ mod digest;
 mod files;
 mod inspect;
 mod memtable;
+mod midway;
 mod options;
 mod predicate;
 mod read;
@@ -38,6 +40,7 @@ mod segment;
 mod series;
 mod strip;
 mod tombstone;
+mod transaction;
 mod trial;
 mod value_column;
 mod version;
@@ -60,6 +63,9 @@ pub use replica::{Arrangement, Replica};
 pub use segment::ahead::{Fetch, unless_it_must_read};
 pub use segment::{Price, Reads, Waits};
 pub use series::{ListedValues, written_series_bytes};
+pub use transaction::branch::TransactionBranch;
+pub use transaction::judge::Judgement;
+pub use transaction::staged::Publish;
 pub use trefoil_kernels::lanes::{Arithmetic, Isa, Step};
 pub use trial::Sample;
 pub use write::apply::Write;

@@ -16,7 +16,7 @@ use crate::rowset::{RowSet, Visibility, runs};
 use crate::series::Selection;
 
 /// The rows of these series in this time were deleted at this stamp.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tombstone {
     pub until: Stamp,
     pub time: TimeRange,
@@ -69,7 +69,8 @@ impl FromIterator<Arc<Tombstone>> for Tombstones {
     fn from_iter<I: IntoIterator<Item = Arc<Tombstone>>>(tombstones: I) -> Self {
         let mut all = Vec::from_iter(tombstones);
         all.sort_by_key(|it| it.until);
-        all.dedup_by_key(|it| it.until);
+        // One of a branch may have the stamp of one of its replica.
+        all.dedup();
         Self((!all.is_empty()).then(|| all.into()))
     }
 }

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicI64, Ordering};
 
 use serde::{Deserialize, Serialize};
 use trefoil_exact::Digest;
-use trefoil_model::{ErrorKind, LogPosition, Result, Stamp, Table, TimeRange};
+use trefoil_model::{ErrorKind, LogPosition, Result, Rows, Stamp, Table, TimeRange};
 
 use crate::Owner;
 use crate::alarm::Alarm;
@@ -14,11 +14,13 @@ use crate::changes::Changes;
 use crate::compaction::rollup::{Plan, Rollup};
 use crate::files::directory::StoredFile;
 use crate::memtable::Chunk;
+use crate::midway::Midway;
 use crate::replacements::{Replacements, WithReplacements};
 use crate::rowset::Visibility;
 use crate::segment::Segment;
 use crate::series::{Dictionary, Handle, Reading};
 use crate::tombstone::Tombstones;
+use crate::transaction::staged::Transactions;
 use crate::write::repeats::Repeats;
 
 /// Where a replica stands in its log, and what it then holds. Equal on all replicas.
@@ -85,10 +87,16 @@ pub struct Version {
     /// What the files cover: every row of `segments`, and the replacements up to its stamp.
     pub flushed: Progress,
     /// The horizon of the peers that it was [salvaged](crate::files::salvage) from, which may be ahead of
-    /// its own until it has caught up.
+    /// its own until it has caught up. After a write has been taken back, the stamp before that write.
     pub donors_horizon: Stamp,
     /// The stamps at which it holds only some parts of a write, for each such write since the horizon.
-    pub midway: Arc<Vec<Range<Stamp>>>,
+    pub midway: Arc<Midway>,
+    /// As of `applied`, and as of `flushed`.
+    pub transactions: Arc<Transactions>,
+    pub flushed_transactions: Arc<Transactions>,
+    /// A write finds the rows that are live at this stamp. It is [`Visibility::NEVER`], except in a
+    /// [branch](crate::transaction::branch).
+    pub present: Stamp,
     pub changes: Arc<Changes>,
     pub repeats: Arc<Repeats>,
     pub alarm: Arc<Alarm>,
@@ -113,6 +121,9 @@ impl Version {
             flushed: Progress::default(),
             donors_horizon: Visibility::ALWAYS,
             midway: Arc::default(),
+            transactions: Arc::default(),
+            flushed_transactions: Arc::default(),
+            present: Visibility::NEVER,
             changes: Arc::default(),
             repeats: Arc::default(),
             alarm: Arc::default(),
@@ -134,6 +145,12 @@ impl Version {
         let filled = self.dictionary.filled(&self.table);
         let dictionary = filled.inspect_err(|error| self.alarm.note(error))?;
         Ok(self.with_dictionary(dictionary))
+    }
+
+    /// The same version without what only the next flush needs, for work that should not keep that in memory.
+    pub fn flushed_part(&self) -> Self {
+        let transactions = Arc::clone(&self.flushed_transactions);
+        Self { memtable: Vec::new(), transactions, ..self.clone() }
     }
 
     /// The same content, with another handle on its dictionary.
@@ -172,16 +189,16 @@ impl Version {
 
     /// Notes that a part has been applied, of a write whose last part has this stamp.
     pub fn note_part(&mut self, last: Stamp) {
-        if self.unfinished().is_none() {
+        if self.applied.stamp < last && self.unfinished().is_none() {
             let (horizon, midway) = (self.horizon(), Arc::make_mut(&mut self.midway));
-            midway.retain(|stamps| stamps.end > horizon);
+            midway.forget_until(horizon);
             midway.push(self.applied.stamp..last);
         }
     }
 
     /// Refuses a stamp below the horizon, or between the parts of a write.
     pub fn check_readable(&self, stamp: Stamp) -> Result<()> {
-        if self.midway.iter().any(|stamps| stamps.contains(&stamp)) {
+        if self.midway.contains(stamp) {
             return Err(ErrorKind::InvalidParameter
                 .error("the snapshot was not issued, and lies within a write")
                 .with_hint("Use a stamp from SELECT trefoil_snapshot()."));
@@ -203,6 +220,13 @@ impl Version {
         Err(ErrorKind::Unavailable.error("the replica has yet to hear of a column that was added"))
     }
 
+    /// Its table with the columns that some rows have gained, if they have any. The log does not wait for the
+    /// catalog, which will bring their names.
+    pub fn table_for(&self, rows: &Rows) -> Option<Table> {
+        let added = rows.values.get(self.table.values.len()..).filter(|it| !it.is_empty())?;
+        self.table.with_unnamed_values(added.iter().map(|it| it.data_type()))
+    }
+
     /// Takes another definition of its table, whose other columns are null. Its files and its memtable stay as they are.
     pub fn widen(&mut self, table: Table) {
         self.table = Arc::new(table);
@@ -211,7 +235,16 @@ impl Version {
     /// The numbered files that the manifest names.
     pub fn files(&self) -> impl Iterator<Item = &StoredFile> {
         let series = self.series_file.iter().map(|series| &series.file);
-        series.chain(self.indexed_files().map(|segment| &segment.file))
+        let indexed = self.indexed_files().map(|segment| &segment.file);
+        series.chain(indexed).chain(self.flushed_transactions.files())
+    }
+
+    /// Notes that the staged parts of some position are now all in files.
+    pub fn note_saved(&mut self, saved: &Arc<Transactions>) {
+        if saved.parts().next().is_some() {
+            Arc::make_mut(&mut self.transactions).use_files_of(saved);
+        }
+        self.flushed_transactions = Arc::clone(saved);
     }
 
     /// The segments, and then the rollups.

@@ -10,7 +10,7 @@ use trefoil_log::Entry;
 use trefoil_model::{
     EncodedRows, Error, ErrorKind, LogIndex, LogPosition, Parts, Result, Rows, Stamp, WriteId,
 };
-use trefoil_store::Write;
+use trefoil_store::{Publish, Write};
 
 use super::backup::Installation;
 use super::delay::Delay;
@@ -38,7 +38,7 @@ const MARKS_KEPT_FOR: Duration = Duration::from_secs(60);
 enum Obstacle {
     Installation(Installation),
     LargeWrite,
-    /// It stands where a write did, of which the store has some parts. A forced recovery has lost the rest.
+    /// It stands where a write or a commit did, of which the store has some parts. A forced recovery has lost the rest.
     LostWrite,
     /// It would wake a store whose series take so many bytes.
     Dormant(u64),
@@ -197,7 +197,7 @@ impl Replica {
             let at_entry = |error: Error| error.context(format!("entry {}", entry.position.index));
             let (position, command) = (entry.position, decode(&entry).map_err(at_entry)?);
             if let Some(last) = self.store.view().unfinished_write()
-                && !matches!(command, Some(Command::Write { stamp, .. }) if stamp == last)
+                && !matches!(command, Some(Command::Write { stamp, .. } | Command::Publish { stamp, .. }) if stamp == last)
             {
                 return Ok(Some(Obstacle::LostWrite));
             }
@@ -210,7 +210,8 @@ impl Replica {
                 Some(
                     Command::Write { .. }
                     | Command::Delete { .. }
-                    | Command::DeleteAsCounted { .. },
+                    | Command::DeleteAsCounted { .. }
+                    | Command::Publish { .. },
                 ),
                 false,
             ) = (&command, may_wake)
@@ -219,12 +220,17 @@ impl Replica {
             {
                 return Ok(Some(Obstacle::Dormant(view.series_bytes())));
             }
-            if let Some(Command::Write { rows, .. }) = &command {
-                if rows.decoded_bytes() > APPLY_BYTES && !has_turn {
-                    return Ok((bytes == 0).then_some(Obstacle::LargeWrite));
+            let size = match &command {
+                Some(Command::Write { rows, .. }) => rows.decoded_bytes(),
+                Some(Command::Publish { transaction, parts, .. }) => {
+                    self.store.view().staged_bytes(*transaction, parts)
                 }
-                bytes += rows.decoded_bytes();
+                _ => 0,
+            };
+            if size > APPLY_BYTES && !has_turn {
+                return Ok((bytes == 0).then_some(Obstacle::LargeWrite));
             }
+            bytes += size;
             #[cfg(all(test, target_os = "linux"))]
             crate::simulation::panic_if_poisoned(self.id);
             let written = match command {
@@ -235,6 +241,17 @@ impl Replica {
                         break;
                     }
                     Some(stamp)
+                }
+                Some(Command::Publish { transaction, stamp, parts, tables }) => {
+                    let publish = Publish { transaction, stamp, parts: &parts, tables: &tables };
+                    let is_done = self.publish_parts(position, publish, size).map_err(at_entry)?;
+                    let reached = self.store.view().last_write();
+                    if !is_done {
+                        *self.unfinished.lock() = Some(entry);
+                        self.progress.send_modify(|progress| progress.publishing = reached);
+                        break;
+                    }
+                    Some(reached)
                 }
                 command => self.apply(position, command).map_err(at_entry)?,
             };
@@ -286,6 +303,18 @@ impl Replica {
         Ok(true)
     }
 
+    /// Applies the next parts of a commit, all of which take so many decoded bytes. Says whether that was all.
+    fn publish_parts(&self, at: LogPosition, publish: Publish, size: usize) -> Result<bool> {
+        let (mut bytes, grown) = (0, self.growth());
+        while !self.store.publish_next(at, publish)? {
+            bytes += size.div_ceil(publish.parts.len());
+            if grown(bytes) > APPLY_BYTES {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     async fn take_back_lost_write(self: &Arc<Self>, context: &ReplicaContext) -> Result<()> {
         let (_applying, replica) = (self.applying.lock().await, self.clone());
         context.installs.run(move || replica.store.take_back_unfinished_write()).await?;
@@ -298,7 +327,15 @@ impl Replica {
     fn apply(&self, position: LogPosition, command: Option<Command>) -> Result<Option<Stamp>> {
         match command {
             None => self.store.apply(position, None).map(|()| None),
-            Some(Command::Write { .. }) => unreachable!("a write is applied in parts"),
+            Some(Command::Write { .. } | Command::Publish { .. }) => {
+                unreachable!("rows are applied in parts")
+            }
+            Some(Command::Stage { transaction, parts }) => {
+                self.store.stage(position, transaction, &parts).map(|()| None)
+            }
+            Some(Command::Discard { transaction }) => {
+                self.store.discard(position, transaction).map(|()| None)
+            }
             Some(Command::Delete { stamp, delete }) => {
                 self.store.apply_delete(position, stamp, &delete).map(|()| Some(stamp))
             }

@@ -62,7 +62,8 @@ impl Stored {
     pub fn foresee(&mut self, entry: &Entry) {
         let Ok(command) = postcard::from_bytes(&entry.data) else { return };
         let stamp = match command {
-            Command::Verify => return,
+            Command::Verify | Command::Stage { .. } | Command::Discard { .. } => return,
+            Command::Publish { stamp, .. } => stamp,
             Command::Write { id: _, stamp, rows } => {
                 let part = rows.first().and_then(|part| part.decode().ok());
                 let values = part.map(|rows| rows.values).unwrap_or_default();
@@ -156,6 +157,9 @@ pub(crate) fn needs_files(entry: &Entry) -> bool {
             Command::Write { .. }
             | Command::Delete { .. }
             | Command::DeleteAsCounted { .. }
+            | Command::Stage { .. }
+            | Command::Publish { .. }
+            | Command::Discard { .. }
             | Command::Verify,
         )
         | Err(_) => false,

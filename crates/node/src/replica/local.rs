@@ -82,6 +82,9 @@ pub(crate) struct ReplicaContext {
     pub audits: Pool,
     /// Counting the rows of deletions, which must not wait for one either.
     pub(super) counts: Pool,
+    pub(super) branches: Arc<super::branches::Branches>,
+    /// Making large ones, and checking large transactions. A statement waits for that.
+    pub(super) branching: Pool,
     pub(super) apply_delay: Mutex<Duration>,
     pub spares: Spares,
     pub(super) relayout: Relayout,
@@ -125,6 +128,8 @@ impl ReplicaContext {
             installs: Pool::new(&threads.background, slots.min(2)),
             audits: Pool::new(&threads.background, slots),
             counts: Pool::new(&threads.background, slots.max(2)),
+            branches: Arc::default(),
+            branching: Pool::new(&threads.flushing, slots.max(2)),
         }
     }
 
@@ -212,6 +217,7 @@ impl LocalReplicas {
         super::scrub::serve(&local, handlers);
         relayout::serve(&local, handlers);
         supervisor.spawn("changing layouts", relayout::keep_sorting(local.clone()));
+        supervisor.spawn("dropping branches", super::branches::keep_sweeping(local.clone()));
         supervisor.spawn("reading the delay", delay::keep_reading(local.clone()));
         supervisor.spawn("hosting replicas", local.clone().keep_hosting(saved));
         local

@@ -5,6 +5,7 @@
 //! - [deduplication] keeps rows that it holds already out of the log;
 //! - [apply] feeds committed entries to the store, and [apply_lag] says how late it is;
 //! - [verdict] tells a write's gateway what came of it;
+//! - [branches] answers for transactions that have yet to commit;
 //! - [threshold] has a query wait until the store holds all that it must see;
 //! - [maintenance] flushes and merges, and lets the log go behind what is flushed, within the node's
 //!   budget for [memtables] and under a [compaction_throttle];
@@ -30,6 +31,7 @@ pub(crate) mod audit;
 mod backlog;
 pub(crate) mod backpressure;
 pub(crate) mod backup;
+pub(crate) mod branches;
 mod cardinality;
 mod checkpoint_source;
 mod compaction_throttle;
@@ -113,6 +115,22 @@ enum Command {
         stamp: Stamp,
         delete: trefoil_store::Delete,
     },
+    /// Keeps parts of a transaction, which no query sees.
+    Stage {
+        transaction: trefoil_model::TransactionId,
+        parts: Vec<trefoil_model::Part>,
+    },
+    /// Applies the parts that a transaction has committed, and drops all its parts. See [`trefoil_store::Publish`].
+    Publish {
+        transaction: trefoil_model::TransactionId,
+        stamp: Stamp,
+        parts: trefoil_model::PartNumbers,
+        tables: Vec<trefoil_model::TableId>,
+    },
+    /// Drops all the parts of a transaction.
+    Discard {
+        transaction: trefoil_model::TransactionId,
+    },
 }
 
 impl Command {
@@ -177,6 +195,8 @@ struct Progress {
     applied: LogPosition,
     /// The stamp of the last write that this process has applied.
     last_write: Stamp,
+    /// The last stamp at which it has paused within a large commit.
+    publishing: Stamp,
     /// Why the store is not following the log, if it is not: `Copying`, `Repairing` or `Failed`.
     setback: Option<ReplicaState>,
 }
@@ -274,11 +294,18 @@ impl Replica {
         patience: Duration,
     ) -> Result<()> {
         let mut progress = self.progress.subscribe();
-        let settled = progress.wait_for(|now| now.setback.is_some() || reached(now));
-        let Ok(Ok(now)) = tokio::time::timeout(patience, settled).await else {
-            return Err(self.unavailable("is too far behind its log"));
+        let setback = loop {
+            let before = progress.borrow().publishing;
+            let settled = progress.wait_for(|now| now.setback.is_some() || reached(now));
+            if let Ok(Ok(now)) = tokio::time::timeout(patience, settled).await {
+                break now.setback.clone();
+            }
+            // Every replica takes as long over a large commit, so it is waited for while it advances.
+            if progress.borrow().publishing == before {
+                return Err(self.unavailable("is too far behind its log"));
+            }
         };
-        match &now.setback {
+        match &setback {
             None => Ok(()),
             Some(ReplicaState::Failed(why)) => Err(self.unavailable(&format!("has failed: {why}"))),
             Some(ReplicaState::Repairing(why)) => {

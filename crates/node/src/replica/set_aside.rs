@@ -53,6 +53,18 @@ impl GivenUp {
             Some(Command::Delete { delete, .. } | Command::DeleteAsCounted { delete, .. }) => {
                 Some(Self::Other(format!("{:?}", delete.rows)))
             }
+            // These rows may have been committed. Unless the log has them, only this entry does.
+            Some(Command::Stage { parts, .. }) => {
+                let mut all = Parts::default();
+                for part in parts {
+                    if let trefoil_model::PartChange::Rows(rows) = part.change {
+                        all.push(rows)?;
+                    }
+                }
+                (!all.is_empty()).then_some(Self::Rows(all))
+            }
+            // Leaders log commits and rollbacks again, from what the catalog says.
+            Some(Command::Publish { .. } | Command::Discard { .. }) => None,
             Some(Command::Verify | Command::Install { .. }) | None => None,
         })
     }

@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use trefoil_model::{Fence, Result, Stamp, Threshold};
+use trefoil_model::{Fence, LogIndex, Result, Stamp, Threshold};
 use trefoil_store::View;
 
 use super::lead::{Firmness, PlaceFence};
@@ -70,20 +70,34 @@ impl Replica {
         }
     }
 
+    /// Waits as a query does, until the replica has applied a committed entry.
+    pub(super) async fn wait_for_entry(&self, index: LogIndex, patience: Duration) -> Result<()> {
+        self.insisting_on(index, self.wait_until(|applied| applied.index >= index, patience)).await
+    }
+
     async fn view_for_query(&self, fence: Fence, patience: Duration) -> Result<View> {
-        let insist = || self.overdue.send_modify(|last| *last = fence.index.max(*last));
+        self.insisting_on(fence.index, self.view(Some(fence), patience)).await
+    }
+
+    /// Has the entries up to `index` applied even to a full memtable, if the wait for them lasts.
+    async fn insisting_on<T>(
+        &self,
+        index: LogIndex,
+        wait: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let insist = || self.overdue.send_modify(|last| *last = index.max(*last));
         let insisting = async {
             tokio::time::sleep(FLUSH_PATIENCE).await;
             insist();
             std::future::pending().await
         };
-        let view = tokio::select! {
+        let outcome = tokio::select! {
             biased;
-            view = self.view(Some(fence), patience) => view,
+            outcome = wait => outcome,
             never = insisting => never,
         };
         // A replica on a full disk sends the query away at once, and can be ready for the next.
-        view.inspect_err(|_| insist())
+        outcome.inspect_err(|_| insist())
     }
 
     async fn fence_for(&self, stamp: Stamp, leaders: &Leaders) -> Result<Fence> {

@@ -31,7 +31,7 @@ impl Checkpoint {
         let manifest = directory.claim(Kind::Checkpoint);
         let bytes = seal(&Manifest::of(version, writers));
         fs::write(&manifest.path, bytes).map_err(failed(&manifest.path))?;
-        Ok(Self { manifest, version: Version { memtable: Vec::new(), ..version.clone() } })
+        Ok(Self { manifest, version: version.flushed_part() })
     }
 
     /// The last entry that the files cover.

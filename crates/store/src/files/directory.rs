@@ -33,6 +33,8 @@ pub enum Kind {
     Segment,
     Rollup,
     Series,
+    /// Parts of transactions that have yet to be published.
+    Staged,
     /// A copy of the manifest, for a peer to fetch.
     Checkpoint,
 }
@@ -43,6 +45,7 @@ impl Kind {
             Self::Segment => "segment",
             Self::Rollup => "rollup",
             Self::Series => "series",
+            Self::Staged => "staged",
             Self::Checkpoint => "checkpoint",
         };
         format!("{number:08}.{extension}")
@@ -51,7 +54,7 @@ impl Kind {
     /// The number in `name`, if it is the name of a file of any kind.
     pub fn number_in(name: &str) -> Option<u64> {
         let number = name.split_once('.')?.0.parse().ok()?;
-        let kinds = [Self::Segment, Self::Rollup, Self::Series, Self::Checkpoint];
+        let kinds = [Self::Segment, Self::Rollup, Self::Series, Self::Staged, Self::Checkpoint];
         kinds.iter().any(|kind| kind.name(number) == name).then_some(number)
     }
 }

@@ -198,19 +198,37 @@ pub fn as_checkpoint(
         let _ = fs::remove_dir_all(&dir);
         rewrite(&*version.awake()?, &dir)?;
     }
-    claim(&dir, owner, (position, stamp), &Writers::default()).map(|()| dir)
+    claim(&dir, &Writers::default(), |export| Version {
+        owner,
+        flushed: Progress { position, stamp, ..export.flushed },
+        ..export
+    })?;
+    Ok(dir)
 }
 
-/// Makes the export in `dir` a checkpoint of `owner`'s replica, at a position and a stamp.
-pub fn claim(
+/// Makes the export in `dir`, which is of a flushed `version` at `stamp`, a checkpoint of that version's replica. It
+/// gets the version's position and staged parts, and cannot be read before the stamp.
+pub fn as_own_checkpoint(
     dir: &Path,
-    owner: crate::Owner,
-    (position, stamp): (LogPosition, Stamp),
+    version: &Version,
+    stamp: Stamp,
     writers: &Writers,
 ) -> Result<()> {
-    let version = load(dir)?;
-    let flushed = Progress { position, stamp, ..version.flushed };
-    let manifest = Manifest::of(&Version { owner, flushed, ..version }, writers);
+    for file in version.flushed_transactions.files() {
+        fs::hard_link(&file.path, dir.join(file.name())).map_err(unreadable(&file.path))?;
+    }
+    claim(dir, writers, |export| Version {
+        owner: version.owner,
+        flushed: Progress { position: version.flushed.position, stamp, ..export.flushed },
+        flushed_transactions: Arc::clone(&version.flushed_transactions),
+        donors_horizon: stamp,
+        ..export
+    })
+}
+
+/// Gives the export in `dir` the manifest of what `edit` makes of it.
+fn claim(dir: &Path, writers: &Writers, edit: impl FnOnce(Version) -> Version) -> Result<()> {
+    let manifest = Manifest::of(&edit(load(dir)?), writers);
     // A crash must leave one manifest or the other, since this is then done again.
     let (draft, path) = (dir.join("manifest.next"), dir.join(MANIFEST));
     fs::write(&draft, seal(&manifest))

@@ -4,14 +4,15 @@
 //! retries and the list of files are all in it, so a crash cannot separate them. It also has all
 //! that a replica keeps in memory of each file, so opening one need read nothing else.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
-use trefoil_model::{Column, LogPosition, Result, Stamp, Table};
+use trefoil_model::format::since_18;
+use trefoil_model::{Column, LogPosition, Result, Stamp, Table, TableId, TransactionId};
 
 use super::directory::{Kind, MANIFEST, StoredFile, corrupt, failed, unseal};
 use crate::Owner;
@@ -20,7 +21,9 @@ use crate::replacements::{Replacements, WithReplacements};
 use crate::segment::{Extent, Index, Segment};
 use crate::series::Handle;
 use crate::tombstone::Tombstone;
+use crate::transaction::staged::{Listing, Transactions};
 use crate::version::{Progress, SeriesFile, Version};
+use crate::write::repeats::{self, Repeats};
 use crate::write::writers::Writers;
 
 #[derive(Serialize, Deserialize)]
@@ -40,6 +43,10 @@ pub struct Manifest {
     tombstones: Vec<(Arc<Tombstone>, Vec<usize>)>,
     /// Each with its level and the numbers of its segments.
     rollups: Vec<(Entry, usize, Arc<[u64]>)>,
+    #[serde(default, deserialize_with = "since_18")]
+    transactions: Listing,
+    #[serde(default, deserialize_with = "since_18")]
+    repeats: Option<repeats::Record>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -64,6 +71,10 @@ pub struct Reach {
     pub last_write: Option<Stamp>,
     /// Its value columns. The last of them may have no names yet.
     pub values: Vec<Column>,
+    /// The numbers of the parts that each transaction has staged.
+    pub staged: BTreeMap<TransactionId, BTreeSet<u32>>,
+    /// For each table that a [`Publish`](crate::Publish) has named, the stamp of the last that found all its parts.
+    pub last_commits: BTreeMap<TableId, Stamp>,
 }
 
 impl Reach {
@@ -74,15 +85,26 @@ impl Reach {
             return Ok(Self::default());
         }
         let manifest = Manifest::read(&path)?;
+        let transactions =
+            manifest.transactions.load(|it| Ok(StoredFile::listed(dir, Kind::Staged, it)))?;
         match manifest.owner == owner {
-            true => Ok(Self::of(manifest.progress, &manifest.table)),
+            true => Ok(Self::of(manifest.progress, &manifest.table, &transactions)),
             false => Err(corrupt(&path, "belongs to another partition")),
         }
     }
 
-    pub(crate) fn of(Progress { position, stamp, .. }: Progress, table: &Table) -> Self {
+    pub(crate) fn of(
+        Progress { position, stamp, .. }: Progress,
+        table: &Table,
+        transactions: &Transactions,
+    ) -> Self {
         let last_write = (stamp != Progress::default().stamp).then_some(stamp);
-        Self { position, last_write, values: table.value_columns() }
+        let mut staged = BTreeMap::<_, BTreeSet<u32>>::new();
+        for ((transaction, number), _) in transactions.parts() {
+            staged.entry(transaction).or_default().insert(number);
+        }
+        let last_commits = BTreeMap::clone(&transactions.last_commits);
+        Self { position, last_write, values: table.value_columns(), staged, last_commits }
     }
 }
 
@@ -100,7 +122,8 @@ impl Manifest {
                 tombstones.entry(it.until).or_insert((Arc::clone(it), Vec::new())).1.push(at);
             }
         }
-        let midway = version.midway.iter().filter(|it| it.start <= version.flushed.stamp);
+        let (flushed, horizon) = (version.flushed.stamp, version.flushed.stamp.horizon());
+        let midway = version.midway.iter().filter(|it| it.start <= flushed && it.end > horizon);
         Self {
             midway: midway.cloned().collect(),
             tombstones: tombstones.into_values().collect(),
@@ -115,6 +138,8 @@ impl Manifest {
                 .map(|it| (it.file.number, it.series, it.bytes, it.memory)),
             segments: version.segments.iter().map(segment).collect(),
             rollups: version.rollups.iter().map(rollup).collect(),
+            transactions: version.flushed_transactions.listing(),
+            repeats: version.repeats.until(flushed),
         }
     }
 
@@ -143,7 +168,8 @@ impl Manifest {
         let segments = self.segments.iter().map(|(entry, _)| (Kind::Segment, entry));
         let rollups = self.rollups.iter().map(|(entry, ..)| (Kind::Rollup, entry));
         let named = |(kind, it): (Kind, &Entry)| (kind.name(it.number), Some(it.index_extent));
-        series.into_iter().chain(segments.chain(rollups).map(named))
+        let staged = self.transactions.files().map(|number| (Kind::Staged.name(number), None));
+        series.into_iter().chain(segments.chain(rollups).map(named)).chain(staged)
     }
 
     /// The dormant version of its files, which `find` supplies by kind and number. None is read.
@@ -151,7 +177,10 @@ impl Manifest {
         let mut version = Version::empty(Arc::clone(&self.table));
         (version.applied, version.flushed) = (self.progress, self.progress);
         (version.owner, version.donors_horizon) = (self.owner, self.donors_horizon);
-        version.midway = Arc::new(self.midway.clone());
+        version.midway = Arc::new(self.midway.iter().cloned().collect());
+        version.repeats = Arc::new(Repeats::from(self.repeats.clone()));
+        version.transactions = Arc::new(self.transactions.load(|it| find(Kind::Staged, it))?);
+        version.flushed_transactions = Arc::clone(&version.transactions);
         if let Some((number, series, bytes, memory)) = self.series_file {
             let file = find(Kind::Series, number)?;
             let file = Arc::new(SeriesFile { file, series, bytes, memory });

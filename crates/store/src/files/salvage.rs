@@ -10,6 +10,7 @@
 //! the log is read as it was at this replica's stamp. None of that is taken on trust: the result
 //! counts only if the whole replica then adds up to the digest that it kept while applying.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -23,19 +24,22 @@ use crate::replacements::WithReplacements;
 use crate::rowset::{RowSet, Visibility};
 use crate::segment::{Runs, Segment};
 use crate::series::{Dictionary, Renumbering, Selection};
+use crate::transaction::staged::{PartId, StagedPart, Transactions};
 use crate::version::Version;
 
-/// What is wrong with a replica's segments and rollups.
+/// What is wrong with a replica's segments, rollups and staged parts.
 #[derive(Debug)]
 pub struct Damage {
     /// The times whose segments must be written again. No segment lies partly in one.
     pub(crate) times: Vec<TimeRange>,
     /// The numbers of the damaged rollups, which are simply made again.
     pub(crate) rollups: Vec<u64>,
+    /// The damaged parts, which are copied from a donor that still has them.
+    parts: Vec<PartId>,
 }
 
 impl Damage {
-    /// Reads every segment and rollup of a version that is awake.
+    /// Reads every segment, rollup and staged part of a version that is awake.
     pub(crate) fn of(version: &Version) -> Result<Self> {
         let mut segments = Vec::new();
         for segment in version.segments.iter() {
@@ -45,12 +49,16 @@ impl Damage {
         for rollup in version.rollups.iter() {
             rollups.extend(is_corrupt(check_rollup(rollup))?.then_some(rollup.data.file.number));
         }
-        Ok(Self { times: damaged_times(segments), rollups })
+        let mut parts = Vec::new();
+        for (id, part) in version.flushed_transactions.parts() {
+            parts.extend(is_corrupt(part.read().map(drop))?.then_some(id));
+        }
+        Ok(Self { times: damaged_times(segments), rollups, parts })
     }
 
-    /// Whether every segment and rollup is sound.
+    /// Whether every segment, rollup and staged part is sound.
     pub fn is_empty(&self) -> bool {
-        self.times.is_empty() && self.rollups.is_empty()
+        self.times.is_empty() && self.rollups.is_empty() && self.parts.is_empty()
     }
 
     /// Given a donor's manifest in `staging`, names the other files of it that are needed.
@@ -58,7 +66,31 @@ impl Damage {
         let donor = load(staging)?;
         let segments = donor.segments.iter().filter(|segment| self.touches(segment));
         let series = donor.series_file.iter().map(|series| &series.file);
-        Ok(series.chain(segments.map(|segment| &segment.data.file)).map(StoredFile::name).collect())
+        let parts = self.parts.iter().filter_map(|&id| donor.transactions.get(id)?.file());
+        let files = series.chain(segments.map(|it| &it.data.file)).chain(parts.map(|it| &**it));
+        Ok(BTreeSet::from_iter(files.map(StoredFile::name)).into_iter().collect())
+    }
+
+    /// A version's flushed parts, with the damaged ones read from donors into memory. A donor that is behind may
+    /// have them too.
+    pub(crate) fn mended_parts(
+        &self,
+        own: &Version,
+        donors: &[impl AsRef<Path>],
+    ) -> Result<Arc<Transactions>> {
+        let mut mended = Arc::clone(&own.flushed_transactions);
+        let donors = donors.iter().filter_map(|staging| load(staging.as_ref()).ok());
+        let donors = Vec::from_iter(donors.filter(|donor| donor.owner == own.owner));
+        for &id @ (transaction, number) in &self.parts {
+            if mended.get(id).is_none() {
+                continue;
+            }
+            let sound = donors.iter().find_map(|donor| donor.transactions.get(id)?.read().ok());
+            let lost = format!("no copy at hand has part {number} of transaction {transaction}");
+            let part = sound.ok_or_else(|| ErrorKind::Corrupt.error(lost))?;
+            Arc::make_mut(&mut mended).replace(id, StagedPart::of(&part));
+        }
+        Ok(mended)
     }
 
     pub(crate) fn touches(&self, segment: &WithReplacements<Segment>) -> bool {

@@ -73,7 +73,7 @@ impl Holder<'_> {
 
     /// A part of `predicate` outside which it has the same rows at `stamp` as at every later one. `None` if
     /// there is no difference at all.
-    fn changed_after(
+    pub fn changed_after(
         self,
         stamp: Stamp,
         version: &Version,
@@ -112,7 +112,7 @@ impl Holder<'_> {
 }
 
 impl Version {
-    fn holders(&self) -> impl Iterator<Item = Holder<'_>> {
+    pub fn holders(&self) -> impl Iterator<Item = Holder<'_>> {
         self.segments.iter().map(Holder::Segment).chain(self.memtable.iter().map(Holder::Chunk))
     }
 

@@ -101,7 +101,7 @@ impl Extent {
         Err(corrupt(path, &format!("fails its checksum at byte {}", self.offset)))
     }
 
-    fn read(self, file: &File, path: &Path) -> Result<Vec<u8>> {
+    pub fn read(self, file: &File, path: &Path) -> Result<Vec<u8>> {
         let mut bytes = Vec::new();
         read_into(&mut bytes, (file, path), self.offset..self.end())?;
         self.check(&bytes, path)?;

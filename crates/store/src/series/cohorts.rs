@@ -28,7 +28,7 @@ pub enum SeriesGrouping {
 
 /// The cohorts by each set of tags that has been asked about. There is more than one only if the table's layouts
 /// have changed, since each file keeps the cohorts that it was written with.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct AllCohorts(OnceLock<Box<(ColumnSet, Option<Cohorts>, Self)>>);
 
 impl AllCohorts {
@@ -51,6 +51,7 @@ impl AllCohorts {
     }
 }
 
+#[derive(Clone)]
 pub struct Cohorts {
     /// The positions of the tags of a stem that they keep, and whether they keep the last tag.
     tags: Vec<usize>,

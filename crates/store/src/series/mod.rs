@@ -89,6 +89,7 @@ pub struct Dictionary {
 }
 
 /// The dictionary's contents.
+#[derive(Clone)]
 pub struct Series {
     tags: Vec<TagValues>,
     stems: Stems,
@@ -102,7 +103,7 @@ pub struct Series {
 }
 
 /// The distinct values of one tag, by code.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct TagValues {
     values: Vec<Tag>,
     text_bytes: usize,
@@ -131,6 +132,15 @@ impl Dictionary {
             weighed,
             counted,
         }
+    }
+
+    /// A dictionary with the same series and indexes, which grows apart from this one.
+    pub fn copy(&self) -> Self {
+        let mut copy = Self::new(Arc::clone(&self.table));
+        // First, so that no ranking has a series that the copy lacks.
+        copy.rankings.get_mut().clone_from(&self.rankings.lock());
+        *copy.series.get_mut() = self.read().clone();
+        copy
     }
 
     /// Holds up the writer if it has a new series, so is for short uses, one at a time.
@@ -203,13 +213,16 @@ impl Dictionary {
 
     /// The series of each row, adding those that are new.
     pub fn intern(&self, rows: &Rows) -> Vec<u32> {
-        let mut ids = self.read().find(rows);
+        let (mut ids, mut has_grown) = (self.read().find(rows), false);
         for (start, ids) in (0..).step_by(TILE).zip(ids.chunks_mut(TILE)) {
             if ids.iter().fold(false, |any, &id| any | (id == UNKNOWN)) {
                 self.series.write().intern_unknown(rows, start, ids);
+                has_grown = true;
             }
         }
-        self.set_written(true);
+        if has_grown {
+            self.set_written(true);
+        }
         ids
     }
 

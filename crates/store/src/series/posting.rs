@@ -4,7 +4,7 @@ use std::ops::Range;
 
 /// Series are numbered as they come, and those of one source come together. So for most tags the
 /// runs are few.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Posting {
     runs: Vec<Range<u32>>,
 }

@@ -21,7 +21,7 @@ pub const UNKNOWN: u32 = u32::MAX;
 const MOST_MOVED: usize = 1024;
 
 /// The codes of every series, and the way back.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Stems {
     /// The tags in a stem.
     width: usize,
@@ -38,6 +38,7 @@ pub struct Stems {
 }
 
 /// The series that have one stem, by their last codes.
+#[derive(Clone)]
 pub enum Members {
     /// The series of each code from the first on, or [`UNKNOWN`], and how many there are.
     Dense { first: u32, ids: Vec<u32>, count: u32 },

@@ -42,6 +42,21 @@ pub struct Write {
     pub rows: Rows,
 }
 
+/// Rows that are applied at one stamp: a [`Write`], or a part of a transaction.
+#[derive(Clone, Copy)]
+pub struct Step<'a> {
+    /// A transaction's part has none, since its stamp alone tells whether it has been applied.
+    pub id: Option<WriteId>,
+    pub stamp: Stamp,
+    pub rows: &'a Rows,
+}
+
+impl Write {
+    pub(crate) fn step(&self) -> Step<'_> {
+        Step { id: Some(self.id), stamp: self.stamp, rows: &self.rows }
+    }
+}
+
 /// What only applying needs to know.
 pub struct Applier {
     pub writers: Writers,
@@ -76,6 +91,17 @@ impl Applier {
         Self { writers, frozen: 0, last_times: Vec::new(), seating: Seating::default() }
     }
 
+    /// For a branch whose version has no row after `last_time`. It leaves that version's chunks as they are.
+    pub fn for_branch(version: &Version, last_time: i64) -> Self {
+        let last_times = vec![last_time; version.dictionary.len()];
+        Self { frozen: version.memtable.len(), last_times, ..Self::new(Writers::default()) }
+    }
+
+    /// About the memory of what it knows of each series.
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.last_times[..])
+    }
+
     /// Lets go of what it knows of each series.
     pub fn doze(&mut self) {
         (self.last_times, self.seating) = Default::default();
@@ -100,27 +126,27 @@ impl Applier {
         self.last_times = last_times;
     }
 
-    /// Works out what `write` changes. A failure leaves nothing to undo. Unless it `is_whole`, it is a part,
-    /// and [`Self::refusal_of_part`] has passed it.
+    /// Works out what `write` changes. A failure leaves nothing to undo. Unless it `is_whole`, it is a part
+    /// that [`Self::refusal_of_part`] or a transaction's guard has passed, and is not refused.
     pub fn resolve(
         &mut self,
         version: &Version,
-        write: &Write,
+        write: Step,
         is_whole: bool,
         block_rows: usize,
     ) -> Result<Change> {
         check_order(version.applied.stamp, write.stamp)?;
-        check_shape(&version.table, &write.rows)?;
+        check_shape(&version.table, write.rows)?;
         let mut change = Change::default();
-        if !self.writers.admit(write.id) {
+        if write.id.is_some_and(|id| !self.writers.admit(id)) {
             return Ok(change);
         }
-        change.is_emptied = write.rows.is_empty();
+        change.is_emptied = write.id.is_some() && write.rows.is_empty();
 
-        if is_whole && !self.meets_expectation(version, &write.rows, write.stamp)? {
+        if is_whole && !self.meets_expectation(version, write.rows, write.stamp)? {
             return Ok(Change { verdict: Some(Verdict::Unexpected), ..change });
         }
-        let (mut sent, others) = (&write.rows, OnceCell::new());
+        let (mut sent, others) = (write.rows, OnceCell::new());
         if (is_whole || sent.rounded.skips_collisions)
             && let Some((colliding, verdict)) = self.collisions(version, sent)?
         {
@@ -388,7 +414,7 @@ impl View {
 }
 
 /// The positions of the rows whose series the replica has, and those series.
-pub(super) fn of_known_series(version: &Version, rows: &Rows) -> (Vec<u32>, Vec<u32>) {
+pub(crate) fn of_known_series(version: &Version, rows: &Rows) -> (Vec<u32>, Vec<u32>) {
     let known = (0..).zip(version.dictionary.find_each(rows));
     known.filter_map(|(row, id)| Some((row, id?))).unzip()
 }

@@ -67,7 +67,7 @@ impl View {
     }
 }
 
-pub(super) fn predicate_of(version: &Version, rows: &Deletion, stamp: Stamp) -> Result<Predicate> {
+pub(crate) fn predicate_of(version: &Version, rows: &Deletion, stamp: Stamp) -> Result<Predicate> {
     let tag_of = |&column: &usize| match version.table.role(column) {
         ColumnRole::Tag(tag) => Ok(tag),
         _ => Err(ErrorKind::Internal.error("a deletion names a column that is not a tag")),
@@ -93,22 +93,24 @@ pub struct Removal(Option<(Arc<Tombstone>, Content)>);
 
 impl Removal {
     /// Works it out, for a version that is awake. A failure leaves nothing to undo.
-    pub fn of(version: &Version, delete: &Delete, stamp: Stamp) -> Result<Self> {
-        let (counted_at, counted) = delete.counted;
-        let mut predicate = predicate_of(version, &delete.rows, Visibility::NEVER)?;
-        let segments = version.segments.iter().map(|segment| segment.time);
-        let held = segments.chain(version.memtable.iter().map(|chunk| chunk.time));
-        predicate.time =
-            predicate.time.intersect(range_of(held.flat_map(|it| [it.first, it.last])));
-        if predicate.time.is_empty() {
-            return Ok(Self(None));
-        }
+    pub fn of(
+        version: &Version,
+        (rows, (counted_at, counted)): (&Deletion, (Stamp, Content)),
+        stamp: Stamp,
+    ) -> Result<Self> {
+        let Some(predicate) = within_rows_held(version, rows)? else { return Ok(Self(None)) };
         let content = match version.check_readable(counted_at) {
             Ok(()) => counted + version.change_since(counted_at, &predicate)?,
             Err(_) => version.content_of(&predicate, || true)?,
         };
         let tombstone = || Arc::new(Tombstone::new(stamp, &predicate, version.dictionary.len()));
         Ok(Self((content.rows > 0).then(|| (tombstone(), content))))
+    }
+
+    /// The same for a branch, which keeps no content and so need read no row.
+    pub fn uncounted(version: &Version, rows: &Deletion, stamp: Stamp) -> Result<Self> {
+        let tombstone = |it| Arc::new(Tombstone::new(stamp, &it, version.dictionary.len()));
+        Ok(Self(within_rows_held(version, rows)?.map(|it| (tombstone(it), Content::default()))))
     }
 
     /// Makes the change, in the version that it was worked out from.
@@ -124,6 +126,16 @@ impl Removal {
         version.changes.record(version.applied.stamp, stamp, touches);
         version.applied.stamp = stamp;
     }
+}
+
+/// A deletion's predicate, narrowed to the times at which a version has rows. `None` if it is sure to pass none.
+fn within_rows_held(version: &Version, rows: &Deletion) -> Result<Option<Predicate>> {
+    let mut predicate = predicate_of(version, rows, Visibility::NEVER)?;
+    let segments = version.segments.iter().map(|segment| segment.time);
+    let held = segments.chain(version.memtable.iter().map(|chunk| chunk.time));
+    predicate.time = predicate.time.intersect(range_of(held.flat_map(|it| [it.first, it.last])));
+    let has_series = predicate.series.as_ref().is_none_or(|it| it.len() > 0);
+    Ok((has_series && !predicate.time.is_empty()).then_some(predicate))
 }
 
 fn lay<T>(tombstone: &Arc<Tombstone>, holders: &mut [WithReplacements<T>]) {

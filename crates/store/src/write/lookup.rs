@@ -38,7 +38,7 @@ pub struct Findings {
     pub overwriting: Vec<u32>,
     /// If the write is described by [edits](Edit): its rows that replace one, each with that one's values.
     pub replaced: Option<Vec<(usize, Cells)>>,
-    /// The stored rows that it leaves as they are.
+    /// The stored rows that it writes again with the values that they have.
     pub repeats: Vec<Repeat>,
 }
 
@@ -215,7 +215,7 @@ impl Lookup<'_> {
     fn read_at(&self) -> Stamp {
         match *self.rule {
             OnConflict::DeleteAsRead(read) if self.stamp == Visibility::NEVER => read,
-            _ => Visibility::NEVER,
+            _ => self.version.present,
         }
     }
 
@@ -305,7 +305,8 @@ impl Lookup<'_> {
                     replaced.push(old);
                 }
             }
-            if let Some(time) = repeated.filter(|_| self.stamp != Visibility::NEVER) {
+            let writes = self.stamp != Visibility::NEVER && *self.rule != OnConflict::Nothing;
+            if let Some(time) = repeated.filter(|_| writes) {
                 findings.repeats.push((self.version.dictionary.read().hash(series) as u64, time));
             }
         }

@@ -1,12 +1,13 @@
 //! Remembers which rows have lately been written again with the values that they had.
 //!
-//! That leaves no trace in the rows. But a transaction that has deleted them, and has yet to commit, must not take
-//! them from the later writer. The record is only in memory, and grows vaguer instead of larger.
+//! That leaves no trace in the rows. But it counts as a change for a transaction that [guards](crate::transaction::guard)
+//! them: one that has deleted them must not take them from the later writer. The record grows vaguer instead of larger.
 
 use std::collections::VecDeque;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use trefoil_model::{Deletion, Result, Rows, Stamp, TimeRange};
 
 use super::delete::predicate_of;
@@ -14,15 +15,18 @@ use crate::View;
 use crate::rowset::{Visibility, range_of};
 
 const MOST_LISTED: usize = 1024;
+/// The same in a manifest, and in a dormant replica.
+const MOST_SAVED: usize = 64;
 
 /// The hash of a series, and the span of its rows that one write has repeated.
 pub type Repeat = (u64, TimeRange);
 
-/// Shared by all versions of a replica. Has nothing until the first write since that was opened.
+/// Shared by all versions of a replica. It has nothing until the next write, if the manifest had nothing.
 #[derive(Default)]
 pub struct Repeats(Mutex<Option<Record>>);
 
-struct Record {
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Record {
     /// Up to this stamp, any row may have been repeated.
     unknown_until: Stamp,
     /// The last stamp and the span of those that are no longer listed.
@@ -37,7 +41,22 @@ struct Since {
     by_series: HashMap<u64, Vec<TimeRange>>,
 }
 
+impl From<Option<Record>> for Repeats {
+    fn from(record: Option<Record>) -> Self {
+        Self(Mutex::new(record))
+    }
+}
+
 impl Repeats {
+    /// A short record of the writes up to `stamp`, for a manifest.
+    pub fn until(&self, stamp: Stamp) -> Option<Record> {
+        let mut record = self.0.lock().clone()?;
+        record.listed.retain(|it| stamp.horizon() <= it.0 && it.0 <= stamp);
+        record.shorten_to(MOST_SAVED);
+        record.unknown_until = record.unknown_until.min(stamp);
+        Some(record)
+    }
+
     /// Takes note of the write at `stamp`, which follows one at `before`. `None` stands for any rows.
     pub fn record(&self, before: Stamp, stamp: Stamp, repeats: Option<Vec<Repeat>>) {
         let unknown = |until| Record { unknown_until: until, unlisted: None, listed: [].into() };
@@ -53,7 +72,7 @@ impl Repeats {
     /// Gives back its memory.
     pub fn doze(&self) {
         if let Some(record) = &mut *self.0.lock() {
-            record.shorten_to(0);
+            record.shorten_to(MOST_SAVED);
             record.listed.shrink_to_fit();
         }
     }
@@ -77,7 +96,9 @@ impl Record {
         for (stamp, (_, time)) in self.listed.drain(..self.listed.len().saturating_sub(length)) {
             let earlier = self.unlisted.filter(|it| it.0 >= stamp.horizon()).map(|it| it.1);
             let ends = earlier.into_iter().chain([time]).flat_map(|it| [it.first, it.last]);
-            self.unlisted = Some((stamp, range_of(ends)));
+            // After a restart, writes that the record has covered already are applied again.
+            let last = self.unlisted.map_or(stamp, |it| it.0.max(stamp));
+            self.unlisted = Some((last, range_of(ends)));
         }
     }
 }

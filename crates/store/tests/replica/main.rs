@@ -23,3 +23,4 @@ mod salvage;
 mod skew;
 mod strips;
 mod tiles;
+mod transactions;

@@ -85,6 +85,7 @@ pub fn stage(checkpoint: &Checkpoint) -> tempfile::TempDir {
 }
 
 /// A log of writes, and every version of every row that it makes.
+#[derive(Clone)]
 pub struct Model {
     pub table: Arc<Table>,
     pub log: Vec<Write>,
@@ -153,6 +154,23 @@ impl Model {
             }
         }
         self.deletions.insert(self.log.len() as u64 - 1, (rows, counted));
+    }
+
+    /// Appends the deletion of the rows with these keys. Its entry in the log has no rows.
+    pub fn delete_keys(&mut self, later: i64, rows: &[Row]) {
+        self.write(later, &[]);
+        let (stamp, key) = (self.stamp(), 1 + self.table.tags.len());
+        for row in rows {
+            self.versions.entry(row[..key].to_vec()).or_default().push((stamp, Row::new()));
+        }
+    }
+
+    /// A copy without the writes after `stamp`.
+    pub fn until(&self, stamp: Stamp) -> Self {
+        let mut copy = self.clone();
+        copy.log.retain(|write| write.stamp <= stamp);
+        copy.versions.values_mut().for_each(|all| all.retain(|it| it.0 <= stamp));
+        copy
     }
 
     /// Adds a value column, which is null in all rows so far. No replica is told.
@@ -328,7 +346,7 @@ fn merged(old: &Row, new: &Row, first: usize, on_conflict: &OnConflict) -> Row {
     row
 }
 
-fn to_rows(table: &Table, rows: &[Row], on_conflict: OnConflict) -> Rows {
+pub fn to_rows(table: &Table, rows: &[Row], on_conflict: OnConflict) -> Rows {
     let (mut times, mut columns, mut values) = (Vec::new(), Vec::new(), Vec::new());
     for (column, Column { ty, .. }) in table.columns.iter().enumerate() {
         let cells = rows.iter().map(|row| &row[column]);

@@ -9,6 +9,8 @@
 //!
 //! Locks are taken in the order in which the fields are declared.
 
+mod transactions;
+
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -18,7 +20,7 @@ use std::time::Duration;
 use foldhash::HashSet;
 use parking_lot::{Mutex, RwLock};
 use trefoil_model::{
-    Assignment, ColumnSet, ColumnType, Content, EncodedRows, Error, Layout, LogPosition,
+    Assignment, ColumnSet, ColumnType, Content, Deletion, EncodedRows, Error, Layout, LogPosition,
     OnConflict, ReplicaStats, Result, Rows, Stamp, Table, WriteId,
 };
 
@@ -36,7 +38,7 @@ use crate::files::salvage::{Damage, Sources};
 use crate::replacements::{Gauge, WithReplacements};
 use crate::segment::Segment;
 use crate::version::{SeriesFile, Version};
-use crate::write::apply::{Applier, Change, check_order};
+use crate::write::apply::{Applier, Change, Step, check_order};
 use crate::write::delete::{Delete, Removal};
 use crate::write::recount::is_as_counted;
 use crate::write::writers::{Verdict, Writers};
@@ -336,7 +338,7 @@ impl Replica {
     ///
     /// An entry that has been applied already changes nothing, and neither does a failure.
     pub fn apply(&self, position: LogPosition, write: Option<&Write>) -> Result<()> {
-        self.apply_rows(position, write, None)
+        self.apply_rows(position, write.map(Write::step), None)
     }
 
     /// Must come before the first part of a write that has several. Says whether they are to be applied. If one would
@@ -409,15 +411,17 @@ impl Replica {
     /// for the last.
     pub fn apply_part(&self, position: LogPosition, part: &Write, last: Stamp) -> Result<()> {
         if let OnConflict::Clear(rows, counted, content) = &part.rows.on_conflict {
-            let (id, rows, counted) = (part.id, (**rows).clone(), (*counted, **content));
-            return self.delete(position, part.stamp, &Delete { id, rows, counted }, Some(last));
+            let deletion = (&**rows, (*counted, **content));
+            return self.delete(position, (Some(part.id), part.stamp), deletion, Some(last));
         }
-        self.apply_rows(position, Some(part), Some(last))
+        self.apply_rows(position, Some(part.step()), Some(last))
     }
 
     /// Takes back the parts that it holds of an [unfinished](View::unfinished_write) write, which a forced recovery
     /// has lost. Earlier snapshots are lost with it. Nothing may be applied meanwhile.
     pub fn take_back_unfinished_write(&self) -> Result<()> {
+        // The staged parts must be in files.
+        self.flush()?;
         let (view, dir) = (self.view(), self.dir().join(TAKING_BACK));
         let Some(stamps) = view.0.unfinished() else { return Ok(()) };
         let before = Stamp(stamps.start.0 - 1);
@@ -425,7 +429,7 @@ impl Replica {
         let (content, writers) = (view.content_at(before)?, self.applier.lock().writers.finished());
         let take_back = || {
             self.export(&view, (before, Arc::clone(&view.0.table)), content, &dir)?;
-            export::claim(&dir, self.options.owner, (view.position(), before), &writers)?;
+            export::as_own_checkpoint(&dir, &view.0, before, &writers)?;
             self.install(&dir).map(drop)
         };
         let outcome = take_back();
@@ -436,7 +440,7 @@ impl Replica {
     fn apply_rows(
         &self,
         position: LogPosition,
-        write: Option<&Write>,
+        write: Option<Step>,
         ends_at: Option<Stamp>,
     ) -> Result<()> {
         self.directory.check_healthy()?;
@@ -446,7 +450,7 @@ impl Replica {
             return Ok(());
         }
         if let Some(write) = write {
-            self.prepare_for(&write.rows, &mut version, &mut applier)?;
+            self.prepare_for(write.rows, &mut version, &mut applier)?;
         }
         let (is_whole, block_rows) =
             (ends_at.is_none() && version.unfinished().is_none(), self.options.block_rows);
@@ -457,8 +461,8 @@ impl Replica {
             && let Some(rows) = change.oversize.take()
         {
             drop(applier);
-            let part = Write { id: write.id, stamp: write.stamp, rows };
-            return self.apply_oversize(position, &part, ends_at, change.verdict.take());
+            let part = Step { rows: &rows, ..write };
+            return self.apply_oversize(position, part, ends_at, change.verdict.take());
         }
 
         let mut current = self.current.write();
@@ -468,7 +472,9 @@ impl Replica {
                 self.replacement_bytes.set(self.replacement_bytes() + bytes);
                 self.replacements_made.fetch_add(bytes, Ordering::Relaxed);
             }
-            applier.writers.note_part(write.id, change.verdict.take(), ends_at.is_none());
+            if let Some(id) = write.id {
+                applier.writers.note_part(id, change.verdict.take(), ends_at.is_none());
+            }
             change.commit(version, write.stamp);
         }
         advance(version, position, ends_at);
@@ -479,7 +485,7 @@ impl Replica {
     fn apply_oversize(
         &self,
         position: LogPosition,
-        part: &Write,
+        part: Step,
         ends_at: Option<Stamp>,
         verdict: Option<Verdict>,
     ) -> Result<()> {
@@ -488,8 +494,8 @@ impl Replica {
         self.flush_alone()?;
         let mut applier = self.applier.lock();
         let (mut version, mut segments) = (self.version(), Vec::new());
-        self.prepare_for(&part.rows, &mut version, &mut applier)?;
-        let (rows, rewriter) = ((&part.rows, part.stamp), self.rewriter(&version, part.stamp));
+        self.prepare_for(part.rows, &mut version, &mut applier)?;
+        let (rows, rewriter) = ((part.rows, part.stamp), self.rewriter(&version, part.stamp));
         let change =
             applier.resolve_in_slices(&version, rows, self.options.block_rows, |chunks| {
                 rewriter.flush(chunks).map(|written| segments.extend(written))
@@ -498,7 +504,9 @@ impl Replica {
         let mut writers = applier.writers.clone();
         drop(applier);
 
-        writers.note_part(part.id, verdict, ends_at.is_none());
+        if let Some(id) = part.id {
+            writers.note_part(id, verdict, ends_at.is_none());
+        }
         self.replacements_made.fetch_add(change.replacement_bytes(), Ordering::Relaxed);
         self.commit(Some(writers.clone()), |version, applier| {
             change.clone().commit(version, part.stamp);
@@ -520,11 +528,7 @@ impl Replica {
         applier: &mut Applier,
     ) -> Result<()> {
         self.wake(version, applier)?;
-        // The log does not wait for the catalog, which will bring the names of added columns.
-        if let Some(added @ [_, ..]) = rows.values.get(version.table.values.len()..)
-            && let Some(wider) =
-                version.table.with_unnamed_values(added.iter().map(|it| it.data_type()))
-        {
+        if let Some(wider) = version.table_for(rows) {
             Arc::make_mut(version).widen(wider);
             *self.current.write() = Arc::clone(version);
         }
@@ -543,7 +547,7 @@ impl Replica {
 
     /// Applies an entry that deletes rows, at `stamp`.
     pub fn apply_delete(&self, position: LogPosition, stamp: Stamp, delete: &Delete) -> Result<()> {
-        self.delete(position, stamp, delete, None)
+        self.delete(position, (Some(delete.id), stamp), (&delete.rows, delete.counted), None)
     }
 
     /// The same, unless those rows have changed since they were counted. Its verdict is then [`Verdict::Unexpected`].
@@ -575,8 +579,8 @@ impl Replica {
     fn delete(
         &self,
         position: LogPosition,
-        stamp: Stamp,
-        delete: &Delete,
+        (id, stamp): (Option<WriteId>, Stamp),
+        deletion: (&Deletion, (Stamp, Content)),
         ends_at: Option<Stamp>,
     ) -> Result<()> {
         self.directory.check_healthy()?;
@@ -587,8 +591,8 @@ impl Replica {
         }
         check_order(version.applied.stamp, stamp)?;
         self.wake(&mut version, &mut applier)?;
-        let removal =
-            applier.writers.admit(delete.id).then(|| Removal::of(&version, delete, stamp));
+        let is_new = id.is_none_or(|id| applier.writers.admit(id));
+        let removal = is_new.then(|| Removal::of(&version, deletion, stamp));
         let removal = removal.transpose()?.unwrap_or_default();
         drop(version);
 
@@ -596,7 +600,9 @@ impl Replica {
         let version = Arc::make_mut(&mut current);
         removal.commit(version, stamp);
         advance(version, position, ends_at);
-        applier.writers.note_part(delete.id, None, ends_at.is_none());
+        if let Some(id) = id {
+            applier.writers.note_part(id, None, ends_at.is_none());
+        }
         Ok(())
     }
 
@@ -629,7 +635,7 @@ impl Replica {
     /// How far it has got, flushed or not.
     pub fn reach(&self) -> crate::Reach {
         let version = self.version();
-        crate::Reach::of(version.applied, &version.table)
+        crate::Reach::of(version.applied, &version.table, &version.transactions)
     }
 
     /// The last entry applied.
@@ -654,7 +660,8 @@ impl Replica {
             rows: version.applied.rows,
             buffered_rows: version.memtable.iter().map(|chunk| chunk.data.len() as u64).sum(),
             bytes: version.indexed_files().map(|it| it.index_extent.end()).sum::<u64>()
-                + series_bytes,
+                + series_bytes
+                + version.flushed_transactions.file_bytes(),
             series: version.series() as u64,
             segments: segments().count() as u64,
             merge_backlog: self.merge_backlog(),
@@ -664,9 +671,10 @@ impl Replica {
         }
     }
 
-    /// The memory that the memtable takes.
+    /// The memory that the memtable takes, with the staged parts that are in no file yet.
     pub fn buffer_bytes(&self) -> usize {
-        self.current.read().buffer_bytes
+        let version = self.current.read();
+        version.buffer_bytes + version.transactions.memory_bytes()
     }
 
     /// About the memory that the replacements on its replaced rows take.
@@ -722,10 +730,14 @@ impl Replica {
         let (mut segments, mut series_file) = (Vec::new(), frozen.series_file.clone());
         if !frozen.memtable.is_empty() {
             self.is_at_rest.store(false, Ordering::Relaxed);
-            self.ensure_manifest(&mut self.saved.lock())?;
+            self.prepare_folder()?;
             segments = self.rewriter(frozen, frozen.applied.stamp).flush(&frozen.memtable)?;
             series_file = self.save_series(frozen)?;
         }
+        if frozen.transactions.memory_bytes() > 0 {
+            self.prepare_folder()?;
+        }
+        let transactions = frozen.transactions.saved(&self.directory)?;
         self.commit(Some(writers), |version, applier| {
             let flushed: Vec<_> = version.memtable.drain(..frozen.memtable.len()).collect();
             let replacements = flushed.iter().map(|chunk| &chunk.replacements);
@@ -733,6 +745,7 @@ impl Replica {
             version.buffer_bytes -= flushed.iter().map(|it| it.data.bytes()).sum::<usize>();
             version.series_file.clone_from(&series_file);
             version.flushed = frozen.applied;
+            version.note_saved(&transactions);
             if let Some(applier) = applier {
                 applier.frozen = 0;
             }
@@ -803,8 +816,7 @@ impl Replica {
         {
             return self.forget_unused_series().map(|()| true);
         }
-        // The memtable is not needed, and should not outlive its flush.
-        let before = Version { memtable: Vec::new(), ..Version::clone(&*self.version().awake()?) };
+        let before = self.version().awake()?.flushed_part();
         let situation = self.situation(&before);
         let Some(chosen) = situation.next_merge() else {
             let plan = self.next_rollup(&before, &situation);
@@ -839,7 +851,7 @@ impl Replica {
     pub fn sort(&self) -> Result<bool> {
         self.directory.check_healthy()?;
         let (_merging, mut taken) = (self.merging.read(), self.sorting.lock());
-        let before = Arc::new(Version { memtable: Vec::new(), ..Version::clone(&self.version()) });
+        let before = Arc::new(self.version().flushed_part());
         let number = |at: usize| before.segments[at].data.file.number;
         let Some(at) =
             self.situation_for(&before, true).next_to_sort(|at| !taken.contains(&number(at)))
@@ -867,7 +879,7 @@ impl Replica {
     pub fn absorb_replacements(&self) -> Result<bool> {
         self.directory.check_healthy()?;
         let _merging = self.merging.write();
-        let before = Arc::new(Version { memtable: Vec::new(), ..Version::clone(&self.version()) });
+        let before = Arc::new(self.version().flushed_part());
         let bytes = |it: &WithReplacements<Segment>| -> u64 {
             it.replacements.as_of(before.flushed.stamp).bytes()
         };
@@ -887,7 +899,7 @@ impl Replica {
         })
     }
 
-    /// Reads every segment and rollup, and says which are damaged.
+    /// Reads every segment, rollup and staged part, and says which are damaged.
     pub fn damage(&self) -> Result<Damage> {
         Damage::of(&*self.version().awake()?)
     }
@@ -910,11 +922,13 @@ impl Replica {
         for &time in &damage.times {
             outputs.extend(self.rewriter(&before, stamp).salvage(time, &sources)?);
         }
+        let transactions = damage.mended_parts(&before, donors)?.saved(&self.directory)?;
 
         // Readers of the old files say nothing about the new ones.
         let alarm = Arc::default();
         let edit = |version: &mut Version| {
             version.replace_segments(&inputs, &outputs, stamp);
+            version.note_saved(&transactions);
             let is_sound = |it: &Rollup| !damage.rollups.contains(&it.data.file.number);
             Arc::make_mut(&mut version.rollups).retain(is_sound);
             (version.donors_horizon, version.alarm) = (sources.horizon(), Arc::clone(&alarm));
@@ -959,7 +973,7 @@ impl Replica {
     pub fn install(&self, staging: &Path) -> Result<LogPosition> {
         self.directory.check_healthy()?;
         self.directory.establish()?;
-        self.ensure_manifest(&mut self.saved.lock())?;
+        self.prepare_folder()?;
         let (new, writers) =
             checkpoint::adopt(&self.directory, staging, self.options.owner, &self.version().table)?;
 
@@ -998,7 +1012,7 @@ impl Replica {
         }
         if !version.memtable.is_empty() || !version.segments.iter().all(|it| is_older(&it.data)) {
             version = version.awake()?;
-            self.ensure_manifest(&mut self.saved.lock())?;
+            self.prepare_folder()?;
         }
         let outcome = self.rewriter(&version, stamp).export(content, is_older, dir);
         outcome.inspect_err(|error| version.alarm.note(error))
@@ -1013,7 +1027,7 @@ impl Replica {
         position: LogPosition,
         stamp: Stamp,
     ) -> Result<()> {
-        self.ensure_manifest(&mut self.saved.lock())?;
+        self.prepare_folder()?;
         let rewrite = |version: &Version, dir: &Path| {
             self.rewriter(version, version.applied.stamp).export(content, |_| false, dir)
         };
@@ -1031,7 +1045,16 @@ impl Replica {
         Arc::clone(&self.current.read())
     }
 
-    fn rewriter<'a>(&'a self, version: &'a Version, stamp: Stamp) -> Rewriter<'a> {
+    pub(crate) fn options(&self) -> &Options {
+        &self.options
+    }
+
+    /// Must come before any numbered file is written.
+    pub(crate) fn prepare_folder(&self) -> Result<()> {
+        self.ensure_manifest(&mut self.saved.lock())
+    }
+
+    pub(crate) fn rewriter<'a>(&'a self, version: &'a Version, stamp: Stamp) -> Rewriter<'a> {
         let Self { directory, options, .. } = self;
         Rewriter { directory, arrangement: self.arrangement(), options, version, stamp }
     }

@@ -1,0 +1,216 @@
+//! Branches: a replica's rows at a snapshot, with one transaction's staged parts applied to them.
+//!
+//! A branch is a copy of a [`Version`], which shares all chunks and segments with the replica. Later writes are not
+//! taken out of it. Instead, the parts are applied with stamps just *below* the snapshot's, they look up the rows that
+//! were live at the snapshot, and the branch is read at the snapshot. So making one costs the same however much has
+//! been written, flushed or merged since.
+//!
+//! A row may thus have two replacements, one from the branch and one from a later write. Readers go by the stamp, and
+//! see only the first. A merge or an audit would not, so neither is ever run on the shared chunks and segments.
+//!
+//! The replica's dictionary is shared until a part brings a new series, and is then copied. The branch's own chunks
+//! are written to segments once they are as large as a memtable. No manifest names those.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use trefoil_model::{
+    ErrorKind, PartChange, PartNumbers, Result, Rows, Stamp, Table, TransactionId,
+};
+use trefoil_resources::Budget;
+
+use crate::memtable::Chunk;
+use crate::replacements::WithReplacements;
+use crate::rowset::Visibility;
+use crate::segment::Segment;
+use crate::series::Handle;
+use crate::version::Version;
+use crate::write::apply::{Applier, Step};
+use crate::write::delete::Removal;
+use crate::{Replica, View};
+
+/// How far below the snapshot the stamps of the parts begin. Each part takes a microsecond.
+const STAMP_ROOM: Duration = Duration::from_secs(600);
+/// The replacements of one branch may take this share of the node's budget.
+const REPLACEMENTS_SHARE: u64 = 8;
+/// A branch keeps no count of its rows. Its count starts here, so that no deletion takes it below zero.
+const UNCOUNTED_ROWS: u64 = u64::MAX / 2;
+
+/// A replica's rows at a snapshot, with some of one transaction's parts applied.
+pub struct TransactionBranch {
+    transaction: TransactionId,
+    /// The numbers of the parts that have been applied.
+    applied: Vec<u32>,
+    /// Its `present` is the snapshot, and its last stamp is that of the last part.
+    version: Version,
+    /// Its `frozen` chunks are the replica's.
+    applier: Applier,
+    origin: Origin,
+    has_own_dictionary: bool,
+    /// The memory of the replacements that the parts have made.
+    replacement_bytes: u64,
+}
+
+/// What a branch was made from.
+struct Origin {
+    /// Differs once the replica has been opened again, copied or renumbered.
+    changes: u64,
+    table: Arc<Table>,
+    last_write: Stamp,
+}
+
+impl View {
+    /// A branch without any part yet. The view must have every write up to `snapshot`.
+    pub fn branch(&self, transaction: TransactionId, snapshot: Stamp) -> Result<TransactionBranch> {
+        self.0.check_readable(snapshot)?;
+        let mut version = Version {
+            present: snapshot,
+            buffer_bytes: 0,
+            donors_horizon: Visibility::ALWAYS,
+            midway: Arc::default(),
+            transactions: Arc::default(),
+            flushed_transactions: Arc::default(),
+            changes: Arc::default(),
+            repeats: Arc::default(),
+            ..Version::clone(&*self.0.awake()?)
+        };
+        (version.applied.stamp, version.applied.rows) =
+            (snapshot.minus(STAMP_ROOM), UNCOUNTED_ROWS);
+        let (table, last_write) = (Arc::clone(&version.table), self.last_write());
+        Ok(TransactionBranch {
+            transaction,
+            applied: Vec::new(),
+            applier: Applier::for_branch(&version, self.times().last),
+            version,
+            origin: Origin { changes: self.0.changes.id, table, last_write },
+            has_own_dictionary: false,
+            replacement_bytes: 0,
+        })
+    }
+
+    /// The same view with the columns that a definition of its table has added. Its rows have nulls in those that it
+    /// did not know of. `None` if the definition contradicts its own.
+    pub fn with_columns_of(&self, table: &Table) -> Option<Self> {
+        let table = Arc::new(self.0.table.with_columns_of(table)?);
+        Some(Self(Arc::new(Version { table, changes: Arc::default(), ..Version::clone(&self.0) })))
+    }
+}
+
+impl TransactionBranch {
+    /// The stamp of the replica's rows that it has.
+    pub fn snapshot(&self) -> Stamp {
+        self.version.present
+    }
+
+    /// Whether it can be [extended](Self::extend) to these parts, by a later view of the same replica.
+    pub fn leads_to(&self, view: &View, parts: &PartNumbers) -> bool {
+        view.0.changes.id == self.origin.changes
+            && Arc::ptr_eq(&view.0.table, &self.origin.table)
+            && parts.iter().take(self.applied.len()).eq(self.applied.iter().copied())
+    }
+
+    /// Whether the view's rows at `snapshot` are known to be those that it began with.
+    pub fn is_based_on(&self, view: &View, snapshot: Stamp) -> bool {
+        self.snapshot().min(self.origin.last_write) == snapshot.min(view.last_write())
+    }
+
+    /// Applies those of `parts` that it lacks, from a view of `replica`. After an error it must be dropped.
+    pub fn extend(&mut self, replica: &Replica, view: &View, parts: &PartNumbers) -> Result<()> {
+        assert!(self.leads_to(view, parts), "a branch only gains parts");
+        for number in parts.iter().skip(self.applied.len()) {
+            let staged = view.0.transactions.require((self.transaction, number))?;
+            let outcome = staged.read().and_then(|part| self.apply(replica, part.change));
+            outcome.inspect_err(|error| view.0.alarm.note(error))?;
+            self.applied.push(number);
+        }
+        Ok(())
+    }
+
+    /// Its rows, which are to be read at the view's [`last_write`](View::last_write).
+    pub fn view(&self) -> View {
+        // Cached answers go by the id of the changes, and every extension has the same stamp.
+        let mut version = Version { changes: Arc::default(), ..self.version.clone() };
+        version.applied.stamp = version.present;
+        View(Arc::new(version))
+    }
+
+    /// About the memory that it does not share with the replica.
+    pub fn bytes(&self) -> u64 {
+        let dictionary = if self.has_own_dictionary { self.version.dictionary.bytes() } else { 0 };
+        let shared =
+            size_of_val(&self.version.memtable[..]) + size_of_val(&self.version.segments[..]);
+        let own = self.version.buffer_bytes + self.applier.bytes();
+        (shared + own) as u64 + dictionary + self.replacement_bytes
+    }
+
+    fn apply(&mut self, replica: &Replica, change: PartChange) -> Result<()> {
+        let stamp = Stamp(self.version.applied.stamp.0 + 1);
+        assert!(
+            stamp <= self.snapshot(),
+            "the stamps below the snapshot outnumber any log's parts"
+        );
+        match change {
+            PartChange::Rows(rows) => self.write(replica, &rows.decode()?, stamp)?,
+            PartChange::Deletion { rows, .. } => {
+                Removal::uncounted(&self.version, &rows, stamp)?.commit(&mut self.version, stamp);
+            }
+        }
+        if self.version.buffer_bytes >= replica.options().buffer_bytes {
+            self.spill(replica)?;
+        }
+        if self.replacement_bytes > Budget::current().total() / REPLACEMENTS_SHARE {
+            return Err(ErrorKind::OutOfMemory
+                .error("the transaction has changed too many stored rows to read their table again")
+                .with_hint("Commit before reading the table, or give the nodes more --memory."));
+        }
+        Ok(())
+    }
+
+    fn write(&mut self, replica: &Replica, rows: &Rows, stamp: Stamp) -> Result<()> {
+        let version = &mut self.version;
+        if let Some(wider) = version.table_for(rows) {
+            version.widen(wider);
+        }
+        if !self.has_own_dictionary && version.dictionary.find(rows).is_none() {
+            version.dictionary = Handle::holding(version.dictionary.copy());
+            self.has_own_dictionary = true;
+        }
+        let (step, block_rows) = (Step { id: None, stamp, rows }, replica.options().block_rows);
+        let mut change = self.applier.resolve(version, step, false, block_rows)?;
+        let mut segments = Vec::new();
+        if let Some(rows) = change.oversize.take() {
+            change =
+                self.applier.resolve_in_slices(version, (&rows, stamp), block_rows, |chunks| {
+                    segments_of(replica, version, chunks, stamp)
+                        .map(|written| segments.extend(written))
+                })?;
+        }
+        self.replacement_bytes += change.replacement_bytes();
+        change.commit(version, stamp);
+        if !segments.is_empty() {
+            version.add_segments(&segments, stamp, std::iter::empty());
+        }
+        Ok(())
+    }
+
+    /// Turns its own chunks into segments.
+    fn spill(&mut self, replica: &Replica) -> Result<()> {
+        let (stamp, version) = (self.version.applied.stamp, &mut self.version);
+        let own = version.memtable.split_off(self.applier.frozen);
+        let segments = segments_of(replica, version, &own, stamp)?;
+        version.add_segments(&segments, stamp, std::iter::empty());
+        version.buffer_bytes = 0;
+        Ok(())
+    }
+}
+
+/// Writes chunks of a branch's `version` into the replica's folder. The files go with their last reader.
+fn segments_of(
+    replica: &Replica,
+    version: &Version,
+    chunks: &[WithReplacements<Chunk>],
+    stamp: Stamp,
+) -> Result<Vec<Arc<Segment>>> {
+    replica.prepare_folder()?;
+    replica.rewriter(version, stamp).flush(chunks)
+}

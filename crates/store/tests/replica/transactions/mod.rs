@@ -1,0 +1,6 @@
+//! Staged parts, their branches and guards, and publishing them.
+
+mod branches;
+mod guards;
+mod history;
+mod staging;
