@@ -134,6 +134,19 @@ pub enum Change {
     SpareColumns(TableId, Vec<usize>),
     /// Reserves such columns again, or fails if one is no longer spare.
     TakeColumns(TableId, Vec<usize>),
+    /// Takes all of these steps or none. Their stamps ascend, and none is above the change's own.
+    Transactions(Vec<(Stamp, crate::TransactionStep)>),
+}
+
+impl Change {
+    /// The changes that this one consists of, without those that only wrap others.
+    pub fn leaves(&self) -> Vec<&Self> {
+        match self {
+            Self::Once(_, change) | Self::Filled(_, change) => change.leaves(),
+            Self::Together(changes) => changes.iter().flat_map(Self::leaves).collect(),
+            leaf => vec![leaf],
+        }
+    }
 }
 
 /// A node that asks to be in the cluster.
@@ -154,6 +167,15 @@ pub struct Applicant {
 impl Catalog {
     /// Applies a change that was made at `stamp`. If that fails, nothing has changed.
     pub fn apply(&mut self, stamp: Stamp, change: &Change) -> Result<()> {
+        if let Change::Transactions(steps) = change
+            && self.steps_keep_revision(steps)
+        {
+            let revision = self.revision();
+            self.make(stamp, change)?;
+            self.begin_version(stamp);
+            self.transactions.revision = Some(revision);
+            return Ok(());
+        }
         let before = (!self.replays_before(17) && change.may_name()).then(|| self.tables.clone());
         self.make(stamp, change)?;
         if let Some(before) = before {
@@ -165,6 +187,7 @@ impl Catalog {
         }
         self.reconcile_aggregates(stamp);
         self.condense_declarations(stamp);
+        self.forget_commits_to_purged();
         self.begin_version(stamp);
         Ok(())
     }
@@ -244,6 +267,7 @@ impl Catalog {
                 }
                 spare.retain(|it| !columns.contains(it));
             }
+            Change::Transactions(steps) => self.take_transaction_steps(stamp, steps)?,
             Change::Recover => self.note_recovery(stamp),
             Change::Restore(request, step) => {
                 self.if_it_fits(|catalog| catalog.restore(stamp, *request, step))?;

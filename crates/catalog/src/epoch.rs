@@ -158,8 +158,9 @@ impl Catalog {
             epoch,
             changed,
             past,
+            transactions,
         } = self;
-        *past = Default::default();
+        (*past, transactions.revision) = Default::default();
         let highest = highest.max(*changed);
         let ceiling = highest.max(Stamp(now - time.offset()).plus(LEASE));
         snapshots.leap(id);
@@ -179,6 +180,8 @@ impl Catalog {
         self.recovered = stamp;
         self.forget_former_disks();
         self.abandon_restores();
+        self.forget_commits_to_purged();
+        self.reopen_for_publishing(stamp);
         // A change that is lost may have taken them.
         for entry in self.tables.values_mut().filter(|it| !it.lineage.spare_columns.is_empty()) {
             Arc::make_mut(entry).lineage.spare_columns.clear();

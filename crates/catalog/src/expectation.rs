@@ -23,10 +23,9 @@ impl Catalog {
     /// Refuses a definition that has turned `before` into this, if it puts a table into a schema that is gone. Only the
     /// leader asks, since 0.2.0 has logged such changes.
     pub fn check_schemas(&self, before: &Self, stamp: Stamp, change: &Change) -> Result<()> {
-        match change {
-            Change::Once(_, change) => return self.check_schemas(before, stamp, change),
-            Change::CreateTable { .. } | Change::Redefine(_) => {}
-            _ => return Ok(()),
+        let defines = |it| matches!(it, &Change::CreateTable { .. } | &Change::Redefine(_));
+        if !change.leaves().into_iter().any(defines) {
+            return Ok(());
         }
         let (had, has) = (before.schemas_at(stamp), self.schemas_at(stamp));
         has.difference(&had).find(|&&it| !self.schemas.contains(it)).map_or(Ok(()), |name| {

@@ -82,7 +82,7 @@ impl Catalog {
         let names = |it: &&Redefinition| {
             matches!(it, Redefinition::Show { .. } | Redefinition::Edit(_, Edit::Move(..)))
         };
-        let named = match change {
+        let named_by = |change: &Change| match change {
             Change::Redefine(all) => {
                 let named = all.iter().filter(names).filter_map(Redefinition::table);
                 named.chain(self.replacing_columns(all)).collect()
@@ -90,6 +90,7 @@ impl Catalog {
             Change::RestoreTable { table, .. } => BTreeSet::from([*table]),
             _ => BTreeSet::new(),
         };
+        let named = BTreeSet::from_iter(change.leaves().into_iter().flat_map(named_by));
         let floor = watermarks.last_write(PartitionId::CATALOG);
         let tables = named.iter().filter_map(|id| self.tables.get(id));
         let is_unknown = |it: &&Arc<Partition>| {
@@ -221,6 +222,7 @@ impl Catalog {
 
     /// Lets their tables answer with what these partitions have.
     pub fn give_up_fillings(&mut self, stamp: Stamp, partitions: &[PartitionId]) {
+        self.give_up_commits(partitions);
         for entry in self.tables.values_mut() {
             let Fillings { partitions: noted, short, .. } = &entry.lineage.fillings;
             if partitions.iter().any(|id| noted.contains_key(id) || short.contains(id)) {

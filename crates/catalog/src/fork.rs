@@ -25,6 +25,7 @@ impl Catalog {
         past.push_front(std::mem::replace(&mut self.changed, stamp));
         past.truncate(REMEMBERED_VERSIONS);
         self.version += 1;
+        self.transactions.revision = None;
     }
 
     /// The stamp of the change that made a version, unless that is yet to come or has been forgotten.

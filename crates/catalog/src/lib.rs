@@ -39,6 +39,7 @@ mod snapshots;
 mod stamps;
 mod state;
 mod time;
+mod transactions;
 mod trash;
 mod users;
 mod watermarks;
@@ -79,6 +80,10 @@ pub use state::{
     Addresses, Catalog, Incoming, NodeEntry, Partition, PartitionKey, Placement, TableEntry, Window,
 };
 pub use time::{Clocks, Correction, TimeSetting, Timekeeping};
+pub use transactions::{
+    Attempt, CommitRecord, Guards, Outcome, RecentCommits, Revision, Share, SurvivingWrites,
+    TRANSACTION_LEASE, TablePremise, TransactionStep, Transactions, Unpublished, attempt_has_ended,
+};
 pub use trash::{Trash, TrashItem, TrashKey};
 pub use users::{MAX_USER_NAME_BYTES, Secrets, User, UserChange, UserEdit, Users};
 

@@ -138,6 +138,7 @@ impl Change {
                     )
                 )
             }),
+            Self::Together(changes) => changes.iter().any(Self::withdraws_rights),
             _ => false,
         }
     }

@@ -46,6 +46,11 @@ impl StampIssuer {
         })
     }
 
+    /// How many stamps can be issued at `time` that are below `end`.
+    pub fn count_until(&self, time: Stamp, end: Stamp) -> u32 {
+        u32::try_from(end.0 - time.0.max(self.last.0 + 1)).unwrap_or(0)
+    }
+
     /// How long after `time` a ceiling can make room for `count` more stamps.
     pub fn wait_for_room(&self, count: u32, time: Stamp) -> Duration {
         let lacking = self.last.0 + i64::from(count) - time.plus(LEASE).0;

@@ -70,6 +70,9 @@ pub struct Catalog {
     /// The schemas that users have made.
     #[serde(default, deserialize_with = "since_15")]
     pub schemas: Arc<BTreeSet<String>>,
+    /// The commits that are yet to be published, and what else it knows of transactions.
+    #[serde(default, deserialize_with = "trefoil_model::format::since_18")]
+    pub transactions: crate::Transactions,
 }
 
 /// A node of the cluster.
@@ -208,9 +211,11 @@ pub struct Placement {
 impl Catalog {
     /// All that planning a query needs. That leaves out the tables' windows and the audit log,
     /// which are most of a catalog and most of what changes in it. It also leaves out the passwords and secrets.
+    /// It is the same for all versions of one [revision](Self::revision).
     pub fn outline(&self) -> Self {
         let mut outline = Self { version: 0, audit: AuditLog::default(), ..self.clone() };
         (outline.secrets, outline.requests, outline.past) = Default::default();
+        (outline.changed, outline.transactions) = (self.revision().stamp, Default::default());
         Arc::make_mut(&mut outline.users).forget_passwords();
         for entry in outline.tables.values_mut().map(Arc::make_mut) {
             entry.windows.clear();
@@ -309,6 +314,18 @@ impl NodeEntry {
             draining: false,
             disks: Default::default(),
         }
+    }
+}
+
+impl PartitionKey {
+    /// The partition's id.
+    pub fn id(self) -> PartitionId {
+        self.id
+    }
+
+    /// The partition's table.
+    pub fn table(self) -> TableId {
+        self.table
     }
 }
 

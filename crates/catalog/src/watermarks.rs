@@ -11,7 +11,7 @@
 //! A watermark table only gives upper bounds. It forgets by raising its *floor*, which stands for every
 //! partition that it does not name, and a new leader starts with its floor at the old ceiling.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
@@ -64,6 +64,15 @@ impl WriteWatermarks {
         }
     }
 
+    /// Notes a commit as a write to each of its partitions.
+    pub fn note_commit(&mut self, stamp: Stamp, record: &crate::CommitRecord) {
+        for share in &record.shares {
+            let stamped =
+                Stamped { partition: share.partition.id(), may_add_tags: share.may_add_tags };
+            self.note_writes(stamp, &[(Some(stamped), 1)]);
+        }
+    }
+
     /// What a watermark table that covers the stamps up to `known` lacks of this one.
     pub fn since(&self, known: Stamp) -> WatermarkDelta {
         WatermarkDelta { all: self.all.since(known), adding_tags: self.adding_tags.since(known) }
@@ -97,8 +106,8 @@ impl WriteWatermarks {
 struct LastStamps {
     floor: Stamp,
     by_partition: HashMap<PartitionId, Stamp>,
-    /// The same, oldest first. No two partitions are ever given one stamp.
-    by_stamp: BTreeMap<Stamp, PartitionId>,
+    /// The same, oldest first. The partitions of a commit share its stamp.
+    by_stamp: BTreeSet<(Stamp, PartitionId)>,
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -112,9 +121,9 @@ struct Delta {
 impl LastStamps {
     fn note(&mut self, partition: PartitionId, stamp: Stamp) {
         let last = self.by_partition.entry(partition).or_insert(stamp);
-        self.by_stamp.remove(last);
+        self.by_stamp.remove(&(*last, partition));
         *last = stamp.max(*last);
-        self.by_stamp.insert(*last, partition);
+        self.by_stamp.insert((*last, partition));
         if self.by_stamp.len() > PARTITIONS
             && let Some((stamp, partition)) = self.by_stamp.pop_first()
         {
@@ -124,9 +133,9 @@ impl LastStamps {
     }
 
     fn since(&self, known: Stamp) -> Delta {
-        let later = self.by_stamp.iter().rev().take_while(|&(&stamp, _)| stamp > known);
+        let later = self.by_stamp.iter().rev().take_while(|&&(stamp, _)| stamp > known);
         let mut before = (0i64, 0i64);
-        let difference = |(stamp, id): (&Stamp, &PartitionId)| {
+        let difference = |(stamp, id): &(Stamp, PartitionId)| {
             let (last_id, last_stamp) = std::mem::replace(&mut before, (id.0 as i64, stamp.0));
             (before.0.wrapping_sub(last_id), before.1.wrapping_sub(last_stamp))
         };

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::{Catalog, Redefinition};
-use trefoil_model::{Client, Conventions, ErrorKind, InventoryItem, Result, SnapshotId, Stamp};
+use trefoil_model::{Client, Conventions, ErrorKind, InventoryItem, Result, SnapshotId};
 use trefoil_router::Policy;
 
 use crate::{Clearance, Recency, Snapshot};
@@ -61,7 +61,7 @@ pub struct Settings {
     /// What that client may read.
     pub clearance: Clearance,
     /// The version of the catalog that says so, and the stamp of its last change.
-    pub cleared_at: (u64, Stamp),
+    pub cleared_at: trefoil_catalog::Revision,
 }
 
 /// The changes to one table that wait for their transaction's end.
@@ -78,13 +78,13 @@ pub struct Unsaved {
 impl Settings {
     /// Whether its clearance was worked out from this catalog.
     pub fn is_cleared_by(&self, catalog: &Catalog) -> bool {
-        self.cleared_at == (catalog.version, catalog.changed)
+        self.cleared_at == catalog.revision()
     }
 
     /// Brings its clearance up to date.
     pub fn clear_by(&mut self, catalog: &Catalog) {
         if let Some(clearance) = self.newer_clearance(catalog) {
-            (self.clearance, self.cleared_at) = (clearance, (catalog.version, catalog.changed));
+            (self.clearance, self.cleared_at) = (clearance, catalog.revision());
         }
     }
 

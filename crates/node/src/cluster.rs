@@ -392,7 +392,7 @@ impl Cluster for ClusterHandle {
             let answered = reports.iter().filter_map(|(_, report)| report.as_ref().ok());
             let newest =
                 answered.map(|report| report.memberships.catalog_version).max().unwrap_or(0);
-            let mut changes = self.catalog.copy.watch();
+            let mut changes = self.catalog.copy.watch_all();
             let caught_up = changes.wait_for(|catalog| {
                 catalog.version >= newest || {
                     self.catalog.hurry();

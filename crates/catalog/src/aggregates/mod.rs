@@ -42,7 +42,7 @@ pub enum Upkeep {
 }
 
 /// Where a write or a deletion falls.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Footprint {
     /// The times of its rows, and perhaps more.
     pub times: TimeSet,

@@ -18,7 +18,7 @@ use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until};
-use trefoil_catalog::{Catalog, StampRoute, WatermarkDelta};
+use trefoil_catalog::{Catalog, Revision, StampRoute, WatermarkDelta};
 use trefoil_model::{ErrorKind, NodeId, Result, Stamp};
 use trefoil_resources::metrics;
 
@@ -79,8 +79,8 @@ pub(super) struct Batcher {
     /// In which tier it is a proxy, or 0 if it asks for this node alone.
     tier: usize,
     term_check: TermCheck,
-    /// Its route, and the version of the catalog that it was worked out from.
-    route: Option<(u64, Arc<StampRoute>)>,
+    /// Its route, and the revision of the catalog that it was worked out from.
+    route: Option<(Revision, Arc<StampRoute>)>,
     /// Until when the second choice of proxy is asked first.
     swapped_until: Option<Instant>,
 }
@@ -132,9 +132,9 @@ impl Batcher {
     }
 
     fn route(&mut self, catalog: &Catalog) -> Arc<StampRoute> {
-        self.route.take_if(|(version, _)| *version != catalog.version);
+        self.route.take_if(|(revision, _)| *revision != catalog.revision());
         let (me, group) = (self.client.leaders.peers.me.node, self.client.stamp_group);
-        let work_out = || (catalog.version, catalog.stamp_route(me, self.tier, group).into());
+        let work_out = || (catalog.revision(), catalog.stamp_route(me, self.tier, group).into());
         self.route.get_or_insert_with(work_out).1.clone()
     }
 

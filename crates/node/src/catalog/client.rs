@@ -17,8 +17,9 @@ use trefoil_catalog::{
 use trefoil_model::{Error, ErrorKind, MemberId, NodeId, Result, Stamp, TableId, TimeRange};
 
 use super::batch::{self, Batcher, Waiter};
+use super::commits::Published;
 use super::copy::{CatalogCopy, has_new_columns};
-use super::oracle::{CatalogOp, CatalogRequest, StampsWanted, Unwritten, Watch};
+use super::oracle::{CatalogOp, CatalogRequest, CatalogResponse, StampsWanted, Unwritten, Watch};
 use super::voter::Seat;
 use crate::net::call::{Call, Handlers};
 use crate::net::connection::TrafficClass;
@@ -79,6 +80,7 @@ pub(crate) struct CatalogClient {
     /// Other nodes' requests for stamps, for each tier of proxies.
     pub(super) proxied: Vec<mpsc::Sender<Waiter>>,
     reopeners: mpsc::Sender<Reopener>,
+    pub(super) published: Published,
 }
 
 impl CatalogClient {
@@ -111,6 +113,7 @@ impl CatalogClient {
             writers,
             proxied,
             reopeners,
+            published: Published::default(),
         });
         batch::serve(&client, handlers);
         handlers.serve(&client, |client, CatchUp(version)| async move {
@@ -141,6 +144,7 @@ impl CatalogClient {
             );
         }
         supervisor.spawn("reopening partitions", client.clone().keep_reopening(reopening));
+        supervisor.spawn("reporting published commits", client.clone().keep_reporting_published());
         supervisor.spawn("following the catalog", client.clone().keep_following());
         client
     }
@@ -277,7 +281,7 @@ impl CatalogClient {
     }
 
     /// Adds to a change that names tables those of their last writes that the leader does not know.
-    async fn with_last_writes(&self, change: &Change) -> Change {
+    pub(super) async fn with_last_writes(&self, change: &Change) -> Change {
         let unknown = self.copy.get().named_below_floor(change, &self.watermarks.read());
         let writes = crate::replica::last_writes::ask(&self.leaders.peers, &unknown).await;
         if writes.is_empty() {
@@ -288,7 +292,7 @@ impl CatalogClient {
     }
 
     /// Waits until no node serves stale reads by rights that a change has withdrawn.
-    async fn outlast_old_rights(&self, change: &Change) {
+    pub(super) async fn outlast_old_rights(&self, change: &Change) {
         let catalog = self.copy.get();
         if change.withdraws_rights() {
             // Another node's clock may run slower.
@@ -305,7 +309,8 @@ impl CatalogClient {
 
     /// Closes, seals or reopens partitions.
     pub async fn make_transitions(&self, transitions: Vec<Transition>) -> Result<()> {
-        self.catalog_request(CatalogOp::Transitions(transitions)).await.map_err(|it| it.error)
+        let outcome = self.catalog_request(CatalogOp::Transitions(transitions)).await;
+        outcome.map(drop).map_err(|unconfirmed| unconfirmed.error)
     }
 
     /// Has an operation carried out once, however many copies of it are sent.
@@ -314,7 +319,7 @@ impl CatalogClient {
             let before = self.copy.get();
             let request = before.request(rand::random(), subjects);
             match self.catalog_request(op(request)).await {
-                Ok(()) => match self.copy.get().requests.fate(&request) {
+                Ok(_) => match self.copy.get().requests.fate(&request) {
                     Fate::Applied => {
                         self.secure_columns(&before).await;
                         return Ok(());
@@ -343,10 +348,10 @@ impl CatalogClient {
     }
 
     /// Has every node that answers save the columns that are new since `before`.
-    async fn secure_columns(&self, before: &Catalog) {
+    pub(super) async fn secure_columns(&self, before: &Catalog) {
         let now = self.copy.get();
         if has_new_columns(&now, before) {
-            let call = Save(now.version);
+            let call = Save(now.revision().version);
             join_all(now.nodes.keys().map(|&node| self.peers().call(node, &call))).await;
         }
     }
@@ -370,7 +375,7 @@ impl CatalogClient {
     /// Makes sure that the window which holds `time` has its partitions. A new one lies `within` those bounds.
     pub async fn open_window(&self, table: TableId, time: i64, within: TimeRange) -> Result<()> {
         let outcome = self.catalog_request(CatalogOp::Window { table, time, within }).await;
-        outcome.map_err(|unconfirmed| unconfirmed.error)
+        outcome.map(drop).map_err(|unconfirmed| unconfirmed.error)
     }
 
     /// Tells the catalog about this node, until it has listened. The founder enters its own catalog
@@ -417,14 +422,17 @@ impl CatalogClient {
         self.hurry.notify_waiters();
     }
 
-    async fn catalog_request(&self, op: CatalogOp) -> Result<(), Unconfirmed> {
+    pub(super) async fn catalog_request(
+        &self,
+        op: CatalogOp,
+    ) -> Result<CatalogResponse, Unconfirmed> {
         self.check_may_ask().map_err(|error| Unconfirmed { maybe_done: false, error })?;
         let catalog = self.copy.get();
         let catalog_request = CatalogRequest { version: catalog.version, op };
-        let (_, update) =
+        let (response, update) =
             self.leaders.ask(&GroupMembers::from(&*catalog), &catalog_request).await?;
         self.copy.accept(update);
-        Ok(())
+        Ok(response)
     }
 
     /// Late rows come for many partitions at once, and each change holds up all stamps for an fsync.

@@ -27,6 +27,8 @@ pub(crate) const HOSTED: &str = "hosted";
 /// For each node of the cluster, the least time between saves: the file grows with the cluster, and so
 /// does the rate of changes. An old file only puts off deleting, unless its voters are not the present ones.
 const SAVING_PAUSE: Duration = Duration::from_millis(10);
+/// How long commits that change only rows may be missing from the file. The voters' logs have them.
+const SAVE_COMMITS_WITHIN: Duration = Duration::from_secs(2);
 
 /// What brings a copy up to date.
 #[derive(Serialize, Deserialize)]
@@ -71,7 +73,10 @@ impl TryFrom<Bytes> for Whole {
 }
 
 pub(crate) struct CatalogCopy {
+    /// It wakes its receivers only for a new revision.
     current: watch::Sender<Arc<Catalog>>,
+    /// The same catalog, with receivers that are woken for every version.
+    every_version: watch::Sender<Arc<Catalog>>,
     /// The changes that led up to `current`, which changes only under this lock.
     recent: Mutex<VecDeque<(Stamp, Change)>>,
     settled: watch::Sender<Option<Arc<Catalog>>>,
@@ -104,9 +109,11 @@ impl CatalogCopy {
 
     pub fn new(catalog: Catalog) -> Arc<Self> {
         let (recent, settled, last_sent, forked_at) = Default::default();
+        let catalog = Arc::new(catalog);
         Arc::new(Self {
             saved_id: catalog.last_id.into(),
-            current: watch::Sender::new(catalog.into()),
+            current: watch::Sender::new(catalog.clone()),
+            every_version: watch::Sender::new(catalog),
             recent,
             settled,
             last_sent,
@@ -119,15 +126,28 @@ impl CatalogCopy {
         self.current.borrow().clone()
     }
 
+    /// Always has the latest version, but is woken only for a new [revision](Catalog::revision).
     pub fn watch(&self) -> watch::Receiver<Arc<Catalog>> {
         self.current.subscribe()
+    }
+
+    /// Is woken for every version, also for those that only commit rows.
+    pub fn watch_all(&self) -> watch::Receiver<Arc<Catalog>> {
+        self.every_version.subscribe()
+    }
+
+    fn set(&self, catalog: Arc<Catalog>) {
+        self.current.send_if_modified(|current| {
+            std::mem::replace(current, catalog.clone()).revision() != catalog.revision()
+        });
+        self.every_version.send_replace(catalog);
     }
 
     /// Takes the first catalog of a new epoch, whatever its version. Nothing may be running yet.
     pub async fn replace(&self, disk: &Disk, catalog: Arc<Catalog>) -> Result<()> {
         save(disk, &catalog)?;
         *self.saved_id.lock().await = catalog.last_id;
-        self.current.send_replace(catalog);
+        self.set(catalog);
         Ok(())
     }
 
@@ -224,16 +244,19 @@ impl CatalogCopy {
             }
         }
         if catalog.version > before {
-            self.current.send_replace(catalog);
+            self.set(catalog);
         }
     }
 
     /// Keeps the file close behind. To be started once the catalog's leader has been heard from.
     pub async fn keep_saving(self: Arc<Self>, disk: Arc<Disk>) -> Result<()> {
-        let mut changes = self.watch();
+        let (mut changes, mut revisions) = (self.watch_all(), self.watch());
         changes.mark_changed();
+        revisions.mark_changed();
         while changes.changed().await.is_ok() {
-            let (disk, catalog) = (disk.clone(), changes.borrow_and_update().clone());
+            let _ = tokio::time::timeout(SAVE_COMMITS_WITHIN, revisions.changed()).await;
+            changes.mark_unchanged();
+            let (disk, catalog) = (disk.clone(), revisions.borrow_and_update().clone());
             match blocking(move || disk.save(FILE, &catalog).map(|()| catalog)).await {
                 Ok(saved) => {
                     self.settled.send_replace(Some(saved.clone()));
@@ -249,6 +272,7 @@ impl CatalogCopy {
                     tracing::warn!("cannot save the catalog: {error}");
                     tokio::time::sleep(Duration::from_secs(1)).await;
                     changes.mark_changed();
+                    revisions.mark_changed();
                 }
             }
         }

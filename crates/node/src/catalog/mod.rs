@@ -6,6 +6,7 @@
 
 mod batch;
 pub(crate) mod client;
+pub(crate) mod commits;
 pub(crate) mod copy;
 pub(crate) mod inventories;
 pub(crate) mod lapses;

@@ -6,22 +6,27 @@
 //!
 //! A change gets a stamp too, and no further stamp is issued until it has been applied: whoever is
 //! given a stamp is given every change below it. Whoever is given one to read at is also told of the
-//! writes below it, from the [`WriteWatermarks`].
+//! writes below it, from the [`WriteWatermarks`]. The [commits] of transactions are changes too.
 
+mod commits;
+
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use trefoil_catalog::{
-    Catalog, Change, Fate, Secrets, StampIssuer, Stamped, Step, Transition, WatermarkDelta,
-    WriteWatermarks, request_is_too_old,
+    Catalog, Change, Fate, RecentCommits, Secrets, StampIssuer, Stamped, Step, Transition,
+    WatermarkDelta, WriteWatermarks, request_is_too_old,
 };
 use trefoil_log::{Failure, Group, Roster, Status};
 use trefoil_model::format::named;
-use trefoil_model::{Error, ErrorKind, Secret, Stamp, TableId, Term, TimeRange};
+use trefoil_model::{Error, ErrorKind, PartitionId, Secret, Stamp, TableId, Term, TimeRange};
 use trefoil_resources::metrics;
 
+use self::commits::Arrivals;
+use super::commits::TransactionOp;
 use super::copy::Update;
 use super::term_check::{self, Claim, OnTrust};
 use super::timekeeper::{self, Timekeeper};
@@ -60,6 +65,7 @@ pub(super) enum CatalogOp {
     AcceptClocks(trefoil_catalog::Request),
     /// As `Change`, on a condition.
     ChangeIf(trefoil_catalog::Request, #[serde(with = "named")] Change, Unwritten),
+    Transaction(TransactionOp),
 }
 
 /// That no write to these tables has been stamped since a stamp.
@@ -127,11 +133,20 @@ impl Call for Watch {
     const IS_AWAITED: bool = false;
 }
 
+type Reply = oneshot::Sender<Result<CatalogResponse, LeaderError>>;
+
 struct Request {
     op: CatalogOp,
     /// The term that the asker will have confirmed, if it sees to that itself.
     claimed: Option<Term>,
-    reply: oneshot::Sender<Result<CatalogResponse, LeaderError>>,
+    reply: Reply,
+}
+
+impl Request {
+    /// Whether a quorum must first confirm the lead. A step of a transaction shows that by being logged.
+    fn needs_fence(&self, term: Term) -> bool {
+        self.claimed != Some(term) && !matches!(self.op, CatalogOp::Transaction(_))
+    }
 }
 
 /// Takes requests, and turns them away unless this node leads the catalog.
@@ -191,6 +206,12 @@ impl Oracle {
             CatalogOp::Window { table, time, within } => {
                 self.open_window(table, time, within).await?
             }
+            // A leader that knows less than its asker might refuse a sound transaction.
+            CatalogOp::Transaction(_)
+                if self.voter.state.borrow().catalog.version < catalog_request.version =>
+            {
+                return Err(LeaderError::NotLeader(None));
+            }
             op => self.submit(op, None).await?,
         };
         let update = self.update_since(catalog_request.version);
@@ -239,7 +260,7 @@ impl Oracle {
 
     /// Anyone who is ahead may answer, since the caller may not even have heard of the leader.
     async fn watch(self: Arc<Self>, Watch { version }: Watch) -> Result<Update, LeaderError> {
-        let mut catalog = self.voter.copy.watch();
+        let mut catalog = self.voter.copy.watch_all();
         if catalog.borrow().version <= version {
             self.check_leading()?;
             let moved = catalog.wait_for(|catalog| catalog.version > version);
@@ -297,7 +318,9 @@ impl OracleTask {
         let mut leader_term: Option<LeaderTerm> = None;
         let mut batch = Vec::new();
         loop {
+            let has_deferred = !batch.is_empty();
             let chores_due = tokio::select! {
+                () = std::future::ready(()), if has_deferred => false,
                 _ = self.requests.recv_many(&mut batch, QUEUE) => false,
                 _ = chores.tick() => true,
             };
@@ -312,13 +335,19 @@ impl OracleTask {
                     None => leader_term.insert(LeaderTerm::begin(&self.voter, group, term).await?),
                 };
                 if chores_due {
-                    return leader_term.do_chores().await;
+                    leader_term.do_chores().await?;
+                    let arrivals = Arrivals { queue: &mut self.requests, deferred: &mut batch };
+                    leader_term.tidy_transactions(leader_term.timekeeper.running(), arrivals).await;
+                    return Ok(());
                 }
-                if batch.iter().any(|request| request.claimed != Some(term)) {
+                if batch.iter().any(|request| request.needs_fence(term)) {
                     group.fence(term).await.map_err(|failure| LeaderError::of(failure, group))?;
                 }
-                leader_term.grant_all(&mut batch, leader_term.timekeeper.running()).await;
-                Ok(())
+                let time = leader_term.timekeeper.running();
+                let transactions = leader_term.grant_all(&mut batch, time).await;
+                let arrivals = Arrivals { queue: &mut self.requests, deferred: &mut batch };
+                leader_term.grant_transaction_ops(transactions, time, arrivals).await;
+                Ok::<_, LeaderError>(())
             };
             if let Err(leader_error) = outcome.await {
                 batch
@@ -337,6 +366,9 @@ struct LeaderTerm {
     issuer: StampIssuer,
     timekeeper: Timekeeper,
     watermarks: WriteWatermarks,
+    recent: RecentCommits,
+    /// What partitions have published, until the next change for transactions takes it along.
+    published: BTreeMap<PartitionId, Stamp>,
     /// The highest ceiling proposed so far.
     proposed: Stamp,
     /// Set once an entry's fate is unknown. It may be a change that later stamps would have to show.
@@ -356,6 +388,8 @@ impl LeaderTerm {
             term,
             issuer,
             watermarks: WriteWatermarks::above(ceiling),
+            recent: RecentCommits::default(),
+            published: BTreeMap::new(),
             proposed: ceiling,
             deposed: false,
         };
@@ -393,20 +427,26 @@ impl LeaderTerm {
     }
 
     /// Every node seals its own partitions, and each change holds up all stamps for an fsync. So the
-    /// transitions of a batch make one change, after the rest.
-    async fn grant_all(&mut self, batch: &mut Vec<Request>, time: Stamp) {
-        let (mut transitions, mut waiting) = (Vec::new(), Vec::new());
+    /// transitions of a batch make one change, after the rest. The operations on transactions are returned, to come last.
+    async fn grant_all(
+        &mut self,
+        batch: &mut Vec<Request>,
+        time: Stamp,
+    ) -> Vec<(TransactionOp, Reply)> {
+        let (mut transitions, mut waiting, mut transactions) = (Vec::new(), Vec::new(), Vec::new());
         for Request { op, reply, .. } in batch.drain(..) {
             // Its asker has given up, or was answered another way. To spend an fsync on it would keep the
             // next ones waiting until they give up too.
             if reply.is_closed() {
                 continue;
             }
-            if let CatalogOp::Transitions(more) = op {
-                transitions.extend(more);
-                waiting.push(reply);
-            } else {
-                let _ = reply.send(self.grant(op, time).await);
+            match op {
+                CatalogOp::Transitions(more) => {
+                    transitions.extend(more);
+                    waiting.push(reply);
+                }
+                CatalogOp::Transaction(op) => transactions.push((op, reply)),
+                op => _ = reply.send(self.grant(op, time).await),
             }
         }
         if !waiting.is_empty() {
@@ -415,6 +455,7 @@ impl LeaderTerm {
                 let _ = reply.send(outcome.clone().map(|()| CatalogResponse::default()));
             }
         }
+        transactions
     }
 
     async fn grant(&mut self, op: CatalogOp, time: Stamp) -> Result<CatalogResponse, LeaderError> {
@@ -436,7 +477,9 @@ impl LeaderTerm {
                 }
                 self.change(Change::Once(request, change.into()), time).await?;
             }
-            CatalogOp::Transitions(_) => unreachable!("those of a batch are made together"),
+            CatalogOp::Transitions(_) | CatalogOp::Transaction(_) => {
+                unreachable!("those of a batch are made together")
+            }
             CatalogOp::AcceptClocks(request) => {
                 let catalog = self.voter.state.borrow().catalog.clone();
                 let setting =
@@ -485,13 +528,23 @@ impl LeaderTerm {
 
     async fn change(&mut self, change: Change, time: Stamp) -> Result<(), LeaderError> {
         let stamp = self.issue(1, time).await?;
-        let before = self.voter.state.borrow().catalog.clone();
+        self.change_at(stamp, change).await
+    }
+
+    fn catalog(&self) -> Arc<Catalog> {
+        self.voter.state.borrow().catalog.clone()
+    }
+
+    /// Makes a change at the last stamp that has been issued.
+    async fn change_at(&mut self, stamp: Stamp, change: Change) -> Result<(), LeaderError> {
+        let before = self.catalog();
         let mut trial = Catalog::clone(&before);
         trial.apply(stamp, &change).map_err(LeaderError::Refused)?;
         trial.check_reunions(&before, stamp, &change).map_err(LeaderError::Refused)?;
         trial.check_schemas(&before, stamp, &change).map_err(LeaderError::Refused)?;
         super::size::check(&change, &before, &trial, stamp).map_err(LeaderError::Refused)?;
-        let change = trial.with_fillings(&before, change, |id| self.watermarks.last_write(id));
+        let last_write = |id| self.recent.last_write(id, &self.watermarks);
+        let change = trial.with_fillings(&before, change, last_write);
         self.commit(Command::Change(stamp, change)).await
     }
 
@@ -518,11 +571,24 @@ impl LeaderTerm {
     }
 
     async fn commit(&mut self, command: Command) -> Result<(), LeaderError> {
-        let proposal = self.group.propose(self.term, command.encode()).await;
-        self.deposed |= proposal == Err(Failure::Unknown);
-        let index = proposal.map_err(|failure| LeaderError::of(failure, &self.group))?;
-        wait_for(&self.voter, |state| state.applied.index >= index).await;
-        Ok(())
+        let outcome = self.append(command).await;
+        self.note_outcome(outcome)
+    }
+
+    /// Proposes an entry at once. The future ends when that has been applied, and its outcome must then be noted.
+    fn append(&self, command: Command) -> impl Future<Output = Result<(), Failure>> + use<> {
+        let (proposal, voter) =
+            (self.group.propose(self.term, command.encode()), self.voter.clone());
+        async move {
+            let index = proposal.await?;
+            wait_for(&voter, |state| state.applied.index >= index).await;
+            Ok(())
+        }
+    }
+
+    fn note_outcome(&mut self, outcome: Result<(), Failure>) -> Result<(), LeaderError> {
+        self.deposed |= outcome == Err(Failure::Unknown);
+        outcome.map_err(|failure| LeaderError::of(failure, &self.group))
     }
 
     async fn do_chores(&mut self) -> Result<(), LeaderError> {

@@ -12,7 +12,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use trefoil_catalog::{Catalog, Change};
+use trefoil_catalog::{Catalog, Change, TransactionStep};
 use trefoil_log::{Entry, Group, GroupSpec, Log};
 use trefoil_model::{
     ErrorKind, LogIndex, LogPosition, NodeId, PartitionId, Problem, Result, Stamp, format,
@@ -70,6 +70,13 @@ pub(crate) fn requested_change(entry: &Entry) -> Option<Change> {
         return None;
     };
     let change = if let Change::Filled(_, change) = change { *change } else { change };
+    let commits = |it: &Change| {
+        let is_commit = |(_, step): &_| matches!(step, TransactionStep::Commit { .. });
+        matches!(it, Change::Transactions(steps) if steps.iter().any(is_commit))
+    };
+    if change.leaves().into_iter().any(commits) {
+        return Some(change);
+    }
     let Change::Once(request, change) = change else { return None };
     let has_subject = request.subjects != Default::default()
         || matches!(*change, Change::CreateTable { .. } | Change::Together(_));

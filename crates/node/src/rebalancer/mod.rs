@@ -73,7 +73,7 @@ impl Rebalancer {
                 absences.observe(self.silent_nodes(&catalog), Instant::now(), self.grace);
             health.stuck.extend(stuck.nodes(Instant::now()));
             disks.add_to(&mut health, &self.leaders.peers, &catalog).await;
-            let situation = (catalog.version, health.clone());
+            let situation = (catalog.revision(), health.clone());
             let mut steps = Vec::new();
             if planned_for.as_ref() != Some(&situation) {
                 let plan = self.plan(&catalog, &health, &mut costs).await;

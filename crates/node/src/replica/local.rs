@@ -380,7 +380,7 @@ impl LocalReplicas {
             );
             for old in before.partitions_changed_since(&catalog).filter(is_here) {
                 if catalog.partition(old.key()).filter(is_here).is_none_or(|new| new.id != old.id) {
-                    left_at.insert(old.id, catalog.version);
+                    left_at.insert(old.id, catalog.revision().version);
                     has_strays = true;
                 }
             }

@@ -47,8 +47,8 @@ pub(super) struct NodeService {
     watched: Arc<Watched>,
     /// The number of the order that it is carrying out, and what it may ask about.
     order: Mutex<Option<(u64, Option<Arc<Served>>)>>,
-    /// The catalog that the worker was last sent, and the outline that it was sent of it.
-    known_catalog: Mutex<(std::sync::Weak<Catalog>, Bytes)>,
+    /// The revision of the catalog that the worker was last sent, and the outline that it was sent of it.
+    known_catalog: Mutex<(Option<trefoil_catalog::Revision>, Bytes)>,
 }
 
 /// A statement that a worker is running.
@@ -206,12 +206,11 @@ impl NodeService {
     }
 
     /// A catalog's outline, unless the worker has just that already.
-    fn outline(&self, catalog: &Arc<Catalog>) -> Option<Bytes> {
+    fn outline(&self, catalog: &Catalog) -> Option<Bytes> {
         let (last, sent) = &mut *self.known_catalog.lock();
-        if last.as_ptr() == Arc::as_ptr(catalog) {
+        if last.replace(catalog.revision()) == Some(catalog.revision()) {
             return None;
         }
-        *last = Arc::downgrade(catalog);
         let outline = encode(&trefoil_catalog::CatalogFields(catalog.outline()));
         (std::mem::replace(sent, outline.clone()) != outline).then_some(outline)
     }
