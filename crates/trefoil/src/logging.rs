@@ -1,18 +1,27 @@
 //! Where a node's messages go, and in what form.
 
+mod queue;
+
 use std::fs::File;
 use std::io::IsTerminal;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tracing_subscriber::EnvFilter;
-use tracing_subscriber::fmt::writer::BoxMakeWriter;
+
+use self::queue::Queue;
 
 /// Libraries report their routine at `info`, which would bury ours. And raft-engine warns of
 /// corruption at the torn end that every crash leaves; the log itself says when that matters.
 const DEFAULT_FILTER: &str = "warn,trefoil=info,raft_engine=error";
+
+/// How long a process that is about to end waits for its last messages.
+const LAST_WAIT: Duration = Duration::from_secs(1);
+
+static QUEUE: OnceLock<Arc<Queue>> = OnceLock::new();
 
 /// The form of a node's messages.
 #[derive(Clone, Copy, Debug, Default, PartialEq, clap::ValueEnum, Serialize, Deserialize)]
@@ -26,9 +35,10 @@ pub enum LogFormat {
 /// Sends a node's messages and its panics to a file, or else to standard error.
 pub fn start(file: Option<&Path>, format: LogFormat) -> Result<()> {
     let writer = match file {
-        Some(file) => BoxMakeWriter::new(Arc::new(open(file)?)),
-        None => BoxMakeWriter::new(std::io::stderr),
+        Some(file) => Queue::start(open(file)?)?,
+        None => Queue::start(std::io::stderr())?,
     };
+    let writer = QUEUE.get_or_init(|| writer).clone();
     // A full disk must not turn each message into a panic.
     let logger = tracing_subscriber::fmt()
         .with_env_filter(filter()?)
@@ -47,8 +57,14 @@ pub fn start(file: Option<&Path>, format: LogFormat) -> Result<()> {
         let thread = std::thread::current();
         let backtrace = std::backtrace::Backtrace::force_capture();
         tracing::error!("thread '{}' {panic}\n{backtrace}", thread.name().unwrap_or("unnamed"));
+        finish();
     }));
     Ok(())
+}
+
+/// Waits a while for the messages so far to be written, since the process may be about to end.
+pub fn finish() {
+    QUEUE.get().iter().for_each(|queue| queue.drain(LAST_WAIT));
 }
 
 /// Has a worker print bare messages, which its node copies into its own log.

@@ -101,7 +101,7 @@ pub async fn run(options: Options) -> Result<()> {
             if let Some(node) = node {
                 node.step_down().await;
             }
-            std::process::exit(0)
+            exit(0)
         }
         Err(failure) => {
             let kind = failure.downcast_ref::<Error>().map(|error| error.kind);
@@ -111,7 +111,7 @@ pub async fn run(options: Options) -> Result<()> {
                 Some(ErrorKind::DiskFull) => {
                     warn!("the node waits for room, and starts over: {failure:#}");
                     if timeout(LOOK_FOR_ROOM_EVERY, stop.next()).await.is_ok() {
-                        std::process::exit(0)
+                        exit(0)
                     }
                 }
                 _ => error!("the node cannot go on: {failure:#}"),
@@ -119,7 +119,7 @@ pub async fn run(options: Options) -> Result<()> {
             if let Some(ErrorKind::StaleDisk | ErrorKind::Restart | ErrorKind::DiskFull) = kind {
                 // The next process would know nothing of a request that this one had caught.
                 if stop.stop_listening().await {
-                    std::process::exit(0)
+                    exit(0)
                 }
                 let stale = (kind == Some(ErrorKind::StaleDisk)).then(|| failure.to_string());
                 error!("it cannot start over either: {}", start_over(&data_dir, stale));
@@ -127,9 +127,14 @@ pub async fn run(options: Options) -> Result<()> {
             if settings.log_file.is_some() && !options.tethered {
                 eprintln!("error: {failure:#}");
             }
-            std::process::exit(1)
+            exit(1)
         }
     }
+}
+
+fn exit(code: i32) -> ! {
+    logging::finish();
+    std::process::exit(code)
 }
 
 /// `trefoil worker`, which a node starts. What it prints, the node copies into its own log.
@@ -196,6 +201,7 @@ fn start_over(data_dir: &claim::Directory, stale_disk: Option<String>) -> std::i
     let program = arguments.next().unwrap_or_default();
     let mut command = std::process::Command::new(program);
     command.env_remove(STALE_DISK).envs(stale_disk.map(|why| (STALE_DISK, why.replace('\0', ""))));
+    logging::finish();
     data_dir.hand_over(command.args(arguments)).err().unwrap_or_else(|| command.exec())
 }
 
