@@ -1,5 +1,7 @@
 """A query that is cancelled, times out or loses its client stops using every node's processors."""
 
+import socket
+import struct
 import time
 
 import psycopg
@@ -7,6 +9,7 @@ import pytest
 
 from harness import readings, wait_until
 from harness.cluster import stats_in
+from harness.waiting import PATIENCE
 
 # About as much as replicas will do for a row, and a minute of their processors in all.
 SLOW = ", ".join(f"max({'sin(' * 12}value + {n}{')' * 12})" for n in range(60))
@@ -54,3 +57,23 @@ def test_the_work_stops_on_the_replicas_however_the_query_is_ended(up):
             wait_until(lambda: not any(map(is_scanning, cluster.nodes)), f"idle after a {ending}")
             assert cpu_seconds(cluster) - at_the_end < 15, ending
             connection.close()
+
+
+def test_a_cancel_request_that_reaches_another_node_stops_the_statement(cluster):
+    def receive(peer):
+        kind, length = struct.unpack("!cI", peer.read(5))
+        return kind, peer.read(length - 4)
+
+    with socket.create_connection(("127.0.0.1", cluster.node(1).port), PATIENCE) as own, own.makefile("rb") as replies:
+        startup = struct.pack("!I", 3 << 16) + b"user\0trefoil\0\0"
+        own.sendall(struct.pack("!I", len(startup) + 4) + startup)
+        key = dict(iter(lambda: receive(replies), (b"Z", b"I")))[b"K"]
+        query = b"SELECT max(sin(n)) FROM generate_series(1, 1000000000000) AS g(n)\0"
+        own.sendall(b"Q" + struct.pack("!I", len(query) + 4) + query)
+        running = "SELECT 1 FROM system.queries WHERE state = 'running' AND node = 1"
+        wait_until(lambda: cluster.node(2).sql(running), "the statement runs")
+
+        with socket.create_connection(("127.0.0.1", cluster.node(3).port)) as other:
+            other.sendall(struct.pack("!II", 16, 80877102) + key)
+            assert other.recv(1) == b""
+        assert b"C57014" in dict(iter(lambda: receive(replies), (b"Z", b"I")))[b"E"]

@@ -64,6 +64,8 @@ pub enum QueriesRequest {
     /// Stops the one with this id. The reply lists it if it was running, and its state says
     /// whether it was stopped.
     Cancel(u64),
+    /// Stops the statement of the PostgreSQL connection that has this process id and secret, if there is one.
+    Interrupt(i32, i32),
 }
 
 /// A row of `system.queries`.

@@ -1,14 +1,21 @@
 //! Finds the connection that a cancel request, which comes on a socket of its own, is meant for.
+//!
+//! Behind a balancer, that socket may lead to any node. So a key hints at its own node, and others pass it on.
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use trefoil_model::{Client, Error, ErrorKind, Result, UserId};
+use trefoil_cluster::{Cluster, QueriesRequest};
+use trefoil_model::{Client, Error, ErrorKind, NodeId, Result, UserId};
 
-/// What a client must know to cancel a connection's statement. The secret is random.
+/// These bits of a secret are those of its node's id. The other 26 are random.
+const NODE_BITS: i32 = 0x3f;
+
+/// What a client must know to cancel a connection's statement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Key {
     pub pid: i32,
@@ -18,6 +25,7 @@ pub(super) struct Key {
 /// The open connections of one node.
 #[derive(Default)]
 pub(super) struct Registry {
+    node: NodeId,
     /// How many each user has. Users with none are left out.
     counts: Mutex<HashMap<UserId, u32>>,
     connections: Mutex<HashMap<Key, Arc<Notify>>>,
@@ -32,6 +40,10 @@ pub(super) struct Registration<'a> {
 }
 
 impl Registry {
+    pub fn new(node: NodeId) -> Self {
+        Self { node, ..Self::default() }
+    }
+
     /// Adds a connection, unless its user already has as many as its `limit`.
     pub fn register(&self, client: &Client, limit: Option<u32>) -> Result<Registration<'_>> {
         let (mut counts, user) = (self.counts.lock(), client.user_id);
@@ -40,7 +52,8 @@ impl Registry {
             return Err(ErrorKind::TooManyConnections.error(message));
         }
         *counts.entry(user).or_default() += 1;
-        let key = Key { pid: Client::pid_at(client.address), secret: rand::random() };
+        let secret = (rand::random::<i32>() & !NODE_BITS) | (self.node.0 as i32 & NODE_BITS);
+        let key = Key { pid: Client::pid_at(client.address), secret };
         let signal = self.connections.lock().entry(key).or_default().clone();
         Ok(Registration { key, user, signal, registry: self })
     }
@@ -50,6 +63,18 @@ impl Registry {
         if let Some(signal) = self.connections.lock().get(&key) {
             signal.notify_waiters();
         }
+    }
+
+    /// The same, on whichever node has the connection.
+    pub async fn cancel_anywhere(&self, key: Key, cluster: &dyn Cluster) {
+        if self.connections.lock().contains_key(&key) {
+            return self.cancel(key);
+        }
+        let (catalog, request) =
+            (cluster.catalog(), QueriesRequest::Interrupt(key.pid, key.secret));
+        let may_have_it = |node: &&NodeId| (node.0 as i32 ^ key.secret) & NODE_BITS == 0;
+        let others = catalog.nodes.keys().filter(may_have_it).filter(|&&it| it != self.node);
+        join_all(others.map(|&node| cluster.ask_about_queries(node, &request))).await;
     }
 }
 

@@ -40,7 +40,7 @@ use trefoil_auth::{Listener, Slot};
 use trefoil_model::{Client, Result};
 
 use crate::Shared;
-use cancel::Registry;
+use cancel::{Key, Registry};
 use connection::Connection;
 use inbox::Inbox;
 use outbox::Outbox;
@@ -51,11 +51,14 @@ const GOODBYE_TIME: Duration = Duration::from_secs(5);
 
 struct Door {
     shared: Shared,
-    registry: Registry,
+    registry: Arc<Registry>,
 }
 
 pub(crate) async fn serve(shared: Shared, listener: Listener) -> Infallible {
-    let door = Arc::new(Door { shared, registry: Registry::default() });
+    let registry = Arc::new(Registry::new(shared.engine.cluster().node()));
+    let own = registry.clone();
+    shared.engine.queries().interrupt_with(move |pid, secret| own.cancel(Key { pid, secret }));
+    let door = Arc::new(Door { shared, registry });
     let mut sockets = JoinSet::new();
     loop {
         tokio::select! {
@@ -95,7 +98,7 @@ async fn attend(door: Arc<Door>, socket: TcpStream, slot: Slot) {
     let converse = async {
         let startup = match greeting? {
             Greeting::Cancel(key) => {
-                door.registry.cancel(key);
+                door.registry.cancel_anywhere(key, &**door.shared.engine.cluster()).await;
                 return Ok(());
             }
             Greeting::Connect(startup) => startup,

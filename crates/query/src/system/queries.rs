@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use chrono::Utc;
@@ -55,6 +55,7 @@ pub struct Queries {
     node: NodeId,
     records: Mutex<Records>,
     monitor: Arc<Monitor>,
+    interrupt: OnceLock<Box<dyn Fn(i32, i32) + Send + Sync>>,
 }
 
 #[derive(Default)]
@@ -74,7 +75,7 @@ pub struct Running {
 
 impl Queries {
     pub(crate) fn new(node: NodeId, monitor: Arc<Monitor>) -> Self {
-        Self { node, records: Mutex::default(), monitor }
+        Self { node, records: Mutex::default(), monitor, interrupt: OnceLock::new() }
     }
 
     /// Lists a query as running.
@@ -122,12 +123,21 @@ impl Queries {
         self.records.lock().running.len()
     }
 
+    /// Names the function that carries out another node's [`QueriesRequest::Interrupt`].
+    pub fn interrupt_with(&self, interrupt: impl Fn(i32, i32) + Send + Sync + 'static) {
+        self.interrupt.get_or_init(|| Box::new(interrupt));
+    }
+
     pub(crate) fn answer(&self, request: &QueriesRequest) -> Vec<QueryReport> {
         match *request {
             QueriesRequest::Running(only) => self.reports(|records| {
                 let running = records.running.values().filter(|record| record.is_of(only));
                 running.take(MAX_RECENT).cloned().collect()
             }),
+            QueriesRequest::Interrupt(pid, secret) => {
+                self.interrupt.get().iter().for_each(|interrupt| interrupt(pid, secret));
+                Vec::new()
+            }
             QueriesRequest::Cancel(id) => {
                 let Some(record) = self.records.lock().running.get(&id).cloned() else {
                     return Vec::new();
