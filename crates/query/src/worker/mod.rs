@@ -23,6 +23,7 @@ mod process;
 mod relay;
 mod remote;
 mod service;
+mod spilling;
 mod watchdog;
 
 pub(crate) use columns::{decode_batch, decode_schema, encode_scalars, encode_types};

@@ -18,6 +18,8 @@ use trefoil_cluster::WorkerUsage;
 use trefoil_model::{Error, ErrorKind};
 use trefoil_resources::{Budget, Share, note_worker_bytes, page_bytes, resident_memory};
 
+use super::spilling::SpillWatch;
+
 const TICK: Duration = Duration::from_millis(10);
 const IDLE_TICK: Duration = Duration::from_secs(5);
 /// Threads are looked at this often.
@@ -44,6 +46,7 @@ struct Shared {
     /// Whether the watchdog is in its long sleep, and the means to wake it.
     alarm: Arc<(Mutex<bool>, Condvar)>,
     peak_bytes: AtomicU64,
+    spilling: SpillWatch,
 }
 
 /// One worker, until it has been reaped.
@@ -51,7 +54,7 @@ struct Shared {
 pub(super) struct Watched {
     pub pid: u32,
     child: Mutex<Child>,
-    spill_dir: PathBuf,
+    pub spill_dir: PathBuf,
     alarm: Arc<(Mutex<bool>, Condvar)>,
     /// What it has borrowed from the memory pool.
     pub borrowed: AtomicUsize,
@@ -165,6 +168,7 @@ impl Shared {
         self.peak_bytes.fetch_max(own + held, Relaxed);
         living.iter().for_each(|worker| worker.free_if_killed());
         living.iter().for_each(|worker| worker.demote_if_slow());
+        self.spilling.look(living.iter().filter(|worker| !worker.is_idle()));
         for worker in dead.into_iter().filter(|worker| worker.spill_dir.exists()) {
             // Removing a large file takes long, and meanwhile nobody would be watching.
             let remove = move || std::fs::remove_dir_all(&worker.spill_dir);
