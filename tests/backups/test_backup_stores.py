@@ -69,6 +69,13 @@ def test_a_backup_goes_to_the_store_that_was_named_with_only_the_keys_that_were_
     assert not [it.headers for it in named.requests if "nodes-" in str(it.headers)]
 
 
+def test_a_bucket_that_no_request_would_name_is_refused(rig):
+    cluster, named, _ = rig()
+    env = named.env | {"AWS_VIRTUAL_HOSTED_STYLE_REQUEST": "true"}
+    done = trefoil("backup", PLACE, "--url", cluster.url, env=env, check=False)
+    assert 'must begin with "bucket."' in done.stderr and not named.requests
+
+
 def test_a_nodes_own_keys_go_only_to_its_own_store(rig):
     cluster, named, own = rig()
     for options in [f"aws_endpoint = '{named.url}'", "aws_access_key_id = 'key'", "aws_session_token = 'token'"]:

@@ -110,6 +110,15 @@ impl Location {
         if let Some(endpoint) = settings::endpoint(&settings) {
             let url = url::Url::parse(endpoint).ok().filter(|url| url.scheme().starts_with("http"));
             let url = url.ok_or_else(|| invalid(&"its endpoint is no http:// or https:// URL"))?;
+            // The library then puts the bucket nowhere, so the store would take the prefix for one, or use the host's.
+            let style = builder.get_config_value(&AmazonS3ConfigKey::VirtualHostedStyleRequest);
+            let is_by_host = style.is_some_and(|it| settings::is_true(&it));
+            let host = format!("{}.", url.host_str().unwrap_or_default());
+            if is_by_host && !host.starts_with(&format!("{bucket}.")) {
+                return Err(invalid(&format_args!(
+                    "with AWS_VIRTUAL_HOSTED_STYLE_REQUEST, the endpoint's host must begin with \"{bucket}.\""
+                )));
+            }
             // Whoever names such an endpoint means it.
             if url.scheme() == "http" {
                 builder = builder.with_allow_http(true);

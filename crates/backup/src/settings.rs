@@ -23,6 +23,11 @@ pub(crate) fn endpoint(settings: &Settings) -> Option<&str> {
     Some(value(Key::S3Endpoint).or(value(Key::Endpoint))?.1.trim_end_matches('/'))
 }
 
+/// Whether the library reads a value as true.
+pub(crate) fn is_true(value: &str) -> bool {
+    ["1", "true", "on", "yes", "y"].iter().any(|it| value.eq_ignore_ascii_case(it))
+}
+
 fn is_credential(key: &Key) -> bool {
     matches!(key, Key::AccessKeyId | Key::SecretAccessKey | Key::Token | Key::SkipSignature)
 }
