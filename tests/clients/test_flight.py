@@ -104,7 +104,7 @@ def test_a_ticket_can_be_taken_to_another_node(shared_cluster, cursor):
 
 def test_metadata_shows_the_server_and_its_tables(connection, table):
     assert connection.adbc_get_info()["vendor_name"] == "Trefoil"
-    assert connection.adbc_get_table_types() == ["TABLE"]
+    assert connection.adbc_get_table_types() == ["TABLE", "VIEW"]
     schema = connection.adbc_get_table_schema(table)
     assert (schema.names, schema.field("site").type) == (list(readings.Row._fields), pa.string())
 
@@ -114,6 +114,13 @@ def test_metadata_shows_the_server_and_its_tables(connection, table):
     assert (catalog["catalog_name"], namespace["db_schema_name"], found["table_name"]) == ("trefoil", "public", table)
     assert [column["column_name"] for column in found["table_columns"]] == schema.names
     assert found["table_columns"][-1]["xdbc_type_name"] == "double precision"
+
+
+def test_a_primary_key_is_found_in_any_schema_unless_one_is_named(node):
+    node.sql("CREATE SCHEMA assets; CREATE TABLE assets.keyed (site text, id int, PRIMARY KEY (site, id))")
+    found = flight.primary_keys(node, "keyed").select(["db_schema_name", "column_name", "key_sequence"])
+    assert [tuple(row.values()) for row in found.to_pylist()] == [("assets", "site", 1), ("assets", "id", 2)]
+    assert flight.primary_keys(node, "keyed", schema="public").num_rows == 0
 
 
 def test_settings_come_as_headers(node, table):

@@ -26,6 +26,14 @@ def ingest(node, table, data, mode="append"):
         return cursor.adbc_ingest(table, data, mode=mode)
 
 
+def primary_keys(node, table, schema=None):
+    fields = (_field(2, schema.encode()) if schema else b"") + _field(3, table.encode())
+    command = _field(1, b"type.googleapis.com/arrow.flight.protocol.sql.CommandGetPrimaryKeys") + _field(2, fields)
+    with pa.flight.connect(f"grpc://127.0.0.1:{node.flight_port}") as client:
+        [endpoint] = client.get_flight_info(pa.flight.FlightDescriptor.for_command(command)).endpoints
+        return client.do_get(endpoint.ticket).read_all()
+
+
 def begin_upload(node, table, schema, **options):
     """A bulk ingest that stays open: its client and its writer."""
     client = pa.flight.connect(f"grpc://127.0.0.1:{node.flight_port}")

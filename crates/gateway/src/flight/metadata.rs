@@ -21,6 +21,7 @@ use super::results::portable_field;
 pub(super) const CATALOG: &str = "trefoil";
 pub(super) const SCHEMA: &str = "public";
 const TABLE_TYPE: &str = "TABLE";
+const VIEW_TYPE: &str = "VIEW";
 
 static SERVER: LazyLock<SqlInfoData> = LazyLock::new(|| {
     use SqlInfo::*;
@@ -52,6 +53,7 @@ static SERVER: LazyLock<SqlInfoData> = LazyLock::new(|| {
     for yes in [
         FlightSqlServerSql,
         FlightSqlServerBulkIngestion,
+        SqlDdlSchema,
         SqlDdlTable,
         SqlAllTablesAreSelectable,
         SqlSupportsColumnAliasing,
@@ -72,7 +74,6 @@ static SERVER: LazyLock<SqlInfoData> = LazyLock::new(|| {
         FlightSqlServerCancel,
         FlightSqlServerIngestTransactionsSupported,
         SqlDdlCatalog,
-        SqlDdlSchema,
         SqlTransactionsSupported,
         SqlSavepointsSupported,
         SqlNamedParametersSupported,
@@ -106,6 +107,7 @@ pub(super) async fn answer(session: &Session, command: Command) -> Result<Record
         Command::CommandGetTableTypes(command) => {
             let mut builder = command.into_builder();
             builder.append(TABLE_TYPE);
+            builder.append(VIEW_TYPE);
             builder.build()
         }
         Command::CommandGetTables(command) => {
@@ -113,7 +115,7 @@ pub(super) async fn answer(session: &Session, command: Command) -> Result<Record
             check_pattern(&command.table_name_filter_pattern)?;
             let mut builder = command.into_builder();
             let mut append = |table: &Arc<Table>| {
-                let kind = if table.view().is_some() { "VIEW" } else { TABLE_TYPE };
+                let kind = if table.view().is_some() { VIEW_TYPE } else { TABLE_TYPE };
                 builder.append(CATALOG, table.schema(), table.own_name(), kind, &described(table))
             };
             session.tables().await?.iter().try_for_each(&mut append).and_then(|()| builder.build())
@@ -168,23 +170,28 @@ fn primary_key(
     command: &CommandGetPrimaryKeys,
     tables: &[Arc<Table>],
 ) -> Result<RecordBatch, FlightError> {
-    let schema = command.db_schema.as_deref().unwrap_or(SCHEMA);
-    let within =
-        tables.iter().filter(|it| it.schema() == schema && is_ours(&command.catalog, &None));
-    let table = find_named(within.map(|it| (it.own_name(), it)), &command.table);
-    let columns = table.iter().flat_map(|table| {
-        table.key().into_iter().filter_map(|column| Some(table.declared_at(column)?.name))
-    });
-    let columns = StringArray::from_iter_values(Vec::from_iter(columns));
-    let count = arrow::array::Array::len(&columns);
-    let repeated = |text: &str| Arc::new(StringArray::from(vec![text; count])) as ArrayRef;
+    // A schema that is left out does not narrow the search.
+    let mut schemas = BTreeSet::from_iter(tables.iter().map(|it| it.schema()));
+    schemas.retain(|schema| command.db_schema.as_ref().is_none_or(|it| it == schema));
+    let mut rows = Vec::new();
+    for schema in schemas.into_iter().filter(|_| is_ours(&command.catalog, &None)) {
+        let within = tables.iter().filter(|it| it.schema() == schema);
+        if let Some(table) = find_named(within.map(|it| (it.own_name(), it)), &command.table) {
+            let columns =
+                table.key().into_iter().filter_map(|at| Some(table.declared_at(at)?.name));
+            rows.extend(columns.zip(1..).map(|(column, place)| (table, column, place)));
+        }
+    }
+    let texts = |text: &dyn Fn(&Table, &str) -> String| {
+        Arc::new(StringArray::from_iter_values(rows.iter().map(|it| text(it.0, &it.1)))) as ArrayRef
+    };
     Ok(RecordBatch::try_from_iter_with_nullable([
-        ("catalog_name", repeated(CATALOG), true),
-        ("db_schema_name", repeated(schema), true),
-        ("table_name", repeated(&command.table), false),
-        ("column_name", Arc::new(columns), false),
-        ("key_sequence", Arc::new(Int32Array::from_iter_values(1..=count as i32)), false),
-        ("key_name", repeated(&table.map(|it| it.key_name()).unwrap_or_default()), true),
+        ("catalog_name", texts(&|_, _| CATALOG.into()), true),
+        ("db_schema_name", texts(&|table, _| table.schema().into()), true),
+        ("table_name", texts(&|_, _| command.table.clone()), false),
+        ("column_name", texts(&|_, column| column.into()), false),
+        ("key_sequence", Arc::new(Int32Array::from_iter_values(rows.iter().map(|it| it.2))), false),
+        ("key_name", texts(&|table, _| table.key_name()), true),
     ])?)
 }
 
