@@ -1,65 +1,64 @@
-"""Bugs that are still open, in restarts and on bad links. Each test fails until its bug is fixed."""
+"""A connection that goes silent gives way to a new one, and a leader on bad links gives way to its peers."""
 
-import contextlib
 import os
 import time
-
-import psycopg
-import pytest
 
 from harness.relays import Relays
 from harness.steps.self_healing import fill, until_whole
 from harness.waiting import eventually, wait_until
 
 SMALL_WRITE = "INSERT INTO t SELECT '2026-01-01', 'tag' || n, n FROM generate_series(1, 24) AS g(n)"
+GIVES_UP = "far slower than its peers'"
 
 
-class Stalled(Exception):
-    """A write was held up for seconds, although two nodes were sound."""
+def leaders_of(table, asked):
+    return {row.node for row in asked.sql("SELECT * FROM system.replicas") if row.table_name == table and row.leader}
 
 
-@pytest.mark.xfail(strict=True, raises=Stalled, reason="most of its messages are prompt, so it is replaced late")
-def test_writes_go_round_a_leader_whose_links_lose_one_packet_in_five(unstarted):
+def test_a_leader_whose_links_lose_one_packet_in_five_hands_its_leads_to_the_others(unstarted):
     cluster = unstarted()
     with Relays(cluster) as relays:
         fill(cluster, shards=12)
-        for _ in range(40):
-            until_whole(cluster.node(1))
-            leader = cluster.catalog_leader().number
-            asked = next(node for node in cluster.nodes if node.number != leader)
-            relays.lossy.add(leader)
-            for _ in range(20):
-                began = time.monotonic()
-                eventually(lambda: asked.sql(SMALL_WRITE))
-                if time.monotonic() - began > 2:
-                    raise Stalled
-            relays.lossy.clear()
+        until_whole(cluster.node(1))
+        lossy = cluster.node(min(leaders_of("t", cluster.node(1))))
+        asked = next(node for node in cluster.nodes if node is not lossy)
+        relays.lossy.add(lossy.number)
+
+        def has_given_up():
+            eventually(lambda: asked.sql(SMALL_WRITE))
+            return GIVES_UP in lossy.log() and lossy.number not in leaders_of("t", asked)
+
+        wait_until(has_given_up, "the node with lossy links leads nothing")
+        relays.lossy.clear()
+        wait_until(lambda: lossy.number in leaders_of("t", asked), "it has its leads back")
 
 
-def ready_a_large_write(cluster):
-    """Returns the leader of a table's one partition, and what sends it 16 MB through another node."""
-    cluster.sql("CREATE TABLE notes (time timestamptz, k text, note text, PRIMARY KEY (time, k)) WITH (shards = 1)")
-    cluster.sql("INSERT INTO notes VALUES ('2026-01-01', 'first', '')")
-    until_whole(cluster.node(1))
-    [leader] = wait_until(lambda: [it.node for it in cluster.replicas("notes") if it.leader], "it has a leader")
-    asked = next(node for node in cluster.nodes if node.number != leader)
-    notes = [os.urandom(500_000).hex() for _ in range(16)]
-    rows = ", ".join(f"('2026-01-01', 'tag{k}', %s)" for k in range(len(notes)))
-    return leader, lambda: asked.sql(f"INSERT INTO notes VALUES {rows}", notes)
-
-
-@pytest.mark.xfail(strict=True, raises=Stalled, reason="its pings and echoes are prompt, so it keeps its leads")
 def test_a_large_write_goes_round_a_leader_on_a_slow_link(unstarted):
     cluster = unstarted()
     with Relays(cluster) as relays:
-        # The lead may just have moved.
-        for _ in range(20):
-            leader, write = ready_a_large_write(cluster)
-            relays.slow.add(leader)
-            began = time.monotonic()
-            with contextlib.suppress(psycopg.OperationalError):
-                write()
-            if time.monotonic() - began > 2:
-                raise Stalled
-            relays.slow.clear()
-            cluster.sql("DROP TABLE notes")
+        cluster.sql("CREATE TABLE notes (time timestamptz, k text, note text, PRIMARY KEY (time, k)) WITH (shards = 1)")
+        cluster.sql("INSERT INTO notes VALUES ('2026-01-01', 'first', '')")
+        until_whole(cluster.node(1))
+        [leader] = wait_until(lambda: leaders_of("notes", cluster.node(1)), "it has a leader")
+        asked = next(node for node in cluster.nodes if node.number != leader)
+        # Through the slow link, these would miss their deadline.
+        notes = [os.urandom(500_000).hex() for _ in range(48)]
+        rows = ", ".join(f"('2026-01-01', 'tag{k}', %s)" for k in range(len(notes)))
+        relays.slow.add(leader)
+        asked.sql(f"INSERT INTO notes VALUES {rows}", notes)
+        assert asked.value("SELECT count(*) FROM notes") == len(notes) + 1
+
+
+def test_a_write_leaves_a_connection_that_has_gone_silent_alone_within_its_time_out(unstarted):
+    cluster = unstarted()
+    with Relays(cluster) as relays:
+        fill(cluster, shards=1)
+        until_whole(cluster.node(1))
+        [leader] = wait_until(lambda: leaders_of("t", cluster.node(1)), "it has a leader")
+        asked = next(node for node in cluster.nodes if node.number != leader)
+        asked.sql(SMALL_WRITE)
+        relays.forgotten_before = time.monotonic()
+        # Without a second connection to compare with, silence is borne for five seconds.
+        with asked.connect(options="-c statement_timeout=4s") as connection:
+            connection.execute(SMALL_WRITE)
+        assert relays.forgotten

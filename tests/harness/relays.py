@@ -12,6 +12,7 @@ from .waiting import eventually, wait_until
 
 LARGE = 1400
 STAMPS_CALL = re.compile(rb"petition|on-trust")
+SAVE_CALL = re.compile(rb"\x04save|\x07save-if")
 
 
 def host_of(node):
@@ -55,6 +56,8 @@ class Relays:
         self.lossy = set()
         #: Nodes whose connections each carry a megabyte a second.
         self.slow = set()
+        #: Connections that were opened before this moment stall for good at their next call to save rows.
+        self.forgotten_before, self.forgotten = None, 0
         #: What follows these bytes on a connection is delivered only once `goes_on` is set.
         self.held_from, self.has_held, self.goes_on = None, threading.Event(), threading.Event()
         self._listeners = []
@@ -99,7 +102,7 @@ class Relays:
 
     def _pass_on(self, source, sink, to, ends):
         """`ends` are the caller, once it is known, and the callee. `to` is the callee, unless this carries its replies."""
-        line, sender, is_stalled = queue.Queue(), None, False
+        line, sender, is_stalled, opened = queue.Queue(), None, False, time.monotonic()
 
         def deliver():
             with contextlib.suppress(OSError):
@@ -129,6 +132,9 @@ class Relays:
                 if to and sender in self.starved and STAMPS_CALL.search(data):
                     is_stalled = True
                     self.has_starved.add(sender)
+                if to and not is_stalled and opened < (self.forgotten_before or opened) and SAVE_CALL.search(data):
+                    is_stalled = True
+                    self.forgotten += 1
                 if not is_stalled:
                     wait = _time_to_resend() if self.lossy.intersection(ends) else 0
                     line.put((time.monotonic() + self.delays.get((sender, to), 0) + wait, data))

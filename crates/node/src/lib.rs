@@ -402,6 +402,8 @@ async fn start_services(
     bad_sector::serve(catalog.clone(), peers.clone(), &mut handlers);
     reinstate::serve(copy.clone(), log.clone(), &peers, &mut handlers);
     supervisor.spawn("measuring the disk", inventory::serve(local.clone(), config, &mut handlers));
+    supervisor
+        .spawn("timing links", net::slow_links::serve(peers.clone(), log.clone(), &mut handlers));
     supervisor.spawn("checking links", net::echo::serve(peers.clone(), log.clone(), &mut handlers));
     supervisor.spawn(
         "checking links",

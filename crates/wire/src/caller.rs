@@ -35,7 +35,8 @@ pub struct Broken {
     pub why: String,
 }
 
-type Dial = Box<dyn Fn() -> BoxFuture<'static, io::Result<Pipe>> + Send + Sync>;
+type Dial = Arc<dyn Fn() -> BoxFuture<'static, io::Result<Pipe>> + Send + Sync>;
+type IsThere = Arc<dyn Fn() -> bool + Send + Sync>;
 
 /// The way to one server. It dials when first used, and again after a failure. Its connection closes
 /// once it and all its calls have been dropped.
@@ -44,6 +45,7 @@ pub struct Caller {
     probe_after: Duration,
     dial: Dial,
     inflow: Option<Inflow>,
+    is_there: Option<IsThere>,
     current: Mutex<Option<Connection>>,
 }
 
@@ -58,6 +60,7 @@ struct Connection {
 struct Line {
     me: Weak<Self>,
     inflow: Option<Inflow>,
+    second_way: Option<(IsThere, Dial)>,
     outlet: Outlet,
     calls: Mutex<Calls>,
     /// A note leaves a permit here, since nothing else shows afterwards that it was sent.
@@ -126,8 +129,9 @@ impl Caller {
         Self {
             runtime,
             probe_after,
-            dial: Box::new(move || dial().boxed()),
+            dial: Arc::new(move || dial().boxed()),
             inflow: None,
+            is_there: None,
             current: Mutex::default(),
         }
     }
@@ -135,6 +139,15 @@ impl Caller {
     /// The same caller, whose long replies come no faster than `inflow` lets them.
     pub fn paced_by(self, inflow: Option<Inflow>) -> Self {
         Self { inflow, ..self }
+    }
+
+    /// The same caller, which soon gives up a silent connection if its server `is_there`, and answers on a new one.
+    /// The server must read both on one thread, or a busy thread would pass for a dead connection.
+    pub fn replacing_silent_connections(
+        self,
+        is_there: impl Fn() -> bool + Send + Sync + 'static,
+    ) -> Self {
+        Self { is_there: Some(Arc::new(is_there)), ..self }
     }
 
     /// Sends a request at once. It is `prefix` and then `rest`, which is not copied.
@@ -176,7 +189,13 @@ impl Caller {
         });
         let connect = || {
             let inflow = self.inflow.clone();
-            let line = Arc::new_cyclic(|me| Line { me: me.clone(), inflow, ..Line::default() });
+            let second_way = self.is_there.clone().map(|it| (it, self.dial.clone()));
+            let line = Arc::new_cyclic(|me| Line {
+                me: me.clone(),
+                inflow,
+                second_way,
+                ..Line::default()
+            });
             let task = self.runtime.spawn(line.clone().run((self.dial)(), self.probe_after));
             Connection { line, _task: AbortOnDropHandle::new(task).into() }
         };
@@ -272,13 +291,19 @@ impl End for Line {
         }
     }
 
-    /// Each new call is as good as a probe. Calls that wait by design are probed ever more seldom.
-    fn is_impatient(&self) -> bool {
+    /// Replies are as good as answers to probes. Calls that wait by design are probed ever more seldom.
+    fn is_impatient(&self, is_silent: bool) -> bool {
         let calls = &mut *self.calls.lock();
         let (last, (before, looks)) = (calls.open.keys().max().copied(), calls.awaited);
-        let looks = if last.is_some() && last == before { looks.saturating_add(1) } else { 0 };
+        let goes_on = last == before || (is_silent && before.is_some() && looks < LOOKS_PER_TICK);
+        let looks = if last.is_some() && goes_on { looks.saturating_add(1) } else { 0 };
         calls.awaited = (last, looks);
         looks.is_power_of_two() && looks <= LOOKS_PER_TICK
+    }
+
+    async fn dial_again(&self) -> Option<Pipe> {
+        let (_, dial) = self.second_way.as_ref().filter(|(is_there, _)| is_there())?;
+        dial().await.ok()
     }
 }
 

@@ -6,6 +6,9 @@
 //!
 //! A connection may be reset at the other end alone, and this one finds that out only by sending. So a
 //! caller that is kept waiting probes well before the first tick.
+//!
+//! One connection may also go silent alone, as when a firewall forgets it. So once a probe is overdue, a caller may
+//! probe over a second connection. If only that one answers, the first is given up at once.
 
 use std::future::poll_fn;
 use std::io;
@@ -15,6 +18,8 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use bytes::BytesMut;
+use futures::FutureExt;
+use futures::future::Fuse;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::Instant;
 
@@ -26,8 +31,12 @@ use crate::outlet::Outlet;
 const SILENT_TICKS: u32 = 4;
 /// How often in each tick an end is asked whether to probe early.
 pub(crate) const LOOKS_PER_TICK: u32 = 8;
-/// A probe may be stuck behind a long frame, so its reader shows unasked that it is there.
-const ALIVE_EVERY_BYTES: usize = 1 << 20;
+/// A probe is overdue after so many looks.
+const OVERDUE_LOOKS: u32 = 3;
+/// A probe may be stuck behind other frames on a slow link. So a reader shows unasked that it is there, at most
+/// this often, and only after so many bytes.
+const ALIVE_EVERY: Duration = Duration::from_millis(100);
+const ALIVE_AFTER_BYTES: usize = 4 << 10;
 /// A busy connection lets its thread's other tasks run after reading this much.
 const TURN_BYTES: usize = 1 << 20;
 
@@ -41,9 +50,14 @@ pub(crate) trait End {
     /// Waits until there is reason to care whether the other end is alive.
     async fn concerned(&self);
 
-    /// Looks at what it is waiting for, and says whether to probe now.
-    fn is_impatient(&self) -> bool {
+    /// Looks at what it is waiting for, and says whether to probe now. Nothing has come since the last look if it `is_silent`.
+    fn is_impatient(&self, _is_silent: bool) -> bool {
         false
+    }
+
+    /// Dials another connection to the same server, if there is reason to think that this one alone has failed.
+    async fn dial_again(&self) -> Option<Pipe> {
+        None
     }
 }
 
@@ -68,18 +82,18 @@ async fn keep_reading(
     mut reader: Pin<Box<dyn AsyncRead + Send>>,
     heard: &AtomicBool,
 ) -> io::Result<std::convert::Infallible> {
+    let mut shown = Instant::now();
     let (mut buffer, mut unanswered_bytes, mut turn_bytes) = (BytesMut::new(), 0, 0);
     loop {
         while let Some(frame) = frame::take(&mut buffer)? {
-            unanswered_bytes = 0;
             match frame.kind {
                 Kind::Probe => show_life(end.outlet()),
                 Kind::Alive => {}
                 _ => end.receive(frame)?,
             }
         }
-        if unanswered_bytes >= ALIVE_EVERY_BYTES {
-            unanswered_bytes = 0;
+        if unanswered_bytes >= ALIVE_AFTER_BYTES && shown.elapsed() >= ALIVE_EVERY {
+            (unanswered_bytes, shown) = (0, Instant::now());
             show_life(end.outlet());
         }
         if turn_bytes >= TURN_BYTES {
@@ -96,24 +110,61 @@ async fn keep_reading(
 }
 
 async fn keep_probing(end: &impl End, heard: &AtomicBool, tick: Duration) -> io::Error {
-    let mut silent_ticks = 0;
+    let look = tick / LOOKS_PER_TICK;
+    let (mut silent_ticks, mut has_heard, mut looks) = (0, false, 0);
+    // For how many looks the oldest probe has gone unanswered.
+    let mut unanswered = None::<u32>;
+    let mut second = std::pin::pin!(Fuse::terminated());
     loop {
-        if silent_ticks == 0 {
+        if silent_ticks == 0 && looks == 0 && unanswered.is_none() {
             end.concerned().await;
         }
-        for _ in 0..LOOKS_PER_TICK {
-            tokio::time::sleep_until(next_beat(tick / LOOKS_PER_TICK)).await;
-            if end.is_impatient() {
-                end.outlet().signal(Kind::Probe, 0);
-            }
+        tokio::select! {
+            biased;
+            () = tokio::time::sleep_until(next_beat(look)) => {}
+            true = &mut second => if !heard.load(SeqCst) {
+                return io::Error::new(io::ErrorKind::TimedOut, "it has gone silent, and a new one answers");
+            } else {
+                continue;
+            },
         }
-        silent_ticks = if heard.swap(false, SeqCst) { 0 } else { silent_ticks + 1 };
-        match silent_ticks {
-            0 => {}
-            1..=SILENT_TICKS => end.outlet().signal(Kind::Probe, 0),
-            _ => return io::Error::new(io::ErrorKind::TimedOut, "the other end has gone silent"),
+        let is_silent = !heard.swap(false, SeqCst);
+        has_heard |= !is_silent;
+        unanswered = unanswered.filter(|_| is_silent).map(|looks| looks + 1);
+        match unanswered {
+            Some(OVERDUE_LOOKS) => second.set(another_answers(end, look).fuse()),
+            None => second.set(Fuse::terminated()),
+            Some(_) => {}
+        }
+
+        looks = (looks + 1) % LOOKS_PER_TICK;
+        if looks == 0 {
+            silent_ticks = if std::mem::take(&mut has_heard) { 0 } else { silent_ticks + 1 };
+        }
+        if silent_ticks > SILENT_TICKS {
+            return io::Error::new(io::ErrorKind::TimedOut, "the other end has gone silent");
+        }
+        if end.is_impatient(is_silent) || (looks == 0 && silent_ticks > 0) {
+            end.outlet().signal(Kind::Probe, 0);
+            unanswered.get_or_insert(0);
         }
     }
+}
+
+/// Whether a new connection answers a probe. It then leaves the old one as long again, and a `look`, to do so too.
+async fn another_answers(end: &impl End, look: Duration) -> bool {
+    let began = Instant::now();
+    let Some(Pipe { mut reader, writer }) = end.dial_again().await else { return false };
+    let outlet = Outlet::default();
+    outlet.attach(writer);
+    outlet.signal(Kind::Probe, 0);
+    let has_answered = tokio::select! {
+        biased;
+        _ = poll_fn(|context| outlet.poll_broken(context)) => false,
+        byte = reader.read_u8() => byte.is_ok(),
+    };
+    tokio::time::sleep(began.elapsed() + look).await;
+    has_answered
 }
 
 /// All connections look on the same beat, so that a thousand of them wake a thread no more often than one.

@@ -194,6 +194,60 @@ async fn a_silent_connection_is_given_up_and_the_next_call_dials_again() {
     }
 }
 
+/// A caller whose first connection leads to `first`, and all others to a parrot. It counts them.
+fn with_one_bad_connection(
+    tick: Duration,
+    first: impl Fn(DuplexStream) + Send + Sync + 'static,
+) -> (Caller, Arc<AtomicUsize>) {
+    let dialled = Arc::new(AtomicUsize::new(0));
+    let count = dialled.clone();
+    let caller = Caller::new(Handle::current(), tick, move || {
+        let (near, far) = duplex(10_000);
+        match count.fetch_add(1, SeqCst) {
+            0 => first(far),
+            _ => drop(tokio::spawn(serve(split(far).into(), Arc::new(Parrot::default())))),
+        }
+        async { Ok(split(near).into()) }
+    });
+    (caller.replacing_silent_connections(|| true), dialled)
+}
+
+#[tokio::test]
+async fn a_connection_that_alone_is_silent_gives_way_to_a_new_one_while_calls_keep_coming() {
+    let (caller, dialled) = with_one_bad_connection(10 * TICK, std::mem::forget);
+    let (first, mut later) = (caller.call(b"x", Bytes::new()).try_collect::<Vec<_>>(), Vec::new());
+    let calling = async {
+        loop {
+            later.push(caller.call(b"x", Bytes::new()));
+            tokio::time::sleep(TICK / 4).await;
+        }
+    };
+    let broken = tokio::select! {
+        outcome = first => outcome.unwrap_err(),
+        never = calling => never,
+    };
+    assert!(broken.why.contains("a new one answers"), "{}", broken.why);
+    assert!(all(caller.call(b"x", Bytes::new())).await.is_ok());
+    assert_eq!(dialled.load(SeqCst), 3);
+}
+
+#[tokio::test]
+async fn a_slow_connection_is_kept_although_its_probes_wait_behind_a_long_request() {
+    let (caller, dialled) = with_one_bad_connection(20 * TICK, |far| {
+        let ((mut requests, replies), (mut slowed, arrived)) = (split(far), duplex(10_000));
+        tokio::spawn(serve((arrived, replies).into(), Arc::new(Parrot::default())));
+        tokio::spawn(async move {
+            let mut bytes = [0; 2048];
+            while let Ok(count @ 1..) = requests.read(&mut bytes).await {
+                slowed.write_all(&bytes[..count]).await.unwrap();
+                tokio::time::sleep(TICK / 4).await;
+            }
+        });
+    });
+    assert!(all(caller.call(b"x", vec![0; MIB / 2].into())).await.is_ok());
+    assert!(dialled.load(SeqCst) <= 2);
+}
+
 #[tokio::test]
 async fn a_call_finds_a_reset_that_only_the_other_end_has_seen_before_the_first_tick() {
     // A tick never comes sooner than this. The reset is found in a quarter of it.

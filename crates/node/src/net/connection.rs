@@ -63,6 +63,11 @@ impl TrafficClass {
         matches!(self, Self::Bulk | Self::Panels | Self::Analysts)
     }
 
+    /// Whether the callee reads it on its one control thread, which is never busy for long.
+    pub fn is_served_by_control(self) -> bool {
+        !matches!(self, Self::Panels | Self::Analysts | Self::Stages)
+    }
+
     pub fn carries_packets(self) -> bool {
         matches!(self, Self::Heartbeats | Self::Entries)
     }
@@ -120,7 +125,10 @@ pub(crate) async fn dial_any_release(
 }
 
 async fn connect(address: &str, tls: Option<&Arc<Tls>>) -> io::Result<Stream> {
-    let connecting = first_to_end(|| TcpStream::connect(address));
+    // The time-out is for connecting alone. Each attempt takes the name's latest addresses.
+    super::names::resolve(address).await?;
+    let attempt = || async { TcpStream::connect(&super::names::resolve(address).await?[..]).await };
+    let connecting = first_to_end(attempt);
     let socket = tokio::time::timeout(CONNECT_TIMEOUT, connecting).await??;
     socket.set_nodelay(true)?;
     Ok(match tls {

@@ -38,7 +38,7 @@ const FINDING_LIFE: Duration = Duration::from_millis(500);
 const FINDING_LIFE_PER_NODE: Duration = Duration::from_millis(5);
 
 #[derive(Serialize, Deserialize)]
-struct Echo(Bytes);
+pub(super) struct Echo(pub Bytes);
 
 impl Call for Echo {
     type Reply = Bytes;
@@ -102,7 +102,7 @@ impl Peers {
     }
 
     /// Calls even a suspect, on the echoes' connection. A large reply that is lost holds up the pings on the usual one.
-    async fn probe<C: Call>(&self, peer: &Peer, call: &C) -> Option<C::Reply> {
+    pub(super) async fn probe<C: Call>(&self, peer: &Peer, call: &C) -> Option<C::Reply> {
         let sent = self.carry(peer, TrafficClass::Echoes, C::NAME, call.encoded());
         let reply = timeout(C::TIMEOUT, sent).await;
         let reply = reply.inspect_err(|_| peer.hang_up(|it| it == TrafficClass::Echoes));

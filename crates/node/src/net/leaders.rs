@@ -406,9 +406,17 @@ impl Leaders {
                 }
             }
         };
+        // A leader that then gives up its leads is found to have been replaced.
+        let reporting = async {
+            loop {
+                sleep(SLOW_AFTER).await;
+                Box::pin(peers.report_slowness(asked, others().collect())).await;
+            }
+        };
         tokio::select! {
             biased;
             way = if_late_or_replaced => way,
+            never = reporting => never,
             way = if_choked => way,
         }
     }

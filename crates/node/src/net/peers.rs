@@ -78,6 +78,8 @@ pub(crate) struct Peers {
     in_use: Mutex<HashMap<NodeId, Arc<Peer>>>,
     /// Where nodes have been found instead, for as long as the catalog has the same entry for them.
     moved: Mutex<HashMap<NodeId, (Arc<NodeEntry>, String)>>,
+    /// When each leader was last told that a request to it was [slow](super::slow_links).
+    pub(super) slowness_reported: Mutex<HashMap<NodeId, Instant>>,
     own_handlers: OnceLock<Arc<Handlers>>,
     /// When the beats began.
     first_beat: Instant,
@@ -115,6 +117,7 @@ impl Peers {
             catalog,
             in_use,
             moved,
+            slowness_reported: Mutex::default(),
             own_handlers,
             first_beat,
             control,
@@ -434,12 +437,16 @@ impl Peers {
 
     pub(super) fn caller<'a>(&self, peer: &'a Peer, traffic_class: TrafficClass) -> &'a Caller {
         let create = || {
+            let late = peer.late.subscribe();
             connection::caller(
                 self.runtime(traffic_class),
                 &peer.address,
                 self.tls.clone(),
                 self.handshaker(peer, traffic_class),
             )
+            .replacing_silent_connections(move || {
+                traffic_class.is_served_by_control() && !*late.borrow()
+            })
             .paced_by(
                 traffic_class
                     .has_long_replies()
