@@ -20,8 +20,8 @@ use datafusion::execution::SessionStateBuilder;
 
 pub use aggregate::all as aggregates;
 pub use aggregate::{
-    COUNT_DISTINCT, Framed, LAST, MEAN_OF_PARTS, PART_OF_SUM, SUM, SUM_OF_PARTS, is_of_parts,
-    keep_the_same,
+    COUNT_DISTINCT, Framed, LAST, MEAN_OF_PARTS, PART_OF_SUM, SUM, SUM_OF_PARTS,
+    charging_frames_to, is_of_parts, keep_the_same,
 };
 pub use aggregate::{STEP_COUNT, STEPS, closing, from_bits, is_walk};
 pub use rewrite::{COUNTERS, ORDERED, RANKS};

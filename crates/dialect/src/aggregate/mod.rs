@@ -23,6 +23,7 @@ mod timeline;
 
 pub use framed::Framed;
 pub use percentile::keep_the_same;
+pub use sliding::charging_frames_to;
 pub use steps::from_bits;
 pub use stretches::closing;
 

@@ -7,14 +7,39 @@
 //!
 //! States that grow would make the older stack quadratic in size. Those are kept row by row, and
 //! merged afresh for each result.
+//!
+//! An exact state can take kilobytes, and DataFusion's window operators count no memory. So the stacks
+//! are [charged](charging_frames_to) to a pool of their own accord.
 
+use std::cell::RefCell;
 use std::sync::Arc;
 
 use arrow::array::ArrayRef;
 use datafusion::common::{Result, ScalarValue, internal_err};
+use datafusion::execution::memory_pool::MemoryReservation;
 use datafusion::logical_expr::Accumulator;
 
 use super::fold::{Fold, row_states};
+
+/// The stacks' memory is reserved in steps of this size.
+const RESERVED_AT_ONCE: usize = 64 << 10;
+
+thread_local! {
+    static PAYER: RefCell<Option<MemoryReservation>> = const { RefCell::new(None) };
+}
+
+/// Has the sliding frames that `work` creates reserve their memory beside `payer`, and fail if they cannot.
+/// DataFusion gives an accumulator no other way to a pool.
+pub fn charging_frames_to<T>(payer: &MemoryReservation, work: impl FnOnce() -> T) -> T {
+    struct Restore(Option<MemoryReservation>);
+    impl Drop for Restore {
+        fn drop(&mut self) {
+            PAYER.set(self.0.take());
+        }
+    }
+    let _restore = Restore(PAYER.replace(Some(payer.new_empty())));
+    work()
+}
 
 #[derive(Debug)]
 pub struct Sliding<F: Fold> {
@@ -24,20 +49,38 @@ pub struct Sliding<F: Fold> {
     /// One state for each row; the newest is on top.
     newer: Vec<F::State>,
     newer_total: F::State,
+    /// The sum of [`Fold::heap_bytes`] over both stacks.
+    heap_bytes: usize,
+    reserved: Option<MemoryReservation>,
 }
 
 impl<F: Fold> Sliding<F> {
     pub fn new(fold: Arc<F>) -> Self {
-        Self { fold, older: Vec::new(), newer: Vec::new(), newer_total: F::State::default() }
+        let (older, newer, newer_total, heap_bytes) = Default::default();
+        let reserved = PAYER.with_borrow(|payer| payer.as_ref().map(MemoryReservation::new_empty));
+        Self { fold, older, newer, newer_total, heap_bytes, reserved }
     }
 
-    fn turn_over(&mut self) {
+    fn turn_over(&mut self) -> Result<()> {
         self.newer_total = F::State::default();
-        for mut state in self.newer.drain(..).rev() {
+        while let Some(mut state) = self.newer.pop() {
             if let (false, Some(top)) = (F::GROWS, self.older.last()) {
+                self.heap_bytes -= F::heap_bytes(&state);
                 self.fold.merge(&mut state, top);
+                self.heap_bytes += F::heap_bytes(&state);
             }
             self.older.push(state);
+            self.reserve()?;
+        }
+        Ok(())
+    }
+
+    fn reserve(&self) -> Result<()> {
+        match &self.reserved {
+            Some(it) if it.size().abs_diff(self.size()) > RESERVED_AT_ONCE => {
+                it.try_resize(self.size())
+            }
+            _ => Ok(()),
         }
     }
 }
@@ -48,19 +91,21 @@ impl<F: Fold> Accumulator for Sliding<F> {
             if !F::GROWS {
                 self.fold.merge(&mut self.newer_total, &state);
             }
+            self.heap_bytes += F::heap_bytes(&state);
             self.newer.push(state);
         }
-        Ok(())
+        self.reserve()
     }
 
     fn retract_batch(&mut self, args: &[ArrayRef]) -> Result<()> {
         for _ in 0..args[0].len() {
             if self.older.is_empty() {
-                self.turn_over();
+                self.turn_over()?;
             }
-            if self.older.pop().is_none() {
+            let Some(state) = self.older.pop() else {
                 return internal_err!("a row left a window frame that it had not entered");
-            }
+            };
+            self.heap_bytes -= F::heap_bytes(&state);
         }
         Ok(())
     }
@@ -80,8 +125,7 @@ impl<F: Fold> Accumulator for Sliding<F> {
     }
 
     fn size(&self) -> usize {
-        let heap_bytes: usize = self.older.iter().chain(&self.newer).map(F::heap_bytes).sum();
-        (self.older.capacity() + self.newer.capacity()) * size_of::<F::State>() + heap_bytes
+        (self.older.capacity() + self.newer.capacity()) * size_of::<F::State>() + self.heap_bytes
     }
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {

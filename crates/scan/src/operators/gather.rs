@@ -1,6 +1,7 @@
 //! Runs an operator on all of its input at once, if that is small, and its original if it is not.
 
 use std::sync::Arc;
+use std::task::Context;
 
 use arrow::array::{Array, AsArray, DictionaryArray, RecordBatch, UInt32Array};
 use arrow::compute::{concat, take_record_batch};
@@ -56,7 +57,14 @@ pub(super) fn run_chain(
             batches.push(batch);
             if rows > MAX_ROWS || memory.try_grow(bytes).is_err() {
                 let again = stream::iter(batches).map(Ok).chain(input).boxed();
-                return Ok(resume(&chain, again)?.execute(lane, task)?.boxed());
+                let payer = MemoryConsumer::new("window frames").register(task.memory_pool());
+                let mut original = resume(&chain, again)?.execute(lane, task)?;
+                let next = move |context: &mut Context<'_>| {
+                    trefoil_dialect::charging_frames_to(&payer, || {
+                        original.poll_next_unpin(context)
+                    })
+                };
+                return Ok(stream::poll_fn(next).boxed());
             }
         }
         if rows == 0 {
