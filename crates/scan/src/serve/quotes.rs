@@ -6,7 +6,7 @@ use trefoil_model::{PartitionId, Result};
 use trefoil_router::{Quote, price};
 use trefoil_store::{Aggregate, Cache, View};
 
-use super::read_ahead::ReadAhead;
+use super::read_ahead::{ReadAhead, disk_stalls};
 use super::scanner::Scanner;
 use super::tag_tests;
 use crate::messages::{Estimates, Subject};
@@ -28,7 +28,7 @@ impl Scanner {
                 return Some(Quote { is_unsorted: view.is_unsorted(), ..Quote::default() });
             }
             tag_tests::evaluate(&quoter.subject.filter, &view).await;
-            if view.is_at_hand() {
+            if view.is_at_hand() && !disk_stalls() {
                 return quoter.quote(&view).ok();
             }
             let quoter = quoter.clone();

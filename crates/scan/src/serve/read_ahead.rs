@@ -3,10 +3,13 @@
 //! Reading what is cached is quickest done on the spot, and only its time tells whether it was. So each read is timed.
 //! Once one has been slow, or if many of the node's have been lately, a scan has all that it is about to read
 //! [fetched](Fetch) by other threads, many requests at once, and yields meanwhile. It stops when those are quick again.
+//!
+//! A failing disk may stall any read, even of what was just fetched. While it [does](disk_stalls), no scan runs on
+//! the threads that serve clients, which must stay free to ask other replicas.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use tokio::sync::Semaphore;
@@ -23,6 +26,16 @@ const MEMORY: u64 = 256;
 /// For replicas that have no rows in memory, whose files are seldom cached, and for the others.
 static GAUGES: [Gauge; 2] = [const { Gauge::new() }; 2];
 
+/// A read that takes this long has stalled, and the disk is then distrusted for a while.
+const STALL: Duration = Duration::from_millis(100);
+const DISTRUST: Duration = Duration::from_secs(10);
+static LAST_STALL: parking_lot::RwLock<Option<Instant>> = parking_lot::RwLock::new(None);
+
+/// Whether a read has lately stalled.
+pub(crate) fn disk_stalls() -> bool {
+    LAST_STALL.read().is_some_and(|at| at.elapsed() < DISTRUST)
+}
+
 /// Of the last [`MEMORY`] reads, in 1024ths so that they fade smoothly: how many were slow, and the microseconds of those.
 struct Gauge([AtomicU64; 2]);
 
@@ -33,6 +46,9 @@ impl Gauge {
 
     /// Two threads may overwrite each other's notes, which loses only a sample.
     fn note(&self, waits: Waits) {
+        if waits.slow > 0 && waits.time.div_duration_f64(STALL) >= waits.slow as f64 {
+            *LAST_STALL.write() = Some(Instant::now());
+        }
         let weight = waits.reads.min(MEMORY / 2);
         for (sum, new) in
             self.0.iter().zip([waits.slow, waits.time.as_micros() as u64]).filter(|_| weight > 0)
@@ -65,7 +81,7 @@ pub(crate) struct ReadAhead {
 impl ReadAhead {
     pub fn new(has_buffered_rows: bool) -> Self {
         let gauge = &GAUGES[usize::from(has_buffered_rows)];
-        Self { gauge, is_on: gauge.is_slow() }
+        Self { gauge, is_on: gauge.is_slow() || disk_stalls() }
     }
 
     pub fn is_on(&self) -> bool {

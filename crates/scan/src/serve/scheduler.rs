@@ -17,6 +17,7 @@ use trefoil_router::{Class, Concurrency, Load, Queue, RequestId, SMALL, Tier};
 use trefoil_sql::failure::contain;
 
 use super::idle_cores::IdleCores;
+use super::read_ahead::disk_stalls;
 use crate::meter::{Meter, thread_time};
 use crate::pools::{self, ScanPools};
 
@@ -178,7 +179,7 @@ impl Request {
     ) -> Result<T> {
         let mut work = Box::pin(work);
         let here = poll_fn(|context| match self.size() {
-            size if size <= SMALL => work.as_mut().poll(context).map(Some),
+            size if size <= SMALL && !disk_stalls() => work.as_mut().poll(context).map(Some),
             _ => Poll::Ready(None),
         });
         match here.await {
