@@ -63,9 +63,9 @@ impl TrafficClass {
         matches!(self, Self::Bulk | Self::Panels | Self::Analysts)
     }
 
-    /// Whether the callee reads it on its one control thread, which is never busy for long.
-    pub fn is_served_by_control(self) -> bool {
-        !matches!(self, Self::Panels | Self::Analysts | Self::Stages)
+    /// Whether it carries plans to the callee's query engine. Any other class is read by one thread that is never busy for long.
+    pub fn carries_plans(self) -> bool {
+        matches!(self, Self::Panels | Self::Analysts | Self::Stages)
     }
 
     pub fn carries_packets(self) -> bool {
@@ -91,6 +91,8 @@ pub(crate) struct Ends {
     pub to: MemberId,
     /// The id of the caller's epoch. No connection is opened between two epochs.
     pub epoch: u64,
+    /// The caller's [`PLAN_LIBRARIES`](versions::PLAN_LIBRARIES), if the connection carries plans.
+    pub plan_libraries: Option<String>,
 }
 
 /// The answer to [`Handshake::WhichCluster`].

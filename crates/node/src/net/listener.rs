@@ -169,7 +169,10 @@ impl PeerListener {
         if self.cluster.get() != Some(&cluster) {
             return Err(io::Error::other("it belongs to another cluster"));
         }
-        if let Some(Ends { from, to, epoch, ref address }) = ends {
+        if let Some(Ends { from, to, epoch, ref address, ref plan_libraries }) = ends {
+            let agree =
+                plan_libraries.as_deref().map_or(Ok(()), super::versions::check_plan_libraries);
+            agree.map_err(io::Error::other)?;
             if (to, epoch) != (services.peers.me, services.peers.epoch()) {
                 // It is looking for whoever had this address before, or one of us missed a recovery.
                 return Ok(());

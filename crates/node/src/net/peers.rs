@@ -26,6 +26,7 @@ use super::call::{self, Call, Handlers, NoReply};
 use super::connection::{self, Ends, Handshake, TrafficClass};
 use super::peer::{PING_TIMEOUT, Peer};
 use super::ping_schedule::{PingSchedule, SMALL_CLUSTER, Signs};
+use super::versions::PLAN_LIBRARIES;
 use crate::membership::identity::Identity;
 use crate::runtime::clock::{Reading, RunningClock};
 
@@ -444,9 +445,7 @@ impl Peers {
                 self.tls.clone(),
                 self.handshaker(peer, traffic_class),
             )
-            .replacing_silent_connections(move || {
-                traffic_class.is_served_by_control() && !*late.borrow()
-            })
+            .replacing_silent_connections(move || !traffic_class.carries_plans() && !*late.borrow())
             .paced_by(
                 traffic_class
                     .has_long_replies()
@@ -483,10 +482,11 @@ impl Peers {
             let catalog = catalog.borrow();
             let own = catalog.nodes.get(&me.node).map(|me| me.addresses.peer.clone());
             let (address, epoch) = (own.unwrap_or_default(), greeted_epoch(&catalog, &cloned));
+            let plan_libraries = traffic_class.carries_plans().then(|| PLAN_LIBRARIES.into());
             Handshake::Open {
                 cluster,
                 traffic_class,
-                ends: Some(Ends { from: me, address, to, epoch }),
+                ends: Some(Ends { from: me, address, to, epoch, plan_libraries }),
             }
         }
     }
