@@ -33,3 +33,4 @@ On 1ac9af65, three of the seeds 2703000 to 2703499 failed the simulations of zon
 
 `test_the_demo_lands_three_queries_on_three_layouts_and_cleans_up` failed in one of four full runs, and in none of 133 runs of the demo alone. Within 30 ms of its `CHECKPOINT`,
 the second question went to `by_sensor`, and the third to two layouts. The estimates suggest that two replicas of one partition were not yet in their own order.
+The demo now waits until every replica is `ready`. The failure was never reproduced, so that is unconfirmed.

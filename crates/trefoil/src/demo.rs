@@ -106,7 +106,7 @@ async fn show(cluster: &mut LocalCluster, dir: &Path, options: &Options) -> Resu
 
     let tour = async {
         let client = Client::connect(&url).await?;
-        step("Merging each replica into its own order", client.run("CHECKPOINT")).await?;
+        step("Merging each replica into its own order", until_sorted(&client)).await?;
         say!(
             "\n{} now write {} rows a second. Meanwhile, three questions:",
             counted(options.fleet.turbines, "turbine"),
@@ -140,6 +140,18 @@ async fn step<T>(title: &str, work: impl Future<Output = Result<T>>) -> Result<T
 fn done(title: &str, started: Instant) {
     let took = style(display::duration(started.elapsed())).dim();
     say!("{} {title}  {took}", style("✓").green());
+}
+
+/// A young window's replicas may exchange their layouts, and are then sorted again after the checkpoint.
+async fn until_sorted(client: &Client) -> Result<()> {
+    loop {
+        client.run("CHECKPOINT").await?;
+        if client.run("SELECT 1 FROM system.replicas WHERE state <> 'ready'").await?.rows.is_empty()
+        {
+            return Ok(());
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
 }
 
 /// Shows a query, its answer, and why the router chose the layout that it did.
