@@ -14,6 +14,10 @@ survives one old disk, and also brings two survivors back. One of the three must
 A node that has been gone for five minutes seldom returns just as another fails, and a power cut needs no coincidence. Nothing is lost in the wait that is left,
 since either survivor has every write.
 
+That wait was later cut from `grace` to 10 s. With five minutes, a kernel update or a power cut in the minutes after a loss still stopped three nodes, and such things come together.
+The price is that a reboot of over 10 s now changes the voters twice, and that for that time both other nodes are needed. They were needed anyway. What is new is that the returning node
+cannot stand in for one of them until it has caught up.
+
 ## How
 
 The catalog does not change. Each node tells its log who has been silent for `grace`, and steers the groups concerned to the roster that the catalog already has. The leader demotes such a voter

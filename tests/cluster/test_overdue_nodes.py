@@ -1,4 +1,4 @@
-"""A node that has been silent for `grace` loses its votes, until it is back."""
+"""A node that has been silent for ten seconds, or for a shorter `grace`, loses its votes, until it is back."""
 
 import errno
 import signal
@@ -31,6 +31,14 @@ def test_two_survivors_come_back_from_a_reboot_and_give_the_third_its_votes_back
     assert_all_there(cluster, grid(10))
     survivors[0].kill()
     eventually(lambda: readings.copy(cluster, grid(range(10, 11))))
+
+
+def test_two_nodes_go_on_after_a_reboot_long_before_the_third_is_due_to_be_rebuilt(up):
+    cluster = lose_the_third_node(up, grace="1h")
+    cluster.kill(cluster.nodes[:2])
+    reboot(cluster.nodes[:2])
+    eventually(lambda: readings.copy(cluster, grid(range(5, 10))))
+    assert eventually(lambda: readings.read(cluster)) == sorted(grid(10))
 
 
 def test_an_overdue_node_makes_no_majority_with_a_survivor_that_may_have_forgotten(up):

@@ -12,9 +12,9 @@ from harness.readings import grid
 SHARDS = 6
 
 
-def lose_the_third_node(up, is_sealed=False):
+def lose_the_third_node(up, is_sealed=False, grace="2s"):
     """Returns once no group counts on it, and the other two have saved that."""
-    cluster = up(grace="2s", seal_after="1s" if is_sealed else "1h")
+    cluster = up(grace=grace, seal_after="1s" if is_sealed else "1h")
     cluster.sql(readings.create(shards=SHARDS))
     readings.copy(cluster, grid(5))
     trefoil("status", "--wait", "--url", cluster.url)

@@ -1,4 +1,4 @@
-//! Taking the votes of a node that has been silent for the grace time, and giving them back.
+//! Taking the votes of a node that has been silent for ten seconds, and giving them back.
 //!
 //! The catalog goes on listing its replicas, and each group's leader takes the steps. This only tells the log who is
 //! overdue, and wakes and steers the partitions concerned. The catalog's own group is always steered.
@@ -18,6 +18,9 @@ use crate::catalog::voter::Voter;
 use crate::net::peers::Peers;
 use crate::net::ping_schedule::SMALL_CLUSTER;
 
+/// A node loses its votes after so much silence, or after the grace time if that is shorter. Until then, the others
+/// cannot come back from a reboot without it. From then on, each of them is needed until it is back.
+const LONGEST_SILENCE: Duration = Duration::from_secs(10);
 /// The longest and the shortest pause between two looks. Within those, it looks just as a grace time ends.
 const ROUND: Duration = Duration::from_secs(1);
 const SHORTEST_ROUND: Duration = Duration::from_millis(20);
@@ -29,6 +32,7 @@ pub(crate) async fn keep_demoting_and_promoting(
     voter: Arc<Voter>,
     grace: Duration,
 ) -> Result<()> {
+    let grace = grace.min(LONGEST_SILENCE);
     let (peers, mut told) = (&local.context.peers, Vec::new());
     let (mut looked, mut pause) = (Instant::now(), ROUND);
     let began = Instant::now();
