@@ -112,6 +112,7 @@ Why things are as they are, with what was tried and what failed.
 - [A voter that stays silent loses its vote](overdue-voters.md)
 - [Wrong clocks, and the trash](wrong-clocks.md)
 - [Between nodes](peers.md)
+- [Name servers, pipes, silent connections and bad links](everyday-failures.md)
 - [Why the log outgrew `wal_size`](size-of-the-log.md)
 
 ### Repair and operation

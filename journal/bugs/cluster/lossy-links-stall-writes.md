@@ -1,6 +1,6 @@
 # A leader whose links lose many packets stalls the others' writes
 
-**Found by** a test of failover. It is still open.
+**Found by** a test of failover.
 
 **How it shows.** With one packet in five lost, about every second fault stalls writes through sound nodes for over 2 s. Nothing is lost.
 
@@ -8,4 +8,6 @@
 
 **What was tried.** Followers gave up sooner on a leader whose heartbeats came in a bunch after a gap. That halved the stalls without ending them, and could depose a leader that was only short of cores, so it was [taken out](../../failover.md).
 
-**Test.** `test_writes_go_round_a_leader_whose_links_lose_one_packet_in_five` is expected to fail.
+**Fix.** A leader [times its links against its peers'](../../everyday-failures.md).
+
+**Test.** `test_a_leader_whose_links_lose_one_packet_in_five_hands_its_leads_to_the_others`.
