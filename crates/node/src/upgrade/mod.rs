@@ -15,6 +15,8 @@
 //! The catalog's first leader [raises](raising) their versions before it serves.
 
 pub(crate) mod older_peers;
+#[cfg(test)]
+mod replay_tests;
 
 use std::path::Path;
 use std::sync::Arc;
