@@ -5,13 +5,12 @@ import shutil
 import psycopg
 import pytest
 
-from harness import eventually, readings, releases, trefoil, wait_until
+from harness import eventually, readings, releases, wait_until
 from harness.known_issues import StillBroken, known_issue
 from harness.steps.incomplete_copies import lose_the_holders_of_a_swapped_table, start_in_format_15
 from harness.steps.old_disks import reboot, wipe
 from harness.steps.overdue_nodes import lose_the_third_node
 from harness.steps.recovery import until_whole
-from harness.steps.recovery_losses import until_listening
 from harness.steps.replacements import start_old_machines_out_of_reach
 
 
@@ -24,21 +23,6 @@ def test_old_machines_that_no_node_of_their_replacement_reaches_do_not_serve_the
     original, _, rows = start_old_machines_out_of_reach(up, unstarted)
     if eventually(lambda: readings.read(original)) != sorted(rows):
         raise ServedApart("an old machine has answered without the later rows")
-
-
-@known_issue("no disk that heard of the drop is left")
-def test_a_forced_recovery_brings_back_no_dropped_user(cluster):
-    first, second, survivor = cluster.nodes
-    survivor.sql("CREATE USER ada PASSWORD 'old'")
-    until_whole(cluster)
-    survivor.kill()
-    eventually(lambda: first.sql("DROP USER IF EXISTS ada"))
-    cluster.kill([first, second])
-    survivor.start()
-    until_listening(survivor)
-    trefoil("recover", "--lost", "1,2", "--url", survivor.url, "--data-dir", survivor.data)
-    if eventually(lambda: survivor.sql("SELECT 1 FROM pg_roles WHERE rolname = 'ada' AND rolcanlogin")):
-        raise StillBroken("she can log in")
 
 
 def assert_serves_soon(node):

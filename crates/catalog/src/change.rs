@@ -282,6 +282,9 @@ impl Catalog {
                     self.upgrade_aggregates(stamp);
                     self.upgrade_lineages(stamp);
                 }
+                if *format >= 18 && self.replays_before(18) {
+                    self.presume_origins();
+                }
                 self.format = *format;
             }
             Change::SetFormat { .. } => {}

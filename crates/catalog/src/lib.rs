@@ -23,6 +23,7 @@ mod former;
 mod layouts;
 mod lineage;
 mod missed;
+mod old_definitions;
 mod placement;
 mod proxies;
 mod redefinition;

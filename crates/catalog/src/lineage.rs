@@ -48,7 +48,12 @@ pub struct FormerSource {
 }
 
 impl FormerSource {
-    fn of(entry: &Arc<TableEntry>) -> Self {
+    /// One of which only the name is known.
+    pub(crate) fn named(name: &str) -> Self {
+        Self { name: name.into(), request: 0, id: TableId(0) }
+    }
+
+    pub(crate) fn of(entry: &Arc<TableEntry>) -> Self {
         Self { name: entry.table.name.clone(), request: entry.request, id: entry.id }
     }
 }

@@ -473,7 +473,7 @@ mod tests {
             (4, edit(&[replace])),
             (3600, edit(edits)),
             (7200, Change::Expire),
-            (7201, Change::SetFormat { format: 17, nodes_version: catalog.nodes_version }),
+            (7201, Change::SetFormat { format: 18, nodes_version: catalog.nodes_version }),
         ] {
             catalog.apply(at(second), &change).unwrap();
         }
@@ -485,9 +485,7 @@ mod tests {
         assert!(is_traced_after(&[]));
     }
 
-    /// A known issue: format 15 keeps only a view's last changes.
     #[test]
-    #[should_panic(expected = "it would not be locked")]
     fn the_upgrade_knows_what_a_replaced_view_read_although_it_was_changed_again() {
         assert!(is_traced_after(&[Edit::Comment(Some("why".into()))]), "it would not be locked");
     }

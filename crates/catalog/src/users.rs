@@ -6,7 +6,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trefoil_model::format::{Until15, since_18};
 use trefoil_model::{
-    Client, Error, ErrorKind, FIRST_USER, Grantee, Result, Role, Secret, Stamp, UserId, Verifier,
+    Client, Error, ErrorKind, FIRST_USER, Grantee, Problem, Result, Role, Secret, Severity, Stamp,
+    UserId, Verifier,
 };
 
 /// Every node holds all users, and saves them with each change to the catalog.
@@ -50,6 +51,9 @@ pub struct User {
     /// When it last got a stronger role, unless that was before format 17.
     #[serde(default, deserialize_with = "since_18")]
     pub(crate) promoted: Option<Stamp>,
+    /// Whether a recovery has taken its login away, until an admin confirms it.
+    #[serde(default, deserialize_with = "since_18")]
+    pub is_unconfirmed: bool,
 }
 
 /// A change to some users, which is made to all of them or to none.
@@ -66,6 +70,8 @@ pub enum UserChange {
         /// Whether a name that nobody has is passed over.
         if_exists: bool,
     },
+    /// Gives their logins back to all whom a recovery has locked.
+    Confirm,
 }
 
 /// A change to one field of a [`User`].
@@ -161,6 +167,28 @@ impl Users {
         self.by_name.iter().map(|(name, user)| (name.as_str(), user))
     }
 
+    /// Takes every login away but the first user's. Changes that have been lost may have dropped those users, or replaced
+    /// their passwords.
+    pub fn lock_until_confirmed(&mut self) {
+        for (_, user) in self.by_name.iter_mut().filter(|it| it.0 != FIRST_USER && it.1.can_login) {
+            let user = Arc::make_mut(user);
+            (user.can_login, user.is_unconfirmed) = (false, true);
+        }
+    }
+
+    /// A warning, while any user is so locked.
+    pub fn problem(&self) -> Option<Problem> {
+        const MOST_NAMED: usize = 20;
+        let names = Vec::from_iter(self.iter().filter(|it| it.1.is_unconfirmed).map(|it| it.0));
+        let named = names[..names.len().min(MOST_NAMED)].join(", ");
+        let more = if names.len() > MOST_NAMED { " and others" } else { "" };
+        let message = format!(
+            "a recovery has locked the logins of {named}{more}, since it may have undone changes to users, passwords \
+             and grants: repeat any recent ones, and then run CONFIRM USERS"
+        );
+        (!names.is_empty()).then(|| Severity::Warning.problem("users_unconfirmed", message))
+    }
+
     pub(crate) fn forget_passwords(&mut self) {
         self.by_name.values_mut().for_each(|user| Arc::make_mut(user).password = None);
     }
@@ -186,6 +214,11 @@ impl Users {
                     if users.by_name.remove(name).is_none() && !if_exists {
                         return Err(no_such_user(name));
                     }
+                }
+            }
+            UserChange::Confirm => {
+                for user in users.by_name.values_mut().filter(|it| it.is_unconfirmed) {
+                    Arc::make_mut(user).edit(&UserEdit::Login(true), request);
                 }
             }
         }
@@ -264,6 +297,7 @@ impl User {
             connection_limit,
             settings,
             promoted,
+            is_unconfirmed: false,
         }
     }
 
@@ -292,7 +326,9 @@ impl User {
             UserEdit::Password(password) => (self.password, self.password_id) = (password, request),
             UserEdit::Grant(role) => drop(self.roles.insert(role)),
             UserEdit::Revoke(role) => drop(self.roles.remove(&role)),
-            UserEdit::Login(can_login) => self.can_login = can_login,
+            UserEdit::Login(can_login) => {
+                (self.can_login, self.is_unconfirmed) = (can_login, false)
+            }
             UserEdit::ConnectionLimit(limit) => self.connection_limit = limit,
             UserEdit::Set(name, value) => drop(self.settings.insert(name, value)),
             UserEdit::Reset(Some(name)) => drop(self.settings.remove(&name)),

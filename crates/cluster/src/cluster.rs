@@ -116,6 +116,11 @@ pub trait Cluster: Send + Sync + 'static {
     /// Says that a connection allows stale reads.
     fn lease_stale_reads(&self) -> StaleReadLease;
 
+    /// How long ago this node's catalog was last known to have every change.
+    fn catalog_age(&self) -> Duration {
+        Duration::ZERO
+    }
+
     /// The latest snapshot that can be fenced and read without any leader, if there is one.
     fn stale_snapshot(&self) -> Option<StaleSnapshot>;
 

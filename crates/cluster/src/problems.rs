@@ -38,6 +38,8 @@ fn problems(catalog: &Catalog, reports: &[(NodeId, Result<NodeReport>)]) -> Vec<
     }
     problems.extend(catalog.aggregate_problems());
     problems.extend(catalog.filling_problems());
+    problems.extend(catalog.users.problem());
+    problems.extend(catalog.old_time_problems());
     problems.extend(catalog.usage().problem());
     problems.sort_by_key(|problem| problem.severity);
     problems

@@ -16,7 +16,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use trefoil_catalog::{Catalog, Change};
-use trefoil_model::{Error, ErrorKind, FIRST_USER, Result, Stamp};
+use trefoil_model::{Client, Error, ErrorKind, FIRST_USER, Result, Stamp};
 
 use crate::{Cluster, Settings, Snapshot, StaleSnapshot};
 
@@ -37,8 +37,6 @@ struct Floor {
     /// When its last write ended. Any stamp that is asked for later is above all that it has saved.
     written: Option<Instant>,
     last_fresh: Option<StaleSnapshot>,
-    /// When it last asked for a stamp that it got, and with it the catalog.
-    confirmed: Option<Instant>,
     /// The time of its last snapshot.
     last_time: Option<i64>,
     /// That of the statement before, which preparing the next one must not replace.
@@ -106,9 +104,6 @@ pub async fn snapshot(cluster: &dyn Cluster, settings: &Settings) -> Result<Snap
     // An older snapshot could lack the windows that the transaction has written to.
     if settings.snapshot.is_none() && settings.own_writes.is_empty() {
         let stale = (!settings.max_staleness.is_zero()).then(|| cluster.stale_snapshot()).flatten();
-        if !settings.max_staleness.is_zero() {
-            confirm_rights(cluster, settings, stale.as_ref()).await?;
-        }
         let mut floor = settings.recency.0.lock();
         // A forced recovery ends the connection's own last snapshot too.
         if let Some(old) = floor.choose(stale.as_ref(), Instant::now(), settings.max_staleness)
@@ -123,33 +118,18 @@ pub async fn snapshot(cluster: &dyn Cluster, settings: &Settings) -> Result<Snap
     current_snapshot(cluster, settings).await
 }
 
-/// Takes a stamp, and with it the catalog, unless one was taken within the [lease](Change::RIGHTS_LEASE). The first user cannot lose a right.
-async fn confirm_rights(
-    cluster: &dyn Cluster,
-    settings: &Settings,
-    stale: Option<&StaleSnapshot>,
-) -> Result<()> {
-    let own = settings.recency.0.lock().last_fresh.as_ref().map(|it| it.asked);
-    let has_lapsed =
-        own.max(stale.map(|it| it.asked)).is_some_and(|it| it.elapsed() >= Change::RIGHTS_LEASE);
-    if has_lapsed && can_lose_rights(settings) {
-        cluster.snapshot(None).await?;
+/// Fails unless this node has had the current catalog within the [lease](Change::RIGHTS_LEASE), or gets it now.
+///
+/// A node that is cut off cannot know who has lost a right meanwhile. It goes on serving the first user, who can lose none.
+pub async fn confirm_rights(cluster: &dyn Cluster, client: Option<&Client>) -> Result<()> {
+    let Some(client) = client.filter(|it| it.user != FIRST_USER) else { return Ok(()) };
+    if cluster.catalog_age() >= Change::RIGHTS_LEASE {
+        let hint =
+            format!("Until it reaches a majority, this node serves only user \"{FIRST_USER}\".");
+        let snapshot = cluster.snapshot(None).await.map_err(|error| error.with_hint(hint))?;
+        crate::rights::holder(&snapshot.catalog, client)?;
     }
     Ok(())
-}
-
-/// The same before a cursor gives more rows. The stamp serves the connection's next fetches too.
-pub async fn confirm_rights_to_fetch(cluster: &dyn Cluster, settings: &Settings) -> Result<()> {
-    let (asked, last) = (Instant::now(), settings.recency.0.lock().confirmed);
-    if last.is_none_or(|it| it.elapsed() >= Change::RIGHTS_LEASE) && can_lose_rights(settings) {
-        cluster.snapshot(None).await?;
-        settings.recency.0.lock().confirmed = Some(asked);
-    }
-    Ok(())
-}
-
-fn can_lose_rights(settings: &Settings) -> bool {
-    settings.client.as_ref().is_some_and(|it| it.user != FIRST_USER)
 }
 
 fn predates_role(cluster: &dyn Cluster, settings: &Settings, stamp: Stamp) -> bool {
@@ -184,7 +164,6 @@ pub async fn current_snapshot(cluster: &dyn Cluster, settings: &Settings) -> Res
     floor.read = floor.read.max(snapshot.stamp);
     floor.last_time = Some(snapshot.now());
     if settings.snapshot.is_none() {
-        floor.confirmed = Some(asked);
         floor.last_fresh = Some(StaleSnapshot { snapshot: snapshot.clone(), asked });
     }
     Ok(snapshot)
@@ -233,7 +212,6 @@ mod tests {
             (9, None, 500, false),
         ] {
             let floor = Floor {
-                confirmed: None,
                 last_time: None,
                 earlier_time: None,
                 read: Stamp(7),

@@ -222,6 +222,11 @@ impl<'a> Attempt<'a> {
     fn judge(&self, key: &ClientKey) -> Result<Arc<Client>> {
         let why = match (&self.user, key.fits(&self.verifier)) {
             (Some(user), true) if user.can_login => return Ok(self.client(user)),
+            (Some(user), true) if user.is_unconfirmed => {
+                let message = format!("user \"{}\" has been locked by a recovery", self.name);
+                let hint = "Ask an admin to run CONFIRM USERS.";
+                return Err(self.refuse(ErrorKind::LoginRefused.error(message).with_hint(hint)));
+            }
             (Some(_), true) => "the user may not log in",
             (Some(_), false) => "wrong password",
             (None, _) => "no such user",

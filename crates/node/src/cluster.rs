@@ -88,6 +88,10 @@ impl Cluster for ClusterHandle {
         self.stale_snapshots.lease()
     }
 
+    fn catalog_age(&self) -> std::time::Duration {
+        self.catalog.confirmed.lock().map_or(std::time::Duration::MAX, |it| it.elapsed())
+    }
+
     fn stale_snapshot(&self) -> Option<StaleSnapshot> {
         let stale = self.stale_snapshots.latest()?.stale.clone();
         self.catalog().check_barrier(stale.snapshot.stamp).ok().map(|()| stale)

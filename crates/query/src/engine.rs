@@ -178,6 +178,7 @@ impl Engine {
         settings: &Settings,
     ) -> Result<PreparedQuery> {
         contain(async {
+            recency::confirm_rights(&*self.cluster, settings.client.as_deref()).await?;
             let shape = query.shape.as_ref().filter(|_| settings.plan_cache);
             let declaration = shape.map(|shape| Declaration::new(shape, settings, declared));
             if let Some(description) =
@@ -275,6 +276,7 @@ impl Engine {
         settings: &Settings,
     ) -> Result<Answer> {
         let answer = contain(async {
+            recency::confirm_rights(&*self.cluster, settings.client.as_deref()).await?;
             let permit = self.admit(query, settings)?;
             let (mut refused, run) = (Box::pin(permit.refused()), Some((running.clone(), permit)));
             running.enter(Phase::Planning);

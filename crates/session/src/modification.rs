@@ -213,7 +213,7 @@ impl Session {
         let mut statement = statement.clone();
         for (name, value) in statement.assignments.iter_mut().filter(|it| it.1.is_none()) {
             let column = load.table().declared_at(load.table().declared_named(name)?);
-            *value = column.and_then(|it| Some(trefoil_sql::bucket_zones::as_run(&it.default?)));
+            *value = column.and_then(|it| trefoil_sql::bucket_zones::as_run(&it));
         }
         let (query, columns) = new_rows(&statement, load.table())?;
         let load = load.of_stored_rows(&columns, statement.assignments.is_empty());

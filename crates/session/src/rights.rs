@@ -8,7 +8,7 @@
 
 use std::borrow::Cow;
 
-use trefoil_cluster::recency::confirm_rights_to_fetch;
+use trefoil_cluster::recency::confirm_rights;
 use trefoil_cluster::{Clearance, Settings, holder, require, require_on};
 use trefoil_model::{Client, Error, ErrorKind, FIRST_USER, Privilege, Result, Role, Scope, Table};
 use trefoil_sql::statement::{Command, Definition, Statement};
@@ -91,7 +91,7 @@ impl Session {
     /// Fails unless the connection may go on reading from a cursor or a portal that is open.
     pub async fn check_fetch(&self) -> Result<()> {
         self.check_not_aborted()?;
-        confirm_rights_to_fetch(&**self.engine.cluster(), &self.variables.settings).await?;
+        confirm_rights(&**self.engine.cluster(), Some(&self.client)).await?;
         self.require(Access::Read, || "fetch from a cursor".into())
     }
 

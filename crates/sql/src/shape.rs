@@ -62,6 +62,8 @@ impl Shape {
                 Token::End => break,
                 // It would be taken for a blank.
                 Token::Symbol(b'$') => return None,
+                // Blanks are read in the connection's zone.
+                Token::Quoted(name) if name == crate::bucket_zones::IN_UTC => return None,
                 Token::Symbol(b'(') => {
                     outside.push(is_condition);
                     is_condition &= !is_among(TYPES, &previous);

@@ -78,6 +78,7 @@ async fn overview(
     Extension(client): Extension<Arc<Client>>,
     Query(chosen): Query<Chosen>,
 ) -> Result<Response, Failure> {
+    trefoil_cluster::recency::confirm_rights(&**shared.engine.cluster(), Some(&client)).await?;
     shared.session(client).check_monitoring()?;
     let overview = shared.engine.overview(chosen.node).await?;
     let encode = move || serde_json::to_vec(&overview).expect("its maps have only text for keys");

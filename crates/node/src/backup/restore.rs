@@ -18,7 +18,7 @@ use trefoil_catalog::{
 };
 use trefoil_cluster::{Cluster, Snapshot};
 use trefoil_model::{
-    Client, Error, ErrorKind, FIRST_USER, LogIndex, NodeId, Result, Table, TableId, format,
+    Client, Error, ErrorKind, FIRST_USER, LogIndex, NodeId, Result, Rights, Table, TableId, format,
 };
 
 use super::stalls::patience;
@@ -104,13 +104,28 @@ impl Job<'_> {
                 }
             }
         }
+        if backup.format < 18 {
+            let all = Vec::from_iter(backup.tables.iter().map(|it| it.table.clone()));
+            for TableBackup { table, former_sources, .. } in &mut backup.tables {
+                former_sources.extend(known.presumed_sources(table, &all));
+            }
+        }
+        let mut notes_so_far = Vec::from_iter(note);
         if let Some((table, new_name)) = only {
             let Snapshot { stamp, catalog } = self.cluster.snapshot(None).await?;
             narrow(&mut backup, &table, new_name, &Vec::from_iter(catalog.schemas_at(stamp)))?;
+            if is_renamed {
+                let original =
+                    catalog.table_at(table.strip_prefix("public.").unwrap_or(&table), stamp);
+                notes_so_far.extend(take_rights(
+                    &mut backup.tables[0].table,
+                    original.map(|it| &*it.table),
+                ));
+            }
         }
         self.check_present(&backup.tables).await?;
         let mut report = report(name, backup.snapshot.0, &backup.tables);
-        report.notes.extend(note);
+        report.notes.extend(notes_so_far);
         self.note(0, report.bytes);
 
         let (catalog, id) = (self.cluster.catalog.clone(), self.id);
@@ -386,6 +401,20 @@ fn narrow(backup: &mut Backup, table: &str, name: String, here: &[&str]) -> Resu
     });
     backup.schemas.retain(|schema| schema == only.table.schema());
     Ok(())
+}
+
+/// Leaves a table that is restored under another name without grants and policies, which may have been withdrawn since.
+/// It has row security if it had then, or if the `original` has now. Returns a note if it had any to lose.
+fn take_rights(table: &mut Arc<Table>, original: Option<&Table>) -> Option<String> {
+    let has_row_security = [Some(&**table), original]
+        .into_iter()
+        .flatten()
+        .any(|it| it.declaration.rights.has_row_security);
+    let rights = &mut Arc::make_mut(&mut Arc::make_mut(table).declaration).rights;
+    let had = std::mem::replace(rights, Rights { has_row_security, ..Rights::default() }.into());
+    (!had.grants.is_empty() || !had.policies.is_empty()).then(|| {
+        format!("table \"{}\" is restored without the grants and policies that it had under its own name", table.name)
+    })
 }
 
 fn is_majority(partition: &Partition, nodes: &[NodeId]) -> bool {

@@ -108,6 +108,9 @@ impl Batcher {
             let has_reads = wanted.reads > 0;
 
             let mut next = self.ask(&catalog, &route, wanted).await.map(|response| {
+                let mut confirmed = self.client.confirmed.lock();
+                *confirmed = confirmed.max(Some(began));
+                drop(confirmed);
                 if has_reads {
                     self.client.watermarks.write().absorb(response.writes);
                     known = response.first_read;

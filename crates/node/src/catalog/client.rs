@@ -74,6 +74,8 @@ pub(crate) struct CatalogClient {
     pub(super) seat: Seat,
     /// The most nodes that share a proxy.
     pub(super) stamp_group: usize,
+    /// When it last asked for a stamp that it got. The copy has every change from before that.
+    pub confirmed: Mutex<Option<tokio::time::Instant>>,
     hurry: Notify,
     readers: mpsc::Sender<Waiter>,
     writers: mpsc::Sender<Waiter>,
@@ -108,6 +110,7 @@ impl CatalogClient {
             leaders,
             seat,
             stamp_group,
+            confirmed: Mutex::default(),
             hurry,
             readers,
             writers,

@@ -119,6 +119,11 @@ impl Plan {
         let left_out = &left_out((&catalog, &known), all, &holders) | &estranged;
         fillings::do_without(&mut catalog, (all, &holders), losses);
         let basis = all.iter().map(|it| it.basis).max().unwrap_or_default();
+        // Any change that was committed is on some disk of each majority.
+        let present = catalog.voters.iter().filter(|&&it| all.iter().any(|disk| disk.member == it));
+        if present.count() * 2 <= catalog.voters.len() {
+            Arc::make_mut(&mut catalog.users).lock_until_confirmed();
+        }
         leave_addresses(&mut catalog, basis);
         let written_off = seat(&mut catalog, all, ceiling);
         let mut recalled = Vec::new();
@@ -147,7 +152,8 @@ impl Plan {
             last => format!("partition {id} carries on from node {}, at entry {last}", it.source),
         }));
         summary.extend(recalled);
-        summary.extend(catalog.filling_problems().map(|it| it.message));
+        summary
+            .extend(catalog.filling_problems().chain(catalog.users.problem()).map(|it| it.message));
         summary.extend(left_out.iter().map(|(node, id)| {
             format!("node {node} sets aside a replica of partition {id}, which may have more rows")
         }));

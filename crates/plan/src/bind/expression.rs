@@ -9,7 +9,7 @@ use datafusion::common::{DataFusionError, Result};
 use datafusion::logical_expr::{Expr, SortExpr, lit};
 use datafusion::sql::sqlparser::ast::{self, VisitMut, VisitorMut};
 use trefoil_model::ErrorKind;
-use trefoil_sql::bucket_zones::OLD_BUCKETS;
+use trefoil_sql::bucket_zones::{IN_UTC, OLD_BUCKETS};
 use trefoil_sql::statement::ASSIGN;
 
 use super::scope::{Named, find};
@@ -268,16 +268,13 @@ impl Binder<'_> {
             let what = format!("{} as an aggregate function", call.name);
             return Err(refusal(&what, "docs/sql.md lists the aggregates that there are."));
         }
-        // Its rules depend on the format, even if the query reads no table.
-        if call.name.starts_with("time_bucket") {
-            self.planner.need(crate::logical::Needs::Catalog);
-        }
         match call.name.as_str() {
             "grouping" => return self.grouping_call(&call).map(Some),
             ASSIGN if any_expression(&function.args, is_set_call) => {
                 let what = "a set-returning function in an assigned value";
                 return Err(refusal(what, "Call it in the FROM of a subquery of one value."));
             }
+            IN_UTC => return self.with_literals_in_utc(&call).map(Some),
             OLD_BUCKETS => return self.with_old_buckets(&call).map(Some),
             "time_bucket_gapfill" => return self.gapfill_call(&call).map(Some),
             "locf" | "interpolate" => return self.fill_call(&call).map(Some),

@@ -83,6 +83,17 @@ impl Binder<'_> {
         bound
     }
 
+    /// A default with literals, which is the call's one argument.
+    pub(super) fn with_literals_in_utc(&mut self, syntax: &Call) -> Result<Expr> {
+        let [default] = positional(syntax.arguments)?[..] else {
+            return Err(takes(syntax, &["a default"]));
+        };
+        let around = self.typer.literal_style.replace(trefoil_scalar::TimeStyle::UTC);
+        let bound = self.expression(default);
+        self.typer.literal_style = around;
+        bound
+    }
+
     /// The same call with its arguments by position, and of the types that say what they are.
     pub(super) fn named_bucket(&mut self, syntax: &Call) -> Result<Expr> {
         let names = ["bucket_width", "ts", "timezone", "origin", "offset"];

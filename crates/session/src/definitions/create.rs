@@ -94,7 +94,7 @@ impl Session {
     /// A column's default, in which a literal time no longer depends on who writes, or when.
     pub(super) async fn fixed_default(&self, column: &Declared) -> Result<Option<String>> {
         let Some(text) = &column.default else { return Ok(None) };
-        let is_time = ["date", "time"].iter().any(|it| column.ty.name.starts_with(it));
+        let is_time = bucket_zones::takes_times(column);
         let query = |text: &str| match is_time {
             true => format!("SELECT CAST(({text}) AS {})", column.ty),
             false => format!("SELECT ({text})"),

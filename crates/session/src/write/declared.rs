@@ -10,6 +10,7 @@ use trefoil_model::{ColumnType, Error, ErrorKind, Result, Table, Tag};
 use trefoil_query::Engine;
 use trefoil_scalar::{TimeStyle, Type, Value, Zone, text};
 use trefoil_sql::Query;
+use trefoil_sql::bucket_zones::as_run;
 use trefoil_sql::literal;
 use trefoil_sql::statement::{Plain, Values};
 
@@ -74,8 +75,8 @@ impl Rules {
         settings: &Settings,
     ) -> Result<Self> {
         for (at, column) in self.table.declared() {
-            let Some(expression) = &column.default else { continue };
-            let array = Box::pin(self.evaluate(at, expression, engine, settings)).await;
+            let Some(texts) = column.default.as_deref().zip(as_run(&column)) else { continue };
+            let array = Box::pin(self.evaluate(at, texts, engine, settings)).await;
             let value = array.and_then(|it| Value::all_of(&it));
             let value = value.map_err(|error| in_column(error, &column.name))?.remove(0);
             if value.heap_bytes() > MAX_DEFAULT_BYTES {
@@ -91,7 +92,7 @@ impl Rules {
     async fn evaluate(
         &mut self,
         column: usize,
-        expression: &str,
+        (expression, as_run): (&str, String),
         engine: &Arc<Engine>,
         settings: &Settings,
     ) -> Result<ArrayRef> {
@@ -111,8 +112,7 @@ impl Rules {
             return Ok(array.finish());
         }
         self.has_computed = true;
-        let expression = trefoil_sql::bucket_zones::as_run(expression);
-        let query = Query::new(&format!("SELECT ({expression})"));
+        let query = Query::new(&format!("SELECT ({as_run})"));
         let answer = engine.run(&query, Vec::new(), settings);
         let batches: Vec<_> = answer.await?.batches.try_collect().await?;
         match &Vec::from_iter(batches.iter().filter(|it| it.num_rows() > 0))[..] {

@@ -477,6 +477,7 @@ fn command(sql: &str, allowance: &mut query::Allowance) -> Result<Command> {
         "execute" => Command::Named(named::execute(lexer, allowance)?),
         "deallocate" => Command::Named(named::deallocate(lexer)?),
         "checkpoint" => Command::Checkpoint,
+        "confirm" if lexer.keywords("users") => users::confirm(),
         "accept" if lexer.keywords("clocks") => Command::AcceptClocks,
         "finish" if lexer.keywords("upgrade") => Command::FinishUpgrade,
         "restore" => Command::Trash(trash::restore(lexer)?),

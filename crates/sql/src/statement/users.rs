@@ -93,6 +93,11 @@ pub(super) fn drop(lexer: &mut Lexer) -> Result<Command> {
     Ok(command("DROP ROLE", UserChange::Drop { names: lexer.list(Lexer::name)?, if_exists }))
 }
 
+/// `CONFIRM USERS`.
+pub(super) fn confirm() -> Command {
+    command("ALTER ROLE", UserChange::Confirm)
+}
+
 /// Reads what follows `GRANT`.
 pub(super) fn grant(lexer: &mut Lexer) -> Result<Command> {
     let edits = roles(lexer)?.into_iter().map(UserEdit::Grant).collect();
