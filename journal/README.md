@@ -19,7 +19,8 @@ Why things are as they are, with what was tried and what failed.
 
 ### Storage
 
-- [Fixing bugs while 0.2.0 is in the cluster](mixed-releases.md)
+- [One format, with named fields](one-format.md)
+- [Fixing bugs while 0.2.0 is in the cluster](mixed-releases.md), which that supersedes
 - [The segment format](segment-format.md)
 - [Series in runs](runs.md)
 - [A source's batch as a frame](frames.md)

@@ -8,7 +8,6 @@ Independent tests saw each of these once, or read it in the code. None was repea
 - In `REPEATABLE READ`, a write that is sent to its partition twice may carry too late a stamp, and so miss another's update.
 - An aggregate showed a returning row that its transaction had deleted, until the commit.
 - `ADD COLUMN` on a table from an older backup made a restored aggregate's sums null.
-- `restore --as` brought back revoked grants without a word.
 - An aggregate that `CASCADE` dropped had one day in the trash, and its table seven.
 - A view got `42P01` on its own table, from a backup before an `ADD COLUMN`.
 - A round trip through Parquet turned the `numeric` 100 into 100.0. `migrate` dropped the precision of a `timestamptz(0)`.
@@ -23,7 +22,6 @@ Independent tests saw each of these once, or read it in the code. None was repea
 - A backup that is taken while an aggregate is refreshed may lack those buckets, if the aggregate is restored alone.
 - A bucket beyond its aggregate's own retention was shown from a part of its rows. Three aggregates whose histories began on 0.2.0 differed from a model.
 - A view that was restored before its table, and dropped again, lost its grants.
-- A node of 0.2.0 computed the open buckets of an aggregate that was defined under `DMY` as `MDY`.
 - With 10 ms for each read of a segment, `CHECKPOINT` on nodes of one thread and 512 MiB failed for up to 90 s, as "too far behind its log".
 
 On 1ac9af65, three of the seeds 2703000 to 2703499 failed the simulations of zones, and are untraced. Each ended before its history was checked.

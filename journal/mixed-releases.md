@@ -1,5 +1,7 @@
 # Fixing bugs while 0.2.0 is in the cluster
 
+**Superseded** by [one format](one-format.md). No node shares a cluster with 0.2.0 any more.
+
 0.2.0 promises a rolling upgrade, but its test ran one program against itself, with a made-up version whose small files had their bits inverted.
 A review of the code pointed out what that cannot show. Every node applies each catalog change and log entry by itself, so a fix that changes what one does forks a
 mixed cluster, although no byte of any format has changed.

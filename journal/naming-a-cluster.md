@@ -83,4 +83,4 @@ Two conveniences were turned down. `--trust-disk` could default to `--replace` f
 
 A client that names an id cannot tell two clusters apart that were both founded with it.
 
-Old machines that no message reaches serve clients that name no cluster, or the old one. Nothing on the servers can change that.
+Old machines that no message reaches serve clients that name no cluster, or the old one. Nothing on the servers can change that. Take a majority that is cut off from the third node. In one run that node has died. In another an operator has recovered it alone. The two hold and hear the same in both, and must go on serving in the first, since that is the loss of one node. Only a message could tell the runs apart: one from the replacement, which calls their addresses each second, or from a client that names the new id. A lease from outside the cluster would do, but there is no outside service.

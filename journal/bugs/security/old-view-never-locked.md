@@ -8,6 +8,6 @@ Found by an independent test of the operator's tools. A materialized view's inne
 
 **A second fix.** That left row security from before the upgrade, and views in the trash. The catalog's former declarations were thought to last only 15 minutes, but format 15 forgets them only at that view's next change. So the upgrade traces the queries that they show.
 
-**Open.** A later change of the inner view, or a new name of the table, loses that trace. Locking every view that may have lost it would lock most in any cluster with a policy (`the_upgrade_knows_what_a_replaced_view_read_although_it_was_changed_again`).
+**The third fix** replaces the first. A later change of the inner view, or a new name of the table, still lost that trace. So as format 18 begins, every table of 0.2.0 becomes an origin of each such view, and of one in an old backup. That locks most of them in a cluster with a policy, until they are refreshed and unlocked. We had shied away from that cost, but a refusal is mended in two statements, and a leak is not.
 
 **Test.** `tests/upgrades/test_views_filled_before_upgrade.py`.

@@ -10,4 +10,6 @@
 
 **Test.** `test_a_node_that_is_cut_off_goes_by_no_rights_of_the_past` in `tests/queries/test_stale_reads.py`, and `test_a_node_that_is_cut_off_tells_a_dropped_admin_nothing_of_other_users` there.
 
-**Still open.** The node holds and hears the same whether its peers are down or have dropped the user. To keep the other tables for `trefoil` alone would end it, but would blind every monitor with a user of its own in an outage. `test_a_node_that_is_cut_off_shows_a_dropped_user_no_system_table` is expected to fail.
+**The second fix.** The node holds and hears the same whether its peers are down or have dropped the user, so it fails closed. The lease is now the node's, and not each connection's, and every query of any user but `trefoil` needs it. That replaced two checks by one. Monitors with users of their own keep `/metrics`, which has no rows and no statements (`tests/rights/test_cut_off_nodes.py`).
+
+**Two of the same kind.** A recovery without most voters brought back dropped users and old passwords. No survivor can know of them, so it locks every login but `trefoil`'s until `CONFIRM USERS`. Only `trefoil` can order such a recovery, so nobody is locked out. Locking after every new epoch was rejected: a restore from copies has no client, and would shut out an operator who has only another admin's password. And `restore --as` brought back revoked grants, so it now gives none (`tests/rights/test_revived_rights.py`).

@@ -10,4 +10,4 @@
 
 **Test.** The first four in `tests/definitions/test_stored_sql.py`.
 
-**Still open** are those of 0.2.0, and no fix can give a default its author's meaning. One default was created on 0.2.0 in UTC and in Tokyo: the stored texts were equal, and no file of the node had the zone. Reading both in UTC would move the values of those who work only in Tokyo, which are right today. A view keeps its zone, and only its `'now'` and `'today'` move. Stopping those was not built, since it would freeze dashboards that work (`test_an_old_default_means_one_time_in_every_zone`).
+**Those of 0.2.0** cannot be given their authors' meaning. One default was created on 0.2.0 in UTC and in Tokyo: the stored texts were equal, and no file of the node had the zone. Now every default's literals are read in UTC as it runs, which changes nothing for a new one, and so needs no conversion of catalogs or backups. That moves the values of those who work only in Tokyo, so `status` lists such defaults until they are set again. A view keeps its zone, and only its `'now'` and `'today'` move. Stopping those would freeze dashboards that work, so they are listed too (`tests/upgrades/test_old_defaults.py`).
