@@ -13,10 +13,10 @@ use trefoil_catalog::{Catalog, Change, Partition, own_shortcoming};
 use trefoil_cluster::turnstile::{Hold, Turnstile};
 use trefoil_cluster::{
     Cluster, MonitorRequest, NodeReport, NodeStatus, QueriesRequest, QueryReport, Snapshot,
-    StaleReadLease, StaleSnapshot,
+    StaleReadLease, StaleSnapshot, Transaction,
 };
 use trefoil_model::{
-    Author, Error, ErrorKind, Gathered, NodeId, PartitionId, ReplicaAudit, Result, Saved,
+    Author, Error, ErrorKind, Gathered, NodeId, PartitionId, ReplicaAudit, Result, Saved, Sender,
     SnapshotId, Stamp, Table, TableId, Threshold, format,
 };
 use trefoil_resources::metrics;
@@ -26,8 +26,9 @@ use trefoil_store::View;
 use crate::catalog::client::CatalogClient;
 use crate::coordinator::fence::fence_all;
 use crate::coordinator::stale_snapshots::StaleSnapshots;
+use crate::coordinator::transaction::Transactions;
 use crate::coordinator::verify::verify;
-use crate::coordinator::write::Writer;
+use crate::coordinator::write::{Writer, counted};
 use crate::net::connection::TrafficClass;
 use crate::net::leaders::Leaders;
 use crate::queries::LateEngine;
@@ -36,7 +37,6 @@ use crate::replica::lead::Firmness;
 use crate::replica::local::LocalReplicas;
 use crate::replica::maintenance::Tidy;
 use crate::report::{Report, Reporter};
-use crate::runtime::threads::finish;
 use crate::upgrade;
 
 /// How long a query waits for one replica to reach its threshold, before it may try another.
@@ -50,6 +50,7 @@ pub(crate) struct ClusterHandle {
     pub leaders: Arc<Leaders>,
     pub local: Arc<LocalReplicas>,
     pub writer: Arc<Writer>,
+    pub transactions: Arc<Transactions>,
     pub turnstile: Arc<Turnstile>,
     pub stale_snapshots: Arc<StaleSnapshots>,
     pub engine: Arc<LateEngine>,
@@ -241,12 +242,11 @@ impl Cluster for ClusterHandle {
         table: TableId,
         rows: Gathered,
     ) -> BoxFuture<'a, Result<Saved>> {
-        Box::pin(async move {
-            let abandoned = tokio_util::sync::CancellationToken::new();
-            let _waiting = abandoned.clone().drop_guard();
-            let write = self.writer.clone().write(snapshot.stamp, table, rows, abandoned);
-            finish(tokio::spawn(counted(write))).await
-        })
+        Box::pin(counted(self.transactions.write(snapshot.stamp, table, rows)))
+    }
+
+    fn begin(&self, sender: Sender, buffer_bytes: usize) -> Result<Arc<dyn Transaction>> {
+        Ok(self.transactions.begin(sender, buffer_bytes))
     }
 
     fn check_ahead(
@@ -293,11 +293,11 @@ impl Cluster for ClusterHandle {
         table: TableId,
         rows: trefoil_model::Deletion,
     ) -> BoxFuture<'a, Result<trefoil_cluster::Counted>> {
-        Box::pin(self.count_rows(snapshot, table, rows))
+        Box::pin(self.writer.count_rows(snapshot, table, rows))
     }
 
     fn delete(&self, counted: trefoil_cluster::Counted) -> BoxFuture<'_, Result<()>> {
-        Box::pin(self.delete_counted(counted))
+        Box::pin(self.transactions.delete(counted))
     }
 
     fn checkpoint(&self) -> BoxFuture<'_, Result<()>> {
@@ -306,7 +306,7 @@ impl Cluster for ClusterHandle {
             let partitions: Vec<_> =
                 catalog.tables_at(stamp).flat_map(|entry| entry.partitions().cloned()).collect();
             let mut work: BTreeMap<NodeId, Vec<_>> = BTreeMap::new();
-            let fences = fence_all(&self.leaders, &partitions, Firmness::Confirmed).await;
+            let fences = fence_all(&self.leaders, &partitions, (Firmness::Confirmed, stamp)).await;
             for (partition, fence) in partitions.iter().zip(fences) {
                 if self.catalog().partition(partition.key()).is_none() {
                     continue;
@@ -415,23 +415,6 @@ fn as_missing(error: Error) -> Error {
         true => error,
         false => ErrorKind::Unavailable.error(error.message),
     }
-}
-
-/// A write of so many rows, which adds itself to the metrics when it ends.
-async fn counted(write: impl Future<Output = Result<Saved>>) -> Result<Saved> {
-    let (began, outcome) = (std::time::Instant::now(), write.await);
-    let name = match &outcome {
-        Ok(Saved { rows: 0, collisions }) if collisions.count > 0 => "refused",
-        Ok(saved) => {
-            metrics::ROWS_WRITTEN.inc_by(saved.rows as u64);
-            metrics::WRITE_WAIT.observe(began.elapsed().as_secs_f64());
-            "saved"
-        }
-        Err(error) if error.kind == ErrorKind::OutcomeUnknown => "unknown",
-        Err(_) => "refused",
-    };
-    metrics::WRITES.with([name]).inc();
-    outcome
 }
 
 #[cfg(test)]

@@ -464,6 +464,8 @@ async fn start_services(
     );
 
     let writer = Writer::new(catalog.clone(), leaders.clone());
+    let locks = locks::RowLocks::start(catalog.copy.clone(), leaders.clone());
+    let transactions = coordinator::transaction::Transactions::new(writer.clone(), locks);
     let horizons = delete::keep_moving_horizons(local.clone(), catalog.clone(), writer.clone());
     supervisor.spawn("moving horizons", horizons);
     let stale_snapshots = Arc::new(StaleSnapshots::default());
@@ -478,6 +480,7 @@ async fn start_services(
             leaders,
             local,
             writer,
+            transactions,
             turnstile,
             stale_snapshots,
             reporter,

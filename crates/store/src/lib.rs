@@ -68,7 +68,7 @@ pub use transaction::judge::Judgement;
 pub use transaction::staged::Publish;
 pub use trefoil_kernels::lanes::{Arithmetic, Isa, Step};
 pub use trial::Sample;
-pub use write::apply::Write;
+pub use write::apply::{CountedSeries, Write};
 pub use write::delete::Delete;
 pub use write::writers::Verdict;
 

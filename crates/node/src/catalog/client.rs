@@ -4,6 +4,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
@@ -76,6 +77,8 @@ pub(crate) struct CatalogClient {
     pub(super) stamp_group: usize,
     /// When it last asked for a stamp that it got. The copy has every change from before that.
     pub confirmed: Mutex<Option<tokio::time::Instant>>,
+    /// The highest stamp that this node has been given.
+    covered: AtomicI64,
     hurry: Notify,
     readers: mpsc::Sender<Waiter>,
     writers: mpsc::Sender<Waiter>,
@@ -111,6 +114,7 @@ impl CatalogClient {
             seat,
             stamp_group,
             confirmed: Mutex::default(),
+            covered: AtomicI64::default(),
             hurry,
             readers,
             writers,
@@ -250,7 +254,7 @@ impl CatalogClient {
     /// the copy has every change below it, and the watermark table every write.
     pub async fn stamp(&self) -> Result<Stamp> {
         let wanted = StampsWanted { reads: 1, ..StampsWanted::default() };
-        join_next_batch(&self.readers, wanted).await.map(|(read, _)| read)
+        join_next_batch(&self.readers, wanted).await.map(|(read, _)| self.given(read, 1))
     }
 
     /// The first of `count` consecutive stamps, all above every stamp issued before this call. By
@@ -258,7 +262,20 @@ impl CatalogClient {
     /// named may log them: without one, they just show a statement the catalog and the time.
     pub async fn write_stamps(&self, writes: Option<Stamped>, count: u32) -> Result<Stamp> {
         let wanted = StampsWanted { writes: vec![(writes, count)], ..StampsWanted::default() };
-        join_next_batch(&self.writers, wanted).await.map(|(_, write)| write)
+        join_next_batch(&self.writers, wanted).await.map(|(_, write)| self.given(write, count))
+    }
+
+    fn given(&self, first: Stamp, count: u32) -> Stamp {
+        self.covered.fetch_max(first.0 + i64::from(count) - 1, SeqCst);
+        first
+    }
+
+    /// Sees to it that the copy has every change up to a stamp that has been issued. That seldom takes a call.
+    pub async fn cover(&self, stamp: Stamp) -> Result<()> {
+        if self.covered.load(SeqCst) < stamp.0 {
+            self.write_stamps(None, 1).await?;
+        }
+        Ok(())
     }
 
     /// Has a partition that is closing or sealed take writes again.

@@ -2,7 +2,7 @@
 //!
 //! First each partition's rows are counted and digested at the statement's snapshot, which changes nothing
 //! and holds up no write. Then each partition that has any is sent an entry with the count, which is stamped,
-//! logged and retried like a write. Replicas take the count off their digests without reading the rows again.
+//! logged and retried like a write, or else a part of a [transaction](super::transaction) if there are several. Replicas take the count off their digests without reading the rows again.
 //! A wrong one would spoil all three, so a majority must have arrived at the same.
 
 use std::sync::Arc;
@@ -13,23 +13,20 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use trefoil_catalog::{Change, Partition, table_was_dropped};
-use trefoil_cluster::{Cluster, Counted, Snapshot};
-use trefoil_model::{Content, Deletion, Error, ErrorKind, Result, Stamp, TableId, Threshold};
+use trefoil_cluster::{Counted, Snapshot};
+use trefoil_model::{Content, Deletion, Error, ErrorKind, PartitionId, Result, Stamp, TableId};
 
 use super::write::{Writer, outcome_of_statement};
 use crate::catalog::client::CatalogClient;
-use crate::cluster::ClusterHandle;
 use crate::net::leaders::PATIENCE;
 use crate::replica::delete::Count;
 use crate::replica::local::LocalReplicas;
-use crate::runtime::threads::finish;
 
 const LOOK_EVERY: Duration = Duration::from_secs(120);
 const COUNTS_PER_NODE: usize = 2;
-pub(crate) const LOGGED_AT_ONCE: usize = 64;
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
-impl ClusterHandle {
+impl Writer {
     pub(crate) async fn count_rows(
         &self,
         Snapshot { stamp, catalog }: &Snapshot,
@@ -38,10 +35,9 @@ impl ClusterHandle {
     ) -> Result<Counted> {
         let entry = catalog.tables.get(&table).ok_or_else(table_was_dropped)?.as_of(*stamp);
         let (partitions, rows) = (entry.partitions_matching(&rows.filter()), Arc::new(rows));
-        let thresholds = self.thresholds(&partitions, *stamp);
-        let count =
-            |(partition, threshold)| self.count_in(partition, rows.clone(), (*stamp, threshold));
-        let counts = Vec::from_iter(partitions.into_iter().zip(thresholds).map(count));
+        let counts = Vec::from_iter(
+            partitions.into_iter().map(|it| self.count_in(it, rows.clone(), *stamp)),
+        );
         let counts = stream::iter(counts).buffer_unordered(COUNTS_PER_NODE * catalog.nodes.len());
         let mut partitions: Vec<_> = counts.try_collect().await?;
         let is_emptied = |it: &Partition| {
@@ -57,16 +53,40 @@ impl ClusterHandle {
         Ok(Counted { rows, stamp: *stamp, partitions, mends, sender: None, has_waited: false })
     }
 
+    /// Has each partition log the deletion by itself. Once the statement is `abandoned`, nothing more is sent.
+    pub(super) async fn delete(
+        self: Arc<Self>,
+        counted: Counted,
+        abandoned: CancellationToken,
+    ) -> Result<()> {
+        let (total, recovered) = (counted.total() as usize, self.last_recovery());
+        let Counted { rows, stamp, partitions, mends, sender, has_waited } = counted;
+        let mut outcomes = Vec::new();
+        for (partition, content) in partitions {
+            let (rows, counted) = (Deletion::clone(&rows), (stamp, content));
+            let logged = self.log_delete_as(
+                has_waited,
+                &partition,
+                rows,
+                counted,
+                sender.clone(),
+                Some(&abandoned),
+            );
+            // No leader logs it after a later recovery, since its rows were counted before.
+            outcomes.push(logged.await.map(|()| (content.rows as usize, recovered)));
+        }
+        outcome_of_statement(self.still_done(outcomes), total, "deleted")?;
+        self.note_mended(mends).await;
+        Ok(())
+    }
+
     /// A partition that a recovery has left short of rows lacks none once it has been emptied.
-    pub(crate) async fn delete_counted(&self, counted: Counted) -> Result<()> {
-        let mended = counted.mends.clone();
-        delete_rows(self.writer.clone(), counted).await?;
+    pub(super) async fn note_mended(&self, mended: Vec<PartitionId>) {
         if !mended.is_empty()
             && let Err(error) = self.catalog.change(Change::GiveUpFillings(mended)).await
         {
             tracing::warn!("a table that was emptied still counts as incomplete: {error}");
         }
-        Ok(())
     }
 
     /// Asks all the replicas, since that of the best layout may be twenty times as quick as another.
@@ -74,22 +94,23 @@ impl ClusterHandle {
         &self,
         partition: Arc<Partition>,
         rows: Arc<Deletion>,
-        (stamp, threshold): (Stamp, Threshold),
+        stamp: Stamp,
     ) -> Result<(Arc<Partition>, Content)> {
+        let threshold = self.threshold(&partition, stamp);
         let call = Count { partition: partition.id, rows, stamp, threshold };
         let deadline = Instant::now() + PATIENCE;
         loop {
-            let now = self.catalog().partition(partition.key()).unwrap_or(&partition).clone();
-            let mut replies: FuturesUnordered<_> =
-                now.nodes().map(|node| self.leaders.peers.call(node, &call)).collect();
+            let (nodes, replicas) =
+                self.latest(&partition, |it| (Vec::from_iter(it.nodes()), it.replicas.len()));
+            let mut replies = FuturesUnordered::from_iter(
+                nodes.iter().map(|&node| self.ask_replica(node, &nodes, &call)),
+            );
             let (mut found, mut why) = (Vec::new(), None::<Error>);
             while let Some(reply) = replies.next().await {
-                match reply.unwrap_or_else(|failure| Err(failure.into())) {
+                match reply {
                     Ok(content) => {
                         found.push(content);
-                        if 2 * found.iter().filter(|it| **it == content).count()
-                            > now.replicas.len()
-                        {
+                        if 2 * found.iter().filter(|it| **it == content).count() > replicas {
                             return Ok((partition, content));
                         }
                     }
@@ -102,38 +123,12 @@ impl ClusterHandle {
             if Instant::now() >= deadline {
                 let why = why.map_or("they differ".into(), |error| error.message);
                 let message =
-                    format!("no majority of partition {} counted its rows: {why}", now.id);
+                    format!("no majority of partition {} counted its rows: {why}", partition.id);
                 return Err(ErrorKind::Unavailable.error(message));
             }
             tokio::time::sleep(RETRY_AFTER).await;
         }
     }
-}
-
-/// Dropping the future stops only what has yet to be sent.
-pub(crate) async fn delete_rows(writer: Arc<Writer>, counted: Counted) -> Result<()> {
-    let (total, abandoned) = (counted.total() as usize, CancellationToken::new());
-    let _waiting = abandoned.clone().drop_guard();
-    let Counted { rows, stamp, partitions, sender: client, has_waited, .. } = counted;
-    // No leader logs it after a later one, since its rows were counted before.
-    let (recovered, sender) = (writer.last_recovery(), writer.clone());
-    let log = move |(partition, content): (Arc<Partition>, Content)| {
-        let (writer, rows, abandoned) = (sender.clone(), Deletion::clone(&rows), abandoned.clone());
-        let client = client.clone();
-        async move {
-            let logged = writer.log_delete_as(
-                has_waited,
-                &partition,
-                rows,
-                (stamp, content),
-                client,
-                Some(&abandoned),
-            );
-            logged.await.map(|()| (content.rows as usize, recovered))
-        }
-    };
-    let outcomes = stream::iter(partitions).map(log).buffer_unordered(LOGGED_AT_ONCE).collect();
-    outcome_of_statement(writer.still_done(finish(tokio::spawn(outcomes)).await), total, "deleted")
 }
 
 /// Merging drops deleted rows once they are below the horizon, and that moves only with a partition's log.

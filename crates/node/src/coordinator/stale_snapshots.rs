@@ -87,7 +87,7 @@ async fn take(client: &CatalogClient, leaders: &Leaders) -> Result<FencedSnapsho
     for entry in catalog.tables_at(stamp) {
         partitions.extend(entry.as_of(stamp).partitions().cloned());
     }
-    let fences = fence_all(leaders, &partitions, Firmness::Committed).await;
+    let fences = fence_all(leaders, &partitions, (Firmness::Committed, stamp)).await;
     let fences = partitions.iter().zip(fences).map(|(partition, fence)| Ok((partition.id, fence?)));
     let stale = StaleSnapshot { snapshot: Snapshot { stamp, catalog }, asked };
     Ok(FencedSnapshot { stale, fences: fences.collect::<Result<_>>()? })

@@ -1,6 +1,7 @@
 //! A statement's rows, from the node that took them to their partitions' leaders.
 //!
-//! The rows are split into one write for each partition, and all are sent at once, as far as the memory allows. A write is sent
+//! The rows are split into one write for each partition. Unless they are [plain](Prepared::is_plain), those go to a
+//! [transaction](super::transaction). Plain writes are all sent at once, as far as the memory allows. A write is sent
 //! again until a leader confirms it, always under the same [`WriteId`], so that a late copy can never
 //! undo a correction that came after it. One whose statement has given up is bounded by the deadline of its [`Premise`].
 
@@ -13,16 +14,16 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
-use trefoil_catalog::{Partition, TableEntry};
+use trefoil_catalog::{Partition, TableEntry, TablePremise};
 use trefoil_model::{
     Attempt, EncodedRows, Error, ErrorKind, Expectation, Gathered, LogIndex, MAX_ENCODED_BYTES,
     MAX_KEPT_TEXT_BYTES, OnConflict, PART_BYTES, Parts, Result, Rows, Saved, Sender, Stamp,
     TableId, WriteId, too_large_for_the_log,
 };
-use trefoil_resources::Share;
+use trefoil_resources::{Share, metrics};
 use trefoil_store::Verdict;
 
 use self::deadlines::Deadlines;
@@ -51,8 +52,10 @@ const MOST_CUT_PARTS: usize = 4096;
 const STAMP_LASTS: Duration = Duration::from_secs(1);
 
 pub(crate) struct Writer {
-    catalog: Arc<CatalogClient>,
-    leaders: Arc<Leaders>,
+    pub(super) catalog: Arc<CatalogClient>,
+    pub(super) leaders: Arc<Leaders>,
+    /// The bytes of staged parts that may be on their way at a time.
+    staging: Semaphore,
     in_flight: Mutex<InFlightWrites>,
     opener: Arc<Opener>,
 }
@@ -62,19 +65,17 @@ impl Writer {
         let in_flight =
             Mutex::new(InFlightWrites { writer: rand::random(), ..InFlightWrites::default() });
         let opener = Opener::new(catalog.clone(), leaders.peers.clone());
-        Arc::new(Self { catalog, leaders, in_flight, opener })
+        let staging = Semaphore::new(most_in_flight());
+        Arc::new(Self { catalog, leaders, staging, in_flight, opener })
     }
 
-    /// Saves rows whose times the table accepts at `stamp`. Once the statement is `abandoned`, no write is sent,
-    /// be it again or for the first time.
-    pub async fn write(
-        self: Arc<Self>,
+    /// Splits rows whose times the table accepts at `stamp`. It sends none.
+    pub(super) async fn prepare(
+        &self,
         stamp: Stamp,
         table: TableId,
         mut rows: Gathered,
-        abandoned: CancellationToken,
-    ) -> Result<Saved> {
-        let _room = rows.room.take();
+    ) -> Result<Prepared> {
         rows.sender.iter().for_each(|it| it.note_write(table));
         let (author, columns) =
             (rows.sender.as_ref().map(|it| it.author), std::mem::take(&mut rows.columns));
@@ -88,32 +89,38 @@ impl Writer {
             premise,
             seen_at: author.map(|_| Instant::now()),
         };
-        let total = rows.rows();
-        let mut writes = self.split(stamp, table, rows).await?;
+        let (total, room) = (rows.rows(), rows.room.take());
+        let may_be_partial =
+            rows.may_be_partial || origin.attempt.is_some() || origin.stamped.is_some();
+        let writes = self.split(stamp, table, rows).await?;
 
         let catalog = self.catalog.copy.get();
         origin.premise.check_table(&catalog, table, catalog.changed)?;
+        let is_unseen = catalog.tables.get(&table).is_some_and(|it| it.restoring.is_some());
+        Ok(Prepared { table, origin, writes, rows: total, may_be_partial, is_unseen, _room: room })
+    }
+
+    /// Saves each write by itself. Once the statement is `abandoned`, no write is sent, be it again or for the first time.
+    pub(super) async fn save(
+        self: Arc<Self>,
+        mut prepared: Prepared,
+        abandoned: CancellationToken,
+    ) -> Result<Saved> {
+        let writes = std::mem::take(&mut prepared.writes);
         if writes.len() > 1 {
             // Finds a duplicate key before any partition has saved its rows, unless another statement brings it meanwhile.
             let check =
                 self.check_expectations(writes.iter().filter(|it| it.needs_new_keys).collect());
             abandoned.run_until_cancelled(check).await.ok_or_else(statement_has_ended)??;
         }
-        // Each is copied several times on its way, also by this node if it has a replica.
-        let most = (Share::Log.bytes() / 2) as usize;
-        // No partition loses rows until all have those that replace them.
-        if writes.iter().filter(|it| it.has_values).count() > 1 {
-            for at in 0..writes.len() {
-                let removals = writes[at].split_off_removals()?;
-                writes.extend(removals);
-            }
-        }
-        let (first, last) = writes.into_iter().partition(|it| it.has_values);
-        let mut outcomes = self.save_all(first, most, &origin, &abandoned).await;
-        if outcomes.iter().all(|it| it.as_ref().is_ok_and(|it| it.collisions.count == 0)) {
-            outcomes.extend(self.save_all(last, most, &origin, &abandoned).await);
-        }
-        outcome_of_writes(outcomes, total)
+        let outcomes = self.save_all(writes, most_in_flight(), &prepared.origin, &abandoned).await;
+        outcome_of_writes(outcomes, prepared.rows)
+    }
+
+    /// Waits until so many more bytes may be on their way to be staged. A few never wait behind a load.
+    pub(super) async fn room_to_stage(&self, bytes: usize) -> Option<SemaphorePermit<'_>> {
+        let bytes = (bytes >= LARGE_WRITE).then(|| bytes.min(most_in_flight()))?;
+        self.staging.acquire_many(bytes as u32).await.ok()
     }
 
     /// Opens the rows' windows, and makes one write for each of their partitions.
@@ -144,7 +151,7 @@ impl Writer {
         let in_flight = &Semaphore::new(most);
         let save = |write: Write| async move {
             let _room = in_flight.acquire_many(write.rows.size().min(most) as u32).await;
-            self.clone().save(write, origin, abandoned).await
+            self.clone().save_one(write, origin, abandoned).await
         };
         let saving = futures::stream::iter(writes).map(save).buffer_unordered(WRITES_AT_ONCE);
         self.still_done(saving.collect().await)
@@ -170,7 +177,7 @@ impl Writer {
     }
 
     /// Returns what was saved, and the stamp of the last forced recovery before that.
-    async fn save(
+    async fn save_one(
         self: Arc<Self>,
         mut write: Write,
         origin: &Origin,
@@ -245,7 +252,7 @@ impl Writer {
             return Ok((verdict, recovered));
         }
         // A column that the statement did not know of may have text too.
-        if !wants_verdict && logged.values <= write.values {
+        if !wants_verdict && logged.values <= write.traits.values {
             return Ok((Verdict::Applied { added: 0 }, recovered));
         }
 
@@ -257,8 +264,6 @@ impl Writer {
         }
     }
 
-    /// The writes of one large statement can fill a small node's log for a moment, and must not refuse one another.
-    /// Nor is a write refused for a backlog that is getting shorter.
     async fn send(
         &self,
         group_members: &GroupMembers,
@@ -266,23 +271,15 @@ impl Writer {
         origin: &Origin,
         abandoned: &CancellationToken,
     ) -> Result<Logged, Unconfirmed> {
-        let (began, mut pause, deadlines) =
-            (Instant::now(), FIRST_PAUSE, &mut Deadlines::default());
+        let (mut resending, deadlines) =
+            (Resending::of(write.rows.size()), &mut Deadlines::default());
         loop {
             let outcome =
                 self.send_once(group_members, (id, write), origin, deadlines, abandoned).await;
             let Err(failure) = outcome else { return outcome };
-            if deadlines.extend_after(&failure) || failure.error == stores_are_catching_up() {
-                continue;
-            }
-            if failure.error != log_is_overloaded()
-                || write.rows.size() < LARGE_WRITE
-                || began.elapsed() > OVERLOAD_PATIENCE
-            {
+            if !deadlines.extend_after(&failure) && !resending.is_due_after(&failure.error).await {
                 return Err(Box::pin(deadlines.give_up(failure)).await);
             }
-            tokio::time::sleep(pause).await;
-            pause = LONGEST_PAUSE.min(2 * pause);
         }
     }
 
@@ -300,7 +297,7 @@ impl Writer {
             premise,
             partition: write.partition.id,
             id,
-            may_be_duplicates: write.may_be_duplicates,
+            may_be_duplicates: write.traits.may_be_duplicates,
             is_attempt: origin.attempt.is_some(),
             wants_verdict: write.wants_verdict(origin),
             message: None,
@@ -327,10 +324,8 @@ impl Writer {
         };
         let now = now.map_err(|error| Unconfirmed { maybe_done: false, error })?;
         // After the stamp, so that a write which a freeze has delayed either fails here or misses its deadline.
-        if origin.sender.as_ref().is_some_and(Sender::has_hung_up) {
-            let error = ErrorKind::Cancelled.error("the client hung up");
-            return Err(Unconfirmed { maybe_done: false, error });
-        }
+        check_is_there(origin.sender.as_ref())
+            .map_err(|error| Unconfirmed { maybe_done: false, error })?;
         let deadline = deadlines.next(now, bytes);
         origin.sender.iter().for_each(|it| deadlines.tell(it));
         Ok(Premise { deadline, ..origin.premise.clone() })
@@ -408,6 +403,71 @@ impl Writer {
     }
 }
 
+/// The writes of one large statement can fill a small node's log for a moment, and must not refuse one another.
+/// Nor is a write refused for a backlog that is getting shorter.
+pub(super) struct Resending {
+    is_large: bool,
+    began: Instant,
+    pause: Duration,
+}
+
+impl Resending {
+    /// For rows of this size, which are about to be sent for the first time.
+    pub fn of(bytes: usize) -> Self {
+        Self { is_large: bytes >= LARGE_WRITE, began: Instant::now(), pause: FIRST_PAUSE }
+    }
+
+    /// Whether they should be sent again after this error. If so, it waits until then.
+    pub async fn is_due_after(&mut self, error: &Error) -> bool {
+        if *error == stores_are_catching_up() {
+            return true;
+        } else if *error != log_is_overloaded()
+            || !self.is_large
+            || self.began.elapsed() > OVERLOAD_PATIENCE
+        {
+            return false;
+        }
+        tokio::time::sleep(self.pause).await;
+        self.pause = LONGEST_PAUSE.min(2 * self.pause);
+        true
+    }
+}
+
+/// Rows are copied several times on their way, also by this node if it has a replica.
+fn most_in_flight() -> usize {
+    (Share::Log.bytes() / 2) as usize
+}
+
+/// The most bytes of rows that go into one entry of a log, unless they are one part.
+pub(super) fn largest_entry() -> usize {
+    (Share::Log.bytes() / 4) as usize
+}
+
+/// Fails if a connection's client has gone, since it may have sent other rows elsewhere by now.
+pub(super) fn check_is_there(sender: Option<&Sender>) -> Result<()> {
+    match sender.is_some_and(Sender::has_hung_up) {
+        true => Err(ErrorKind::Cancelled.error("the client hung up")),
+        false => Ok(()),
+    }
+}
+
+/// A write, which adds itself to the metrics when it ends.
+pub(crate) async fn counted(write: impl Future<Output = Result<Saved>>) -> Result<Saved> {
+    let (began, outcome) = (std::time::Instant::now(), write.await);
+    let name = match &outcome {
+        Ok(Saved { rows: 0, collisions }) if collisions.count > 0 => "refused",
+        Ok(saved) => {
+            metrics::ROWS_WRITTEN.inc_by(saved.rows as u64);
+            metrics::WRITE_WAIT.observe(began.elapsed().as_secs_f64());
+            "saved"
+        }
+        Err(error) if error.kind == ErrorKind::OutcomeUnknown => "unknown",
+        Err(_) => "refused",
+    };
+    metrics::WRITES.with([name]).inc();
+    outcome
+}
+
 /// Fails if they cannot be cut any further.
 fn in_smaller_parts(rows: &Parts) -> Result<Parts> {
     let smaller = rows.cut((MOST_CUT_PARTS / rows.len()).clamp(1, CUT_INTO))?;
@@ -421,7 +481,7 @@ fn keeps_too_much_text() -> Error {
         .with_hint(format!("Send fewer rows at a time. Write a row whole if it has over {most} MiB of such text."))
 }
 
-fn statement_has_ended() -> Error {
+pub(super) fn statement_has_ended() -> Error {
     ErrorKind::Cancelled.error("the statement has ended")
 }
 
@@ -446,70 +506,140 @@ struct Origin {
     seen_at: Option<Instant>,
 }
 
+/// A statement's rows, split by partition.
+pub(super) struct Prepared {
+    table: TableId,
+    origin: Origin,
+    pub writes: Vec<Write>,
+    /// How many there are.
+    pub rows: usize,
+    may_be_partial: bool,
+    /// Whether they fill a table that nobody sees yet.
+    is_unseen: bool,
+    _room: Option<Box<dyn Send + Sync>>,
+}
+
+impl Prepared {
+    /// The blind rows of a transaction's statements, all of one partition.
+    pub fn of_block(
+        (partition, rows, traits): (Arc<Partition>, Parts, Traits),
+        count: usize,
+        TablePremise { table, seen, columns, bucket, .. }: TablePremise,
+        sender: Option<Sender>,
+    ) -> Self {
+        let author = sender.as_ref().map(|it| it.author);
+        let premise = Premise { author, seen, columns, bucket, deadline: seen };
+        let origin = Origin { sender, premise, ..Origin::default() };
+        let writes =
+            vec![Write { count, rows, traits, has_values: true, ..Write::empty(partition) }];
+        Self {
+            table,
+            origin,
+            writes,
+            rows: count,
+            may_be_partial: false,
+            is_unseen: false,
+            _room: None,
+        }
+    }
+
+    pub fn table(&self) -> TableId {
+        self.table
+    }
+
+    pub fn premise(&self) -> TablePremise {
+        let Premise { author, seen, columns, bucket, .. } = self.origin.premise.clone();
+        TablePremise { table: self.table, seen, columns, bucket, by_name: author.is_some() }
+    }
+
+    /// Whether each write can be saved by itself, as one entry of its partition's log.
+    pub fn is_plain(&self) -> bool {
+        // A replica judges the parts of one entry against the earlier rows, and not against one another.
+        let is_one_entry = |it: &Write| {
+            it.rows.len() == 1 || (it.rows.size() <= largest_entry() && !it.needs_new_keys)
+        };
+        let clears = |it: &Write| it.rows.first().is_some_and(|it| it.counted_at().is_some());
+        self.may_be_partial
+            || (self.writes.len() <= 1 || self.is_unseen) && self.writes.iter().all(is_one_entry)
+            || self.writes.iter().any(clears)
+    }
+
+    /// Whether some of the rows were worked out from stored ones.
+    pub fn rests_on_a_read(&self) -> bool {
+        self.writes.iter().any(|it| it.rests_on_a_read)
+    }
+
+    pub fn skips_collisions(&self) -> bool {
+        self.writes.iter().any(|it| it.skips_collisions)
+    }
+}
+
 /// The rows of a statement that fall in one partition.
-struct Write {
+pub(super) struct Write {
+    pub partition: Arc<Partition>,
+    count: usize,
+    pub rows: Parts,
+    pub traits: Traits,
     /// Whether a stored row with the key of one of its own has it refused.
     needs_new_keys: bool,
+    rests_on_a_read: bool,
     /// Whether it does more than delete.
     has_values: bool,
-    /// How many of its last parts only delete, and their rows.
-    removals: (usize, usize),
-    partition: Arc<Partition>,
-    count: usize,
-    rows: Parts,
-    may_be_duplicates: bool,
-    /// How many of the table's values the statement knew of.
-    values: usize,
     /// Whether only the rows that are new count.
     counts_new_rows: bool,
-    /// Whether rows may collide, or keep too much text.
-    may_be_refused: bool,
     skips_collisions: bool,
-    expectation: Option<Expectation>,
+    pub expectation: Option<Expectation>,
     /// Once it is logged.
     stamp: Option<Stamp>,
+}
+
+/// What the sender of a plain write must know of its rows, whatever their rule.
+#[derive(Clone, Copy)]
+pub(super) struct Traits {
+    may_be_duplicates: bool,
+    /// Whether rows may collide, or keep too much text.
+    may_be_refused: bool,
+    /// How many of the table's values their statements knew of, at the least.
+    values: usize,
+}
+
+impl Default for Traits {
+    /// Those of no rows.
+    fn default() -> Self {
+        Self { may_be_duplicates: false, may_be_refused: false, values: usize::MAX }
+    }
+}
+
+impl Traits {
+    /// Those of these rows together with some others.
+    pub fn and(self, others: Self) -> Self {
+        Self {
+            may_be_duplicates: self.may_be_duplicates || others.may_be_duplicates,
+            may_be_refused: self.may_be_refused || others.may_be_refused,
+            values: self.values.min(others.values),
+        }
+    }
 }
 
 impl Write {
     fn wants_verdict(&self, origin: &Origin) -> bool {
         origin.attempt.is_some()
             || self.counts_new_rows
-            || self.may_be_refused
+            || self.traits.may_be_refused
             || self.expectation.is_some()
     }
 
-    /// Makes a write of its own of the deletions that follow its values.
-    fn split_off_removals(&mut self) -> Result<Option<Self>> {
-        let (parts, count) = std::mem::take(&mut self.removals);
-        if !self.has_values || parts == 0 {
-            return Ok(None);
-        }
-        let mut removals = Self { count, ..Self::empty(self.partition.clone()) };
-        // The stamp is in each part. Here it only says which error is meant.
-        removals.expectation = Some(Expectation::AsRead(Stamp::default()));
-        let kept = self.rows.len() - parts;
-        for (at, part) in std::mem::take(&mut self.rows).into_iter().enumerate() {
-            if at < kept { &mut self.rows } else { &mut removals.rows }.push(part)?;
-        }
-        self.count -= count;
-        Ok(Some(removals))
-    }
-
     fn empty(partition: Arc<Partition>) -> Self {
-        let (count, rows, may_be_duplicates, values) = Default::default();
-        let (counts_new_rows, may_be_refused, skips_collisions) = Default::default();
         Self {
             partition,
-            count,
-            rows,
-            may_be_duplicates,
-            values,
-            counts_new_rows,
+            count: 0,
+            rows: Parts::default(),
+            traits: Traits::default(),
             needs_new_keys: false,
+            rests_on_a_read: false,
             has_values: false,
-            removals: (0, 0),
-            may_be_refused,
-            skips_collisions,
+            counts_new_rows: false,
+            skips_collisions: false,
             expectation: None,
             stamp: None,
         }
@@ -538,19 +668,20 @@ fn encode(entry: &TableEntry, rows: Gathered, now: i64) -> Result<Vec<Write>> {
             }
             write.rows.push(part)?;
             write.count += rows.len();
-            write.may_be_duplicates |= may_be_duplicates(&rows, now);
-            write.may_be_refused |= rows.may_keep_text() || !rows.rounded.is_empty();
+            write.traits = write.traits.and(Traits {
+                may_be_duplicates: may_be_duplicates(&rows, now),
+                may_be_refused: rows.may_keep_text() || !rows.rounded.is_empty(),
+                values: rows.values.len(),
+            });
             write.skips_collisions |= rows.rounded.skips_collisions;
             write.expectation = write.expectation.or(rows.on_conflict.expectation());
             if let OnConflict::Clear(_, counted, _) = rows.on_conflict {
                 write.expectation = Some(Expectation::AsRead(counted));
             }
             write.needs_new_keys |= rows.on_conflict == OnConflict::Fail;
-            let deletes = matches!(rows.on_conflict, OnConflict::DeleteAsRead(_));
-            write.has_values |= !deletes;
-            let (parts, count) = write.removals;
-            write.removals = if deletes { (parts + 1, count + rows.len()) } else { (0, 0) };
-            write.values = rows.values.len();
+            write.rests_on_a_read |=
+                matches!(rows.on_conflict.expectation(), Some(Expectation::AsRead(_)));
+            write.has_values |= !matches!(rows.on_conflict, OnConflict::DeleteAsRead(_));
             write.counts_new_rows = rows.on_conflict == OnConflict::Nothing
                 && (write.counts_new_rows || write.rows.len() == 1);
         }
@@ -622,7 +753,6 @@ mod tests {
 
     use super::*;
     use crate::catalog::copy::{CatalogCopy, Update};
-    use crate::coordinator::delete::LOGGED_AT_ONCE;
     use crate::net::call::Handlers;
     use crate::net::leaders::LeaderError;
     use crate::net::peers::Peers;
@@ -767,31 +897,6 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn deletions_that_wait_for_their_turn_are_not_sent_once_their_statement_has_ended() {
-        let (leader, writer) = Leader::with_writer(Ok(()));
-        let partitions = (0..LOGGED_AT_ONCE + 5).map(|it| (partition(it), Content::default()));
-        let rows = Deletion::of_nothing().into();
-        let counted = Counted {
-            rows,
-            stamp: Stamp(0),
-            partitions: partitions.collect(),
-            mends: Vec::new(),
-            sender: None,
-            has_waited: false,
-        };
-        tokio::select! {
-            _ = crate::coordinator::delete::delete_rows(writer.clone(), counted) => unreachable!("none is answered"),
-            () = leader.has_had(LOGGED_AT_ONCE) => {}
-        }
-        leader.replies.add_permits(2 * LOGGED_AT_ONCE);
-        // Its task has the writer until it ends.
-        while Arc::strong_count(&writer) > 1 {
-            tokio::task::yield_now().await;
-        }
-        assert_eq!(*leader.calls.borrow(), LOGGED_AT_ONCE);
-    }
-
-    #[tokio::test]
     async fn a_write_that_fails_gives_up_its_turn_and_is_settled() {
         let full = LeaderError::Refused(ErrorKind::DiskFull.error("no room"));
         let (leader, writer) = Leader::with_writer(Err(full));
@@ -849,7 +954,7 @@ mod tests {
                 sender: None,
                 has_waited: false,
             };
-            let deleting = crate::coordinator::delete::delete_rows(writer.clone(), counted);
+            let deleting = writer.clone().delete(counted, CancellationToken::new());
             let (outcome, ()) = tokio::join!(deleting, recover);
             assert_eq!(outcome.err().map(|error| error.kind), expected);
         }

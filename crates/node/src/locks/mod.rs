@@ -96,7 +96,7 @@ struct Taken {
 
 /// A point among a transaction's requests for locks.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct LockMark(u64);
+pub(crate) struct LockMark(pub u64);
 
 impl LockHolder {
     /// Waits until it holds the rows whose keys have these hashes. Fails with `Deadlock` if it never would.

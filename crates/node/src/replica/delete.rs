@@ -87,6 +87,11 @@ pub(crate) fn serve(local: &Arc<LocalReplicas>, leaders: &Arc<Leaders>, handlers
         let view = replica.view_at(threshold, leaders, CATCH_UP_TIMEOUT).await?;
         local.context.counts.run(move || view.may_lose(&filter, stamps)).await
     });
+    handlers.serve(&both, |both, super::premise::LastWrite(partition, threshold)| async move {
+        let (local, leaders) = &*both;
+        let replica = local.counted_replica(partition).await?;
+        Ok(replica.view_at(threshold, leaders, CATCH_UP_TIMEOUT).await?.last_write())
+    });
     handlers.serve(local, log);
 }
 

@@ -15,12 +15,10 @@ const MAX_RANGES: usize = 64;
 impl Payload {
     /// It looks at the rows only if the table has a use for that. All of the window is right as well.
     pub(super) async fn footprint(&self, partition: &Partition, catalog: &Catalog) -> Footprint {
-        let finals = || {
-            let all = catalog.final_buckets(partition.table);
-            TimeSet::from_iter(all.flat_map(|it| Vec::from_iter(it.1.iter())))
-        };
+        let finals = || final_times(catalog, partition.table);
         let found = match self {
-            Self::Install(_) => Some(Footprint::default()),
+            // The commit has the footprints of staged parts.
+            Self::Install(_) | Self::Stage(..) => Some(Footprint::default()),
             Self::Delete(delete) | Self::DeleteAsCounted(delete) => Some(Footprint {
                 times: delete.rows.time.intersect(partition.time).into(),
                 read: Some(delete.counted.0),
@@ -48,16 +46,29 @@ impl CatalogClient {
     }
 }
 
+/// The times at which a table takes no rows, since they are in an aggregate's final buckets.
+pub(crate) fn final_times(catalog: &Catalog, table: TableId) -> TimeSet {
+    catalog.final_buckets(table).flat_map(|it| Vec::from_iter(it.1.iter())).collect()
+}
+
+/// Covers some times and `more` in few ranges, without filling a gap that has any of the `finals`.
+pub(crate) fn joined(
+    times: &TimeSet,
+    more: impl Iterator<Item = TimeRange>,
+    finals: &TimeSet,
+) -> TimeSet {
+    let may_fill = |gap| finals.is_empty() || TimeSet::from(gap).intersect(finals).is_empty();
+    TimeSet::from_iter(times.iter().chain(more)).coarsened(MAX_RANGES, may_fill)
+}
+
 /// It must not seem to touch the `finals` that lie between its rows.
 fn of_rows(parts: &Parts, window: TimeRange, finals: &TimeSet) -> Option<Footprint> {
-    let may_fill = |gap| finals.is_empty() || TimeSet::from(gap).intersect(finals).is_empty();
     let mut all = Footprint { deletes: true, ..Footprint::default() };
     for part in parts.iter() {
         let (mut times, rule) = part.times_and_rule()?;
         times.dedup();
         let times = times.into_iter().map(|time| TimeRange { first: time, last: time });
-        all.times =
-            TimeSet::from_iter(all.times.iter().chain(times)).coarsened(MAX_RANGES, may_fill);
+        all.times = joined(&all.times, times, finals);
         if let OnConflict::Clear(rows, ..) = &rule {
             all.cleared = Some(rows.time.intersect(window));
         }

@@ -13,6 +13,8 @@
 //!   thrown away, and the partition is reopened before new ones are asked for.
 //! - Likewise for the [buckets](trefoil_model::Holdings) that it falls in, if its table has continuous aggregates.
 //! - A request for stamps says whether its writes may bring a [new value of a tag](trefoil_catalog::Coverage).
+//! - Before a write, every commit of a transaction below its stamp is [published](super::publish), and none above it.
+//! - Before a fence, every commit up to the stamp that it is for is published.
 
 use std::iter::zip;
 use std::sync::Arc;
@@ -28,12 +30,17 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, mpsc, onesho
 use trefoil_catalog::{Phase, Stamped, table_was_dropped, window_has_expired};
 use trefoil_log::{FORCED_TERMS, Failure};
 use trefoil_model::{
-    EncodedRows, ErrorKind, Fence, LogIndex, PartitionId, Parts, Stamp, Term, TimeSet, WriteId,
+    EncodedRows, ErrorKind, Fence, LogIndex, Part, PartitionId, Parts, Stamp, Term, TimeSet,
+    TransactionId, WriteId,
 };
 
-use super::cardinality::Claim;
+use super::backpressure::stores_are_catching_up;
+use super::cardinality::{Claim, StagedSeries};
+use super::hold::{self, Holds, Turn};
 use super::local::{LocalReplicas, ReplicaContext};
 use super::premise::{self, Premise, Run};
+use super::publish::{self, Publisher};
+use super::stage::{self, transaction_has_lapsed};
 use super::{Command, Replica, verdict};
 use crate::catalog::client::CatalogClient;
 use crate::net::call::{Call, Handlers, encode};
@@ -127,9 +134,9 @@ pub(crate) enum Firmness {
     Committed,
 }
 
-/// Fences one partition.
+/// Fences one partition, for the snapshots up to a stamp that has been issued.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct PlaceFence(pub PartitionId, pub Firmness);
+pub(crate) struct PlaceFence(pub PartitionId, pub Firmness, pub Stamp);
 
 impl Call for PlaceFence {
     type Reply = Result<Fence, LeaderError>;
@@ -138,7 +145,7 @@ impl Call for PlaceFence {
 
 /// Fences those of several partitions that the node leads.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct PlaceFences(pub Vec<PartitionId>, pub Firmness);
+pub(crate) struct PlaceFences(pub Vec<PartitionId>, pub Firmness, pub Stamp);
 
 impl Call for PlaceFences {
     type Reply = Vec<Option<Fence>>;
@@ -157,9 +164,11 @@ impl Call for Mark {
 pub(super) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
     async fn fence(
         local: Arc<LocalReplicas>,
-        PlaceFence(partition, firmness): PlaceFence,
+        PlaceFence(partition, firmness, stamp): PlaceFence,
     ) -> Result<Fence, LeaderError> {
         let replica = local.member_of(partition)?;
+        leading_term(&replica.group)?;
+        local.catalog.cover(stamp).await.map_err(LeaderError::Refused)?;
         match firmness {
             Firmness::Confirmed => replica.request(Request::Fence).await,
             Firmness::Committed => replica.committed_fence().await,
@@ -168,9 +177,12 @@ pub(super) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
 
     verdict::serve(local, handlers);
     premise::serve(local, handlers);
+    stage::serve(local, handlers);
+    publish::serve(local, handlers);
+    hold::serve(local, handlers);
     handlers.serve(local, fence);
-    handlers.serve(local, |local, PlaceFences(partitions, firmness)| {
-        let fence = |id| fence(local.clone(), PlaceFence(id, firmness)).map(Result::ok);
+    handlers.serve(local, |local, PlaceFences(partitions, firmness, stamp)| {
+        let fence = |id| fence(local.clone(), PlaceFence(id, firmness, stamp)).map(Result::ok);
         join_all(partitions.into_iter().map(fence))
     });
     handlers.serve(local, save);
@@ -199,7 +211,8 @@ async fn save(local: Arc<LocalReplicas>, save: Save) -> Result<(Logged, Stamp), 
     if save.is_attempt && verdict::is_superseded(&replica, save.id).await {
         return Err(LeaderError::Refused(verdict::attempt_is_stale()));
     }
-    let rows = match save.may_be_duplicates {
+    // The lookup must see every commit that has been acknowledged.
+    let rows = match save.may_be_duplicates && local.catalog.write_stamps(None, 1).await.is_ok() {
         true => replica.unless_held(save.rows, &local.context).await,
         false => save.rows,
     };
@@ -215,11 +228,15 @@ async fn save(local: Arc<LocalReplicas>, save: Save) -> Result<(Logged, Stamp), 
 }
 
 /// Receives a request's future once the log has it, so that the task need not wait for the outcome.
-type Ticket<T> = oneshot::Sender<Result<BoxFuture<'static, Result<T, Failure>>, LeaderError>>;
+pub(super) type Ticket<T> =
+    oneshot::Sender<Result<BoxFuture<'static, Result<T, Failure>>, LeaderError>>;
 
 pub(super) enum Request {
     Write(PendingWrite),
     Fence(Ticket<Fence>),
+    /// Publishes the commits that the copy of the catalog has.
+    Publish,
+    Discard(TransactionId, Ticket<LogIndex>),
 }
 
 pub(super) struct PendingWrite {
@@ -227,6 +244,7 @@ pub(super) struct PendingWrite {
     premise: Option<Box<Premise>>,
     may_add_tags: bool,
     ticket: Ticket<(LogIndex, Stamp)>,
+    _turn: Turn,
 }
 
 /// A change to a partition's rows, which has yet to get its stamp.
@@ -235,13 +253,21 @@ pub(super) enum Payload {
     Install(trefoil_model::Content),
     Delete(trefoil_store::Delete),
     DeleteAsCounted(trefoil_store::Delete),
+    /// It changes no row, so it is only checked at a stamp, and takes none.
+    Stage(TransactionId, Vec<Part>),
 }
 
 impl Payload {
     /// Fails if it rests on rows that a forced recovery may have lost since. It must have its stamp, so
     /// that the copy of the catalog has every recovery before that.
-    fn check(&self, catalog: &CatalogClient) -> Result<(), LeaderError> {
+    fn check(&self, catalog: &CatalogClient, stamp: Stamp) -> Result<(), LeaderError> {
         let counted = match self {
+            Self::Stage(transaction, _) => {
+                let is_alive = catalog.copy.get().is_alive(*transaction, stamp);
+                return is_alive
+                    .then_some(())
+                    .ok_or_else(|| LeaderError::Refused(transaction_has_lapsed()));
+            }
             Self::Delete(delete) | Self::DeleteAsCounted(delete) => delete.counted.0,
             Self::Rows(_, parts) if let Some(at) = parts.first().and_then(|it| it.counted_at()) => {
                 at
@@ -261,7 +287,8 @@ impl Payload {
     fn only_deletes(&self) -> bool {
         match self {
             Self::Rows(_, parts) => !parts.is_empty() && parts.deletions().all(|it| it),
-            Self::Delete(_) | Self::DeleteAsCounted(_) => true,
+            // The commit knows what the parts do.
+            Self::Delete(_) | Self::DeleteAsCounted(_) | Self::Stage(..) => true,
             Self::Install(_) => false,
         }
     }
@@ -270,6 +297,7 @@ impl Payload {
         match self {
             Self::Rows(_, parts) => parts.len().max(1) as u32,
             Self::Delete(_) | Self::DeleteAsCounted(_) | Self::Install(_) => 1,
+            Self::Stage(..) => 0,
         }
     }
 
@@ -280,6 +308,7 @@ impl Payload {
             Self::Delete(delete) => Command::Delete { stamp, delete },
             Self::DeleteAsCounted(delete) => Command::DeleteAsCounted { stamp, delete },
             Self::Install(content) => Command::Install { stamp, content },
+            Self::Stage(transaction, parts) => Command::Stage { transaction, parts },
         }
     }
 }
@@ -290,12 +319,14 @@ pub(super) struct Inbox {
     unapplied_bytes: Arc<Semaphore>,
     unapplied_large_bytes: Arc<Semaphore>,
     /// What each committed write took of those and of the room for series, until it is applied.
-    shares: Mutex<Vec<(LogIndex, OwnedSemaphorePermit, Claim)>>,
+    shares: Mutex<Vec<(LogIndex, OwnedSemaphorePermit, Option<Claim>)>>,
     is_stuck: AtomicBool,
     /// Whether it waits for a turn that a stuck replica of its node has, while a peer goes on.
     lacks_turn: AtomicBool,
     last_activity: Mutex<Instant>,
     pub run: Mutex<Option<Run>>,
+    pub holds: Holds,
+    pub staged_series: StagedSeries,
 }
 
 impl Inbox {
@@ -314,8 +345,15 @@ impl Inbox {
             lacks_turn,
             last_activity,
             run: Mutex::default(),
+            holds: Holds::default(),
+            staged_series: StagedSeries::default(),
         };
         (inbox, waiting)
+    }
+
+    /// A full queue will publish anyway.
+    pub fn ask_to_publish(&self) {
+        let _ = self.requests.try_send(Request::Publish);
     }
 
     /// Puts off sealing.
@@ -336,6 +374,21 @@ impl Replica {
         (premise, arrived): (Premise, Instant),
         context: &ReplicaContext,
     ) -> Result<(LogIndex, Stamp), LeaderError> {
+        let share = self.admit(&rows).await?;
+        // Only now, when the large writes before it have been applied.
+        let claim =
+            self.claim_room_for_series(&rows, context).await.map_err(LeaderError::Refused)?;
+
+        let sizes = Vec::from_iter(rows.iter().map(EncodedRows::decoded_bytes));
+        let premise = Some(premise.held_for(arrived.elapsed()));
+        let (index, stamp) = self.append(Payload::Rows(id, rows), premise).await?;
+        self.backlogs.lock().note(stamp, &sizes);
+        self.keep_until_applied(index, share, Some(claim));
+        Ok((index, stamp))
+    }
+
+    /// Waits until these rows fit in what the leader may log ahead of its own store, and returns their share of that.
+    pub(super) async fn admit(&self, rows: &Parts) -> Result<OwnedSemaphorePermit, LeaderError> {
         // Damaged rows would stop every replica that tried to apply them.
         rows.iter().try_for_each(|part| part.check()).map_err(LeaderError::Refused)?;
         let size = rows.size().max(rows.decoded_bytes() / DECODED_SHARE);
@@ -345,21 +398,27 @@ impl Replica {
         };
         let size = size.min(UNAPPLIED_LARGE_BYTES) as u32;
         let admission = allowance.clone().acquire_many_owned(size);
-        let Ok(Ok(share)) = tokio::time::timeout(ADMISSION_TIMEOUT, admission).await else {
-            let full = format!("partition {} cannot keep up with its writes", self.id);
-            return Err(LeaderError::Refused(ErrorKind::Overloaded.error(full)));
-        };
-        // Only now, when the large writes before it have been applied.
-        let claim =
-            self.claim_room_for_series(&rows, context).await.map_err(LeaderError::Refused)?;
+        let last_write = self.store.view().last_write();
+        if let Ok(Ok(share)) = tokio::time::timeout(ADMISSION_TIMEOUT, admission).await {
+            return Ok(share);
+        }
+        // One entry that is still advancing, as a large commit does, is waited for.
+        let view = self.store.view();
+        if view.unfinished_write().is_some() && view.last_write() > last_write {
+            return Err(LeaderError::Refused(stores_are_catching_up()));
+        }
+        let full = format!("partition {} cannot keep up with its writes", self.id);
+        Err(LeaderError::Refused(ErrorKind::Overloaded.error(full)))
+    }
 
-        let sizes = Vec::from_iter(rows.iter().map(EncodedRows::decoded_bytes));
-        let premise = Some(premise.held_for(arrived.elapsed()));
-        let (index, stamp) = self.append(Payload::Rows(id, rows), premise).await?;
-        self.backlogs.lock().note(stamp, &sizes);
+    pub(super) fn keep_until_applied(
+        &self,
+        index: LogIndex,
+        share: OwnedSemaphorePermit,
+        claim: Option<Claim>,
+    ) {
         self.inbox.shares.lock().push((index, share, claim));
         self.readmit();
-        Ok((index, stamp))
     }
 
     /// Stamps a change and logs it. Returns its index and its last stamp once a majority holds it durably.
@@ -371,11 +430,12 @@ impl Replica {
         let may_add_tags = match &payload {
             Payload::Rows(_, parts) => !self.store.view().lists_tags_of(parts),
             Payload::Install(_) => true,
-            Payload::Delete(_) | Payload::DeleteAsCounted(_) => false,
+            Payload::Delete(_) | Payload::DeleteAsCounted(_) | Payload::Stage(..) => false,
         };
-        let premise = premise.map(Box::new);
+        let (arrived, turn) = (Instant::now(), self.inbox.holds.turn().await);
+        let premise = premise.map(|it| Box::new(it.held_for(arrived.elapsed())));
         self.request(|ticket| {
-            Request::Write(PendingWrite { payload, premise, may_add_tags, ticket })
+            Request::Write(PendingWrite { payload, premise, may_add_tags, ticket, _turn: turn })
         })
         .await
     }
@@ -436,7 +496,8 @@ impl Replica {
         }
     }
 
-    /// A fence that replicas can pass even if this leader is lost now, and no other is elected.
+    /// A fence that replicas can pass even if this leader is lost now, and no other is elected. It comes after
+    /// the commits that the copy of the catalog has now.
     pub(super) async fn committed_fence(&self) -> Result<Fence, LeaderError> {
         let committed = async {
             let fence = self.request(Request::Fence).await?;
@@ -449,7 +510,7 @@ impl Replica {
         tokio::time::timeout(COMMIT_PATIENCE, committed).await.map_err(stuck)?
     }
 
-    async fn request<T>(
+    pub(super) async fn request<T>(
         &self,
         request: impl FnOnce(Ticket<T>) -> Request,
     ) -> Result<T, LeaderError> {
@@ -466,67 +527,84 @@ impl Replica {
     pub(super) async fn keep_leading(
         &self,
         mut waiting: mpsc::Receiver<Request>,
-        catalog: &CatalogClient,
+        catalog: &Arc<CatalogClient>,
         peers: &Arc<Peers>,
     ) {
-        let mut batch = Vec::new();
+        let (mut batch, mut publisher) = (Vec::new(), Publisher::new(self, catalog));
         while waiting.recv_many(&mut batch, QUEUE).await > 0 {
             let term = leading_term(&self.group);
-            let mut writes = Vec::new();
+            let (mut writes, mut discards) = (Vec::new(), Vec::new());
             for request in batch.drain(..) {
                 match request {
                     Request::Write(write) => writes.push(write),
                     Request::Fence(ticket) => {
-                        let _ = ticket.send(term.clone().map(|term| self.group.fence(term)));
+                        let fence =
+                            |term| self.group.fence_after(term, publisher.publish_all(term));
+                        let _ = ticket.send(term.clone().map(fence));
                     }
+                    Request::Publish => term.iter().for_each(|&it| _ = publisher.publish_all(it)),
+                    Request::Discard(transaction, ticket) => discards.push((transaction, ticket)),
                 }
             }
-            if writes.is_empty() {
-                continue;
+            if !writes.is_empty() {
+                self.log_writes(term.clone(), writes, &mut publisher, catalog, peers).await;
             }
+            // Last, since the batch may have parts of their transactions.
+            for (transaction, ticket) in discards {
+                let _ = ticket.send(term.clone().map(|term| publisher.discard(term, transaction)));
+            }
+        }
+    }
 
-            let count = writes.iter().map(|write| write.payload.stamps()).sum();
-            // Its dictionary may have values of writes that a recovery has lost, and a peer's may lack them.
-            let was_recovered = term.as_ref().is_ok_and(|term| term.0 >= FORCED_TERMS);
-            let may_add_tags = was_recovered || writes.iter().any(|write| write.may_add_tags);
-            let wanted = (Stamped { partition: self.id, may_add_tags }, count);
-            let (partition, known) = (self.partition.lock().clone(), catalog.copy.get());
-            let mut footprints = Vec::with_capacity(writes.len());
-            for write in &writes {
-                footprints.push(write.payload.footprint(&partition, &known).await);
-            }
-            let times =
-                footprints.iter().flat_map(|it| it.times.iter().chain(it.cleared)).collect();
-            let stamped =
-                async { self.stamp_while_open(term?, wanted, &times, catalog, peers).await }.await;
-            let mut taken = 0;
-            for (PendingWrite { payload, premise, ticket, .. }, footprint) in
-                zip(writes, footprints)
-            {
-                taken += i64::from(payload.stamps());
-                let checked = stamped.clone().and_then(|(term, first)| {
-                    payload.check(catalog)?;
-                    let now = catalog.copy.get();
-                    let takes_it = |it: &Arc<_>| !now.is_in_trash(it) || payload.only_deletes();
-                    if !now.partition(partition.key()).is_some_and(takes_it) {
-                        return Err(LeaderError::Refused(window_has_expired()));
-                    }
-                    if let Some(premise) = &premise {
-                        let holds = premise.check(&catalog.copy.get(), partition.table, first);
-                        holds.map_err(LeaderError::Refused)?;
-                    }
-                    let fits =
-                        catalog.copy.get().check_footprint(partition.table, &footprint, first);
-                    fits.map(|()| (term, first)).map_err(LeaderError::Refused)
-                });
-                let append = |(term, first): (Term, Stamp)| {
-                    let stamp = Stamp(first.0 + taken - 1);
+    async fn log_writes(
+        &self,
+        term: Result<Term, LeaderError>,
+        writes: Vec<PendingWrite>,
+        publisher: &mut Publisher<'_>,
+        catalog: &CatalogClient,
+        peers: &Arc<Peers>,
+    ) {
+        let count: u32 = writes.iter().map(|write| write.payload.stamps()).sum();
+        // Its dictionary may have values of writes that a recovery has lost, and a peer's may lack them.
+        let was_recovered = term.as_ref().is_ok_and(|term| term.0 >= FORCED_TERMS);
+        let may_add_tags = was_recovered || writes.iter().any(|write| write.may_add_tags);
+        let wanted =
+            ((count > 0).then_some(Stamped { partition: self.id, may_add_tags }), count.max(1));
+        let (partition, known) = (self.partition.lock().clone(), catalog.copy.get());
+        let mut footprints = Vec::with_capacity(writes.len());
+        for write in &writes {
+            footprints.push(write.payload.footprint(&partition, &known).await);
+        }
+        let times = footprints.iter().flat_map(|it| it.times.iter().chain(it.cleared)).collect();
+        let stamped =
+            async { self.stamp_while_open(term?, wanted, &times, catalog, peers).await }.await;
+        let stamped =
+            stamped.map(|(term, first)| (term, first, publisher.publish_below(term, first)));
+        let mut taken = 0;
+        for (PendingWrite { payload, premise, ticket, .. }, footprint) in zip(writes, footprints) {
+            taken += i64::from(payload.stamps());
+            let logged = stamped.clone().and_then(|(term, first, commits)| {
+                payload.check(catalog, first)?;
+                let now = catalog.copy.get();
+                let takes_it = |it: &Arc<_>| !now.is_in_trash(it) || payload.only_deletes();
+                if !now.partition(partition.key()).is_some_and(takes_it) {
+                    return Err(LeaderError::Refused(window_has_expired()));
+                }
+                if let Some(premise) = &premise {
+                    premise.check(&now, partition.table, first).map_err(LeaderError::Refused)?;
+                }
+                let fits = now.check_footprint(partition.table, &footprint, first);
+                fits.map_err(LeaderError::Refused)?;
+
+                let stamp = Stamp(first.0 + taken - 1);
+                if payload.stamps() > 0 {
                     self.note_author(term, premise.and_then(|it| it.author), stamp);
-                    let proposal = self.group.propose(term, payload.stamped(stamp).encode());
-                    proposal.map_ok(move |index| (index, stamp)).boxed()
-                };
-                let _ = ticket.send(checked.map(append));
-            }
+                }
+                let proposal =
+                    self.group.propose_after(term, payload.stamped(stamp).encode(), commits);
+                Ok(proposal.map_ok(move |index| (index, stamp)).boxed())
+            });
+            let _ = ticket.send(logged);
         }
     }
 
@@ -534,7 +612,7 @@ impl Replica {
     async fn stamp_while_open(
         &self,
         term: Term,
-        (writes, count): (Stamped, u32),
+        (writes, count): (Option<Stamped>, u32),
         times: &TimeSet,
         client: &CatalogClient,
         peers: &Arc<Peers>,
@@ -543,7 +621,7 @@ impl Replica {
         let (table, key) = (known.table, known.key());
         for _ in 0..STAMPINGS {
             self.inbox.note_activity();
-            let stamps = client.write_stamps(Some(writes), count).map_err(LeaderError::Refused);
+            let stamps = client.write_stamps(writes, count).map_err(LeaderError::Refused);
             let stamped = async { tokio::try_join!(stamps, self.find_majority(term, peers)) };
             // A node that cannot call out waits seconds for stamps, and every request would wait with it.
             let mut status = self.group.status();

@@ -216,6 +216,8 @@ impl LocalReplicas {
         backpressure::serve(&local, handlers);
         super::scrub::serve(&local, handlers);
         relayout::serve(&local, handlers);
+        supervisor.spawn("publishing commits", super::publish::keep_publishing(local.clone()));
+        supervisor.spawn("discarding parts", super::publish::keep_discarding(local.clone()));
         supervisor.spawn("changing layouts", relayout::keep_sorting(local.clone()));
         supervisor.spawn("dropping branches", super::branches::keep_sweeping(local.clone()));
         supervisor.spawn("reading the delay", delay::keep_reading(local.clone()));
@@ -276,12 +278,15 @@ impl LocalReplicas {
 
     /// The same, for a request that is meant for the leader and has others to turn to.
     pub(super) fn member_of(&self, partition: PartitionId) -> Result<Arc<Replica>, LeaderError> {
-        let slots = self.slots.borrow();
-        let replica = slots.get(&partition).and_then(|slot| slot.replica.clone().ok());
-        replica.ok_or_else(|| {
+        self.started(partition).ok_or_else(|| {
             self.catalog.hurry();
             LeaderError::NotLeader(None)
         })
+    }
+
+    /// The same, if it has started.
+    pub(super) fn started(&self, partition: PartitionId) -> Option<Arc<Replica>> {
+        self.slots.borrow().get(&partition)?.replica.clone().ok()
     }
 
     /// How long a replica has been behind its own log.

@@ -1,6 +1,7 @@
 //! A running replica: a store, its member of the partition's Raft group, and the tasks between them.
 //!
 //! - [lead] stamps writes and appends them, and places fences, while this member leads;
+//! - [stage] has it log a transaction's parts, [publish] their commit or their end, and [hold] has writes wait for a commit;
 //! - [quorum] has it refuse them if its followers are gone;
 //! - [deduplication] keeps rows that it holds already out of the log;
 //! - [apply] feeds committed entries to the store, and [apply_lag] says how late it is;
@@ -41,8 +42,9 @@ mod delay;
 pub(crate) mod delete;
 pub(crate) mod departure;
 mod eviction;
-mod footprint;
+pub(crate) mod footprint;
 pub(crate) mod foresight;
+pub(crate) mod hold;
 pub(crate) mod holding;
 pub(crate) mod last_writes;
 pub(crate) mod lead;
@@ -53,6 +55,7 @@ pub(crate) mod overdue;
 mod pace;
 pub(crate) mod premise;
 mod priority_lock;
+pub(crate) mod publish;
 mod quorum;
 mod relayout;
 mod retry;
@@ -62,6 +65,7 @@ pub(crate) mod scrub;
 pub(crate) mod seal;
 pub(crate) mod set_aside;
 mod spares;
+pub(crate) mod stage;
 mod status;
 mod threshold;
 mod transfer;

@@ -78,6 +78,16 @@ pub(super) struct Run {
     last: Stamp,
 }
 
+/// Asks a replica for the stamp of its last write, once it has reached a threshold.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LastWrite(pub PartitionId, pub trefoil_model::Threshold);
+
+impl Call for LastWrite {
+    type Reply = Result<Stamp>;
+    const NAME: &'static str = "last-write";
+    const TIMEOUT: Duration = Duration::from_secs(3600);
+}
+
 /// Asks a leader for a stamp that no write is above, but for this author's.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct LastOthersWrite(pub PartitionId, pub Author);

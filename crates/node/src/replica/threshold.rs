@@ -4,7 +4,7 @@
 //! applied that or a later one. But a stamp may have been thrown away, or be only a bound. So a
 //! replica that sees no such write has the leader place a fence, and waits for that instead.
 //!
-//! A fence is good for every stamp that was issued before it was placed. The replica remembers its
+//! A fence is good up to the stamp that it was placed for. The replica remembers its
 //! last one, so a partition that takes no writes is fenced once, however often it is read.
 
 use std::time::Duration;
@@ -115,7 +115,8 @@ impl Replica {
         }
         let good_to = *fences.wanted.lock();
         let group_members = GroupMembers::from(&**self.partition.lock());
-        let placed = leaders.ask(&group_members, &PlaceFence(self.id, Firmness::Confirmed)).await;
+        let call = PlaceFence(self.id, Firmness::Confirmed, good_to);
+        let placed = leaders.ask(&group_members, &call).await;
         let fence = placed.map_err(|unconfirmed| unconfirmed.error)?;
         *fences.last.lock() = Some((good_to, fence));
         Ok(fence)

@@ -30,6 +30,7 @@ mod ambient;
 mod checker;
 mod clients;
 mod clocks;
+mod coordinators;
 mod failing_calls;
 mod faults;
 mod laggards;

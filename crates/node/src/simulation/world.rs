@@ -134,6 +134,10 @@ impl World {
             super::poison::tell(self, clients).await;
             return Some(());
         }
+        if super::coordinators::are_wanted() {
+            super::coordinators::tell(self, clients).await;
+            return Some(());
+        }
         if replacing::is_slow_join_wanted() {
             self.misplace_disk_during_slow_fsyncs(clients).await;
             return Some(());

@@ -57,6 +57,9 @@ impl Write {
     }
 }
 
+/// The hashes of the new series that [`View::growth_of_series`] has counted.
+pub type CountedSeries = foldhash::HashSet<u64>;
+
 /// What only applying needs to know.
 pub struct Applier {
     pub writers: Writers,
@@ -346,14 +349,19 @@ impl Change {
 
 impl View {
     /// About how much more memory the replica's series would take with those of a write's parts. It stops
-    /// counting once that is over `enough`.
-    pub fn growth_of_series(&self, parts: &[EncodedRows], enough: u64) -> Result<u64> {
+    /// counting once that is over `enough`, and leaves out the series whose hashes were `counted` before.
+    pub fn growth_of_series(
+        &self,
+        parts: &[EncodedRows],
+        enough: u64,
+        counted: &mut CountedSeries,
+    ) -> Result<u64> {
         let version = &self.0.awake()?;
-        let (mut bytes, mut counted) = (0, Default::default());
+        let mut bytes = 0;
         for part in parts {
             let rows = part.decode()?;
             check_shape(&version.table, &rows)?;
-            bytes += version.dictionary.growth(&rows, &mut counted);
+            bytes += version.dictionary.growth(&rows, counted);
             if bytes > enough {
                 break;
             }
