@@ -37,12 +37,6 @@ def store(db, *writes, keys="status", width="1 day"):
     return query
 
 
-def expire(db, before="2020-02-01Z"):
-    [(days,)] = rows(db, f"SELECT (now() AT TIME ZONE 'UTC')::date - date '{before[:10]}'")
-    db.execute(f"ALTER TABLE r SET (retention = '{days} days')")
-    wait_until(lambda: not rows(db, f"SELECT 1 FROM r WHERE time < timestamptz '{before}' - interval '1 day'"), "the windows expire")
-
-
 def total(db):
     return rows(db, "SELECT sum(n) FROM daily")[0][0]
 
@@ -68,7 +62,7 @@ def test_updated_rows_count_once_beside_a_late_writer(db, node, tmp_path, from_t
         finally:
             stop.set()
     if from_trash:
-        run(db, TABLE, "RESTORE TABLE daily")
+        db.execute("RESTORE TABLE daily")
     else:
         trefoil("backup", tmp_path / "backups", "--url", node.url)
         run(db, "DROP TABLE r CASCADE", "PURGE TRASH", f"RESTORE FROM '{tmp_path}/backups' WITH (table = 'daily')")
@@ -95,38 +89,6 @@ def test_groups_go_before_between_and_after_those_that_stay(db, keys):
         assert Counter(map(tuple, db.execute("TABLE daily"))) == Counter(map(tuple, db.execute(query)))
 
 
-def drop_outdated(db, day=1):
-    """A row that cannot be summed keeps the drop from storing its bucket again."""
-    run(db, put(0, 0, v=0, day=day), "DROP MATERIALIZED VIEW daily", "UPDATE r SET v = 1")
-
-
-def test_a_week_in_the_trash_is_not_computed_from_the_windows_that_a_purge_has_left(db):
-    store(db, put(1, 1000), put(1, 10, day=6), width="7 days")
-    drop_outdated(db, day=6)
-    expire(db, "2020-01-04Z")
-    db.execute("PURGE TRASH OF r")
-    expire(db)
-    run(db, "RESTORE TABLE daily", REFRESH)
-    assert total(db) == 1010
-
-
-def test_a_day_in_the_trash_is_not_computed_from_the_rows_that_a_deletion_by_time_has_left(db):
-    store(db, put(1, 1000))
-    drop_outdated(db)
-    expire(db)
-    run(db, "DELETE FROM r WHERE time < '2020-01-01 00:00:00.5Z'", "RESTORE TABLE daily", REFRESH)
-    assert total(db) == 1000
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a time without a window may have had one that was purged")
-def test_a_week_with_empty_days_gets_the_rows_that_it_failed_to_store_before_its_drop(db):
-    store(db, put(1, 1000), width="7 days")
-    drop_outdated(db)
-    expire(db)
-    run(db, "RESTORE TABLE daily", REFRESH)
-    assert total(db) == 1001
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a job stores one piece at a time")
 def test_a_refresh_that_fails_midway_counts_a_series_that_has_moved_once(db):
     store(db, put(1, 1000), keys="k")
@@ -135,3 +97,12 @@ def test_a_refresh_that_fails_midway_counts_a_series_that_has_moved_once(db):
         db.execute(REFRESH)
     run(db, "DROP TABLE r CASCADE", "RESTORE TABLE daily")
     assert total(db) == 1000
+
+
+def test_a_bucket_that_is_stored_again_keeps_no_group_or_value_that_has_gone(db):
+    query = "SELECT time_bucket('1 day', time) AS day, v, nullif(count(*), 3) AS n FROM r GROUP BY 1, 2"
+    run(db, TABLE, put(1, 2), f"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS {query}", REFRESH)
+    for change in put(3, 3), put(4, 4, v=2), "UPDATE r SET v = 3 WHERE v = 2", "DELETE FROM r WHERE v = 1", "TRUNCATE r":
+        run(db, change, REFRESH)
+        assert not rows(db, "SELECT 1 FROM system.continuous_aggregates WHERE state = 'computed' AND range_start < '2021-01-01'")
+        assert rows(db) == rows(db, query)

@@ -252,9 +252,8 @@ def test_an_aggregate_comes_back_from_the_trash_and_from_a_backup(up, tmp_path):
     cluster.verify()
 
     with other.connect() as db:
-        for table in ("ten", "r"):
-            trefoil("restore", tmp_path / "backups", "--url", other.url, "--table", table)
-            assert rows(db, "TABLE ten") == before
+        trefoil("restore", tmp_path / "backups", "--url", other.url)
+        assert rows(db, "TABLE ten") == before
         store_all(db)
         db.execute("INSERT INTO r VALUES (now() - interval '130 minutes', 'T1', 1)")
         assert len(rows(db, "TABLE ten")) == len(before) + 1

@@ -1,11 +1,16 @@
-"""An aggregate follows a table that is restored or made anew at once, and loses no bucket to one that lacks its rows."""
+"""An aggregate follows its own table through the trash and backups. Without that table it has its stored rows, and follows no other."""
 
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
 import pytest
 
 from harness import trefoil, wait_until
-from harness.steps.final_buckets import LATE, QUERY, READINGS, assert_live, create, expire, refreshed, rows, run
+from harness.steps.final_buckets import DAYS, LATE, QUERY, READINGS, assert_live, assert_refused, create, expire, refreshed, rows, run, states
 
-DAYS = QUERY.format("'1 day', time")
+DAILY = f"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS {DAYS}"
+FRESH = "INSERT INTO r VALUES (now(), 'T1', 100)"
 
 
 @pytest.fixture
@@ -13,241 +18,192 @@ def tool(node, tmp_path):
     return lambda command, *more: trefoil(command, tmp_path / "backups", "--url", node.url, *more)
 
 
-@pytest.mark.parametrize("early", [[], ["RESTORE TABLE daily", "PURGE TRASH"]], ids=["table", "aggregate"])
-def test_restoring_a_table_undoes_a_mistake_in_its_aggregate_whichever_is_back_first(db, tool, early):
-    before = create(db)
-    tool("backup")
-    for _ in range(2):
-        db.execute("UPDATE r SET kw = 0")
-        assert refreshed(db) != before
-        run(db, "DROP TABLE r CASCADE", *early)
-        tool("restore", "--table", "r")
-        if not early:
-            db.execute("RESTORE TABLE daily")
-        assert rows(db) == before
-        assert_live(db)
-
-
-def test_an_older_backup_undoes_a_mistake_that_a_restored_tables_backup_has(db, node, tool, tmp_path):
-    before = create(db)
-    trefoil("backup", tmp_path / "older", "--url", node.url)
-    db.execute("UPDATE r SET kw = 0")
-    for place in ["backups", "backups", "older"]:
-        assert refreshed(db) != before
-        tool("backup")
-        db.execute("DROP TABLE r CASCADE")
-        trefoil("restore", tmp_path / place, "--url", node.url, "--table", "r")
-        db.execute("RESTORE TABLE daily")
+@pytest.mark.parametrize(
+    "steps",
+    [
+        ["DROP TABLE r CASCADE", "RESTORE TABLE r", "RESTORE TABLE daily"],
+        ["DROP TABLE r CASCADE", "RESTORE TABLE daily", "RESTORE TABLE r"],
+        ["DROP TABLE r CASCADE", READINGS, "RESTORE TABLE daily", "RESTORE TABLE r AS own", "DROP TABLE r", "ALTER TABLE own RENAME TO r"],
+        ["DROP MATERIALIZED VIEW daily", "ALTER TABLE r RENAME TO own", READINGS, "RESTORE TABLE daily", "DROP TABLE r", "ALTER TABLE own RENAME TO r"],
+        ["DROP MATERIALIZED VIEW daily", "ALTER TABLE r RENAME kw TO old", "ALTER TABLE r ADD kw float8", "RESTORE TABLE daily", "ALTER TABLE r DROP kw", "ALTER TABLE r RENAME old TO kw"],
+    ],
+    ids=["table first", "aggregate first", "name taken", "renamed meanwhile", "column renamed meanwhile"],
+)
+def test_an_aggregate_from_the_trash_follows_its_own_table(db, steps):
+    create(db)
+    db.execute("UPDATE r SET kw = 0 WHERE kw = 100")
+    before = rows(db)
+    run(db, *steps)
     assert rows(db) == before
+    assert_live(db)
 
 
-def test_a_restored_table_leaves_the_buckets_that_its_original_did_not_give(db, tool):
-    before = create(db, window="3650 days")
-    run(db, "DROP TABLE r CASCADE", f"{READINGS} WITH (time_window = '3650 days')", LATE)
+@pytest.mark.parametrize("is_purged", [False, True])
+@pytest.mark.parametrize("way", ["trash", "backup"])
+def test_a_new_table_of_the_name_changes_no_bucket(db, tool, way, is_purged):
+    before = create(db)
     tool("backup")
+    run(db, "DROP TABLE r CASCADE", *["PURGE TRASH OF r"] * is_purged, READINGS, LATE)
+    db.execute("RESTORE TABLE daily") if way == "trash" else tool("restore", "--table", "daily")
+    run(db, FRESH, LATE, "CALL refresh_continuous_aggregate('daily', NULL, NULL)")
+    assert rows(db) == before
+    assert rows(db, "SELECT DISTINCT table_name FROM system.continuous_aggregates") == [(None,)]
     db.execute("DROP TABLE r")
-    tool("restore", "--table", "r")
-    db.execute("RESTORE TABLE daily")
-    assert refreshed(db) == before
-
-
-def test_an_aggregate_from_a_backup_follows_the_windows_of_then_and_no_later_one(db, tool):
-    create(db)
-    tool("backup")
-    db.execute("UPDATE r SET kw = 0 WHERE kw = 25")
-    wanted = rows(db)
-    expire(db)
-    run(db, "DROP MATERIALIZED VIEW daily", "PURGE TRASH", "ALTER TABLE r RESET (retention)", LATE)
-    tool("restore", "--table", "daily")
-    assert rows(db) == refreshed(db) == wanted
-
-
-def test_an_aggregate_from_a_backup_does_not_take_another_clusters_table_for_its_own(db, up, tool, tmp_path):
-    run(db, f"{READINGS} WITH (time_window = '3650 days')", LATE)
-    other = up(1, keep_free="0")
-    with other.connect() as connection:
-        before = create(connection)
-    trefoil("backup", tmp_path / "backups", "--url", other.url)
-    tool("restore", "--table", "daily")
-    assert refreshed(db) == before
-
-
-def test_windows_that_the_aggregate_cannot_name_open_their_buckets_as_the_retention_is_raised(db, tool):
-    create(db)
-    expire(db)
-    tool("backup")
-    db.execute("DROP MATERIALIZED VIEW daily")
-    tool("restore", "--table", "daily")
-    db.execute("ALTER TABLE r RESET (retention)")
-    assert_live(db)
-
-
-def test_a_table_that_is_made_anew_with_shorter_windows_is_followed_as_it_takes_the_name(db):
-    create(db)
-    db.execute("DELETE FROM r WHERE extract(hour FROM time AT TIME ZONE 'UTC') < 12")
-    refreshed(db)
-    run(db, READINGS.replace(" r ", " new ") + " WITH (time_window = '12 hours')", "INSERT INTO new TABLE r")
-    run(db, "DROP TABLE r CASCADE", "RESTORE TABLE daily", "PURGE TRASH", "ALTER TABLE new RENAME TO r")
-    assert not rows(db, "SELECT 1 FROM system.continuous_aggregates WHERE state = 'final'")
-    assert_live(db)
-
-
-def test_a_deleted_bucket_takes_rows_though_the_new_table_has_no_window_for_it(db):
-    create(db)
-    run(db, "DROP TABLE r CASCADE", READINGS, "RESTORE TABLE daily", "DELETE FROM daily")
-    assert refreshed(db) == []
-    assert_live(db)
-
-
-@pytest.mark.parametrize("way", ["trash", "backup"])
-def test_an_aggregate_without_its_table_has_the_buckets_that_were_about_to_be_stored_again(db, tool, way):
-    stored = create(db)
-    db.execute(LATE)
-    # A drop stores them again first.
-    before = rows(db) if way == "trash" else stored
-    tool("backup")
-    db.execute("DROP TABLE r CASCADE")
-    if way == "trash":
-        db.execute("RESTORE TABLE daily")
-    else:
-        tool("restore", "--table", "daily")
     assert rows(db) == before
-    db.execute(READINGS)
-    assert refreshed(db) == before
 
 
-def test_a_new_table_that_has_a_late_row_gives_its_bucket(db):
-    create(db)
-    run(db, LATE, "DROP TABLE r CASCADE", "RESTORE TABLE r AS old", READINGS)
-    run(db, "INSERT INTO r TABLE old", "RESTORE TABLE daily")
-    assert rows(db) == rows(db, DAYS)
+def test_an_aggregate_that_is_restored_alone_says_that_it_follows_no_table(db, tool):
+    before = create(db)
+    tool("backup")
+    db.execute("UPDATE r SET kw = 0")
+    done = tool("restore", "--table", "daily", "--as", "earlier")
+    assert "COMPUTE FROM" in done.stdout + done.stderr
+    assert rows(db, "TABLE earlier") == before
+    db.execute("DELETE FROM earlier WHERE turbine = 'T2'")
+    assert rows(db, "TABLE earlier") == [row for row in before if row[1] == "T1"]
     assert_live(db)
 
 
-@pytest.mark.parametrize("name", ["kw", "power"])
-def test_a_new_table_is_followed_though_the_old_one_had_dropped_or_renamed_columns(db, name):
-    db.execute("CREATE TABLE r (spare int, time timestamptz, site text, kw float8, PRIMARY KEY (time, site))")
-    run(db, "ALTER TABLE r RENAME site TO turbine", "ALTER TABLE r ADD note text", "ALTER TABLE r DROP spare", LATE)
-    db.execute(f"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS {DAYS}")
-    before = refreshed(db)
-    if name != "kw":
-        db.execute(f"ALTER TABLE r RENAME kw TO {name}")
-    run(db, "ALTER TABLE r DROP note", "DROP TABLE r CASCADE", "RESTORE TABLE daily", READINGS.replace("kw", name))
-    db.execute("INSERT INTO r VALUES (now() - interval '2 days', 'T2', 5)")
-    assert rows(db) == refreshed(db) == before + rows(db, DAYS.replace("kw", name))
-
-
-@pytest.mark.parametrize("way", ["trash", "backup"])
-def test_an_aggregate_gets_back_the_rows_of_its_open_bucket_that_expired_while_it_was_away(db, tool, way):
-    run(db, f"{READINGS} WITH (time_window = '1 day')", LATE, "INSERT INTO r VALUES (now(), 'T1', 2)")
-    [(origin,)] = rows(db, "SELECT (now() - interval '10 days')::text")
-    query = QUERY.format(f"'20 days', time, timestamptz '{origin}'")
-    db.execute(f"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS {query}")
+def test_one_that_is_restored_with_its_table_follows_that(db, up, tool, tmp_path):
+    create(db)
+    expire(db)
+    db.execute("INSERT INTO r VALUES (now() - interval '2 days', 'T9', 1)")
     before = rows(db)
     tool("backup")
-    run(db, "DROP TABLE r CASCADE", "RESTORE TABLE r")
-    expire(db)
-    if way == "trash":
-        db.execute("RESTORE TABLE daily")
-    else:
-        tool("restore", "--table", "daily")
+    other = up(1)
+    other.sql("CREATE TABLE takes_an_id (k int)")
+    trefoil("restore", tmp_path / "backups", "--url", other.url)
+    with other.connect() as restored:
+        assert rows(restored) == refreshed(restored) == before
+        restored.execute(FRESH)
+        assert rows(restored) == before + rows(restored, DAYS)[-1:]
+
+
+def test_a_table_from_an_older_backup_leaves_the_sums_of_a_later_column(db, tool):
+    run(db, READINGS.replace("kw float8, ", ""), "INSERT INTO r VALUES (now() - interval '6 days', 'T1')")
+    tool("backup")
+    run(db, "ALTER TABLE r ADD kw float8", "UPDATE r SET kw = 7", DAILY)
+    before = refreshed(db)
+    db.execute("DROP TABLE r CASCADE")
+    tool("restore", "--table", "r")
+    run(db, "RESTORE TABLE daily", "ALTER TABLE r ADD kw float8", "CALL refresh_continuous_aggregate('daily', NULL, NULL)")
+    assert rows(db) == before and before[0][3] == 7
+
+
+def test_an_aggregate_whose_column_is_dropped_keeps_its_stored_rows(db):
+    before = create(db)
+    run(db, "ALTER TABLE r DROP kw CASCADE, ADD kw float8", "RESTORE TABLE daily", LATE, FRESH)
     assert rows(db) == before
 
 
-@pytest.mark.parametrize("has_followed", [False, True])
-@pytest.mark.parametrize(
-    ("changes", "columns", "power"),
-    [
-        ([], ["kw"], "kw"),
-        (["RENAME kw TO gross"], ["gross", "other"], "gross"),
-        (["RENAME kw TO gross", "ADD kw float8"], ["gross", "other", "kw"], "gross"),
-        (["DROP other", "RENAME kw TO other", "ADD kw float8"], ["kw", "other"], "other"),
-    ],
-)
-def test_an_aggregate_from_a_backup_finds_its_columns_by_their_last_names(db, tool, changes, columns, power, has_followed):
-    run(db, READINGS.replace("kw float8", "kw float8, other float8"), LATE)
-    db.execute(f"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS {DAYS}")
-    run(db, *(f"ALTER TABLE r {change}" for change in changes))
-    tool("backup")
-    db.execute(READINGS.replace("TABLE r", "TABLE r2").replace("kw float8", ", ".join(f"{it} float8" for it in columns)))
-    run(db, f"INSERT INTO r2 SELECT time, turbine, {', '.join(columns)} FROM r", "DROP TABLE r CASCADE", "ALTER TABLE r2 RENAME TO r")
-    if has_followed:
-        db.execute("RESTORE TABLE daily")
-        tool("backup")
-        db.execute("DROP MATERIALIZED VIEW daily")
-    tool("restore", "--table", "daily")
-    db.execute(f"INSERT INTO r (time, turbine, {power}) VALUES (now(), 'T1', 100)")
-    assert rows(db, "SELECT total FROM daily") == [(1,), (100,)]
-
-
-def test_an_aggregate_from_a_backup_knows_a_copy_of_a_copy_of_its_table(db, node, tool, tmp_path):
+def test_an_aggregate_stays_in_the_trash_for_as_long_as_its_table(db):
     create(db)
-    trefoil("backup", tmp_path / "older", "--url", node.url)
-    for _ in range(2):
-        tool("backup")
-        db.execute("DROP TABLE r CASCADE")
-        tool("restore")
-    run(db, "UPDATE r SET kw = 0", "DROP MATERIALIZED VIEW daily")
-    trefoil("restore", tmp_path / "older", "--url", node.url, "--table", "daily")
-    assert_live(db)
+    run(db, "CREATE VIEW above AS TABLE daily", "ALTER TABLE r SET (trash_retention = '7 days')", "DROP TABLE r CASCADE")
+    kept = rows(db, "SELECT table_name, (kept_until - trashed)::text FROM system.trash")
+    assert kept == [(name, "7 days") for name in ("above", "daily", "r")]
 
 
-@pytest.mark.parametrize("early", [[], ["RESTORE TABLE daily", "PURGE TRASH"]], ids=["table", "aggregate"])
-def test_final_buckets_keep_the_rows_that_came_after_their_tables_backup(db, tool, early):
+def pass_expiry(db):
+    """Waits until the catalog has expired what it can."""
+    run(db, READINGS.replace("TABLE r", "TABLE witness"), LATE.replace("INTO r", "INTO witness"))
+    expire(db, "witness")
+
+
+def test_an_aggregate_gets_the_late_rows_that_came_and_expired_while_it_was_away(db):
     create(db)
-    tool("backup")
-    db.execute(LATE)
-    before = refreshed(db)
-    expire(db)
-    run(db, "DROP TABLE r CASCADE", *early)
-    tool("restore", "--table", "r")
-    if not early:
-        db.execute("RESTORE TABLE daily")
-    assert rows(db) == refreshed(db) == before
-
-
-TWO = READINGS.replace("kw float8", "kw float8, wind float8")
-EXCHANGE = [f"ALTER TABLE r RENAME {it}" for it in ("kw TO x", "wind TO kw", "x TO wind")]
-DAILY = f"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS {DAYS}"
-READING = "INSERT INTO r (time, turbine, kw, wind) VALUES (now(), 'T1', 100, 7)"
-
-
-@pytest.mark.parametrize("from_trash", [False, True])
-@pytest.mark.parametrize(
-    ("before", "after", "total"),
-    [([], ["DROP TABLE r", TWO, *EXCHANGE], None), (EXCHANGE, ["DROP TABLE r", TWO], 7), ([], EXCHANGE, 7)],
-    ids=["in_the_new_table", "in_the_old_table", "in_its_own_table"],
-)
-def test_an_aggregate_reads_no_other_column_of_a_restored_table_after_an_exchange_of_names(
-    db, node, tool, tmp_path, from_trash, before, after, total
-):
-    older = [tmp_path / "older", "--url", node.url]
-    run(db, TWO, DAILY, *before)
-    trefoil("backup", *older)
-    run(db, "DROP MATERIALIZED VIEW daily", *after, READING)
-    tool("backup")
-    db.execute("DROP TABLE r")
-    tool("restore", "--table", "r")
-    command = ["sql", "--url", node.url, "-c", "RESTORE TABLE daily"] if from_trash else ["restore", *older, "--table", "daily"]
-    done = trefoil(*command, check=bool(total))
-    if total:
-        assert rows(db, "SELECT total FROM daily") == [(total,)]
-    else:
-        assert "42P16" in done.stderr, rows(db, "SELECT total FROM daily")
-
-
-@pytest.mark.parametrize("from_trash", [False, True])
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it trusts the buckets that it had stored")
-def test_an_aggregate_gets_the_late_rows_that_came_and_expired_while_it_was_away(db, tool, from_trash):
-    create(db)
-    tool("backup")
     run(db, "DROP MATERIALIZED VIEW daily", "UPDATE r SET kw = 0 WHERE kw = 200", LATE, LATE.replace("6 days", "20 days"))
     wanted = rows(db, DAYS)
+    db.execute("ALTER TABLE r SET (retention = '3 days')")
+    pass_expiry(db)
+    db.execute("RESTORE TABLE daily")
+    assert rows(db) == wanted
     expire(db)
-    if from_trash:
-        db.execute("RESTORE TABLE daily")
-    else:
-        tool("restore", "--table", "daily")
     assert rows(db) == wanted
-    wait_until(lambda: not rows(db, "SELECT 1 FROM r WHERE time < now() - interval '5 days'"), "the windows expire again")
-    assert rows(db) == wanted
+
+
+@pytest.mark.parametrize("options", ["", ", retention = '7 days'"], ids=["within its retention", "past it"])
+def test_a_long_bucket_is_not_shown_in_part_after_its_aggregate_was_away(db, options):
+    [(origin,)] = rows(db, "SELECT (now() - interval '10 days')::text")
+    query = QUERY.format(f"'9 days', time, timestamptz '{origin}'")
+    run(db, f"{READINGS} WITH (time_window = '1 day')", LATE, LATE.replace("6 days", "2 days"))
+    run(db, f"BEGIN; CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous{options}) AS {query}; COMMIT", LATE)
+    run(db, "DROP MATERIALIZED VIEW daily", "ALTER TABLE r SET (retention = '3 days')")
+    pass_expiry(db)
+    db.execute("RESTORE TABLE daily")
+    assert rows(db, "SELECT n FROM daily") == [(3,)]
+
+
+def test_a_week_with_empty_days_gets_the_rows_that_it_failed_to_store_before_its_drop(db):
+    query = QUERY.format("'7 days', time").replace("sum(kw)", "sum(1 / kw)")
+    old = "INSERT INTO r VALUES ('2020-01-01Z', '{}', {})".format
+    run(db, f"{READINGS} WITH (time_window = '1 day')", old("T1", 1), DAILY.replace(DAYS, query))
+    refreshed(db)
+    run(db, old("T2", 0), "DROP MATERIALIZED VIEW daily", "UPDATE r SET kw = 1", "ALTER TABLE r SET (retention = '3 days')")
+    pass_expiry(db)
+    db.execute("RESTORE TABLE daily")
+    expire(db)
+    assert rows(db, "SELECT turbine, n FROM daily") == [("T1", 1), ("T2", 1)]
+
+
+def test_rows_that_wait_for_an_aggregate_in_the_trash_are_reported_and_expire_once_it_is_purged(db, node):
+    create(db)
+    run(db, "DROP MATERIALIZED VIEW daily", LATE.replace("6 days", "20 days"), "ALTER TABLE r SET (retention = '3 days')")
+    wait_until(lambda: "PURGE TRASH OF daily" in trefoil("status", "--url", node.url).stdout, "the status names the aggregate")
+    db.execute("PURGE TRASH OF daily")
+    expire(db)
+
+
+def test_final_buckets_take_no_row_until_their_dropped_aggregate_is_purged(db):
+    create(db)
+    expire(db)
+    run(db, "PURGE TRASH", "ALTER TABLE r RESET (retention)", "DROP MATERIALIZED VIEW daily")
+    with pytest.raises(psycopg.errors.DatetimeFieldOverflow, match="PURGE TRASH OF daily"):
+        db.execute(LATE)
+    run(db, "PURGE TRASH OF daily", LATE)
+
+
+def test_a_bucket_that_cannot_be_stored_again_keeps_its_rows_and_is_marked(db):
+    run(db, READINGS, LATE, DAILY.replace("sum(kw)", "sum(1 / kw)"))
+    before = refreshed(db)
+    db.execute("UPDATE r SET kw = 0")
+    assert_refused(db, "CALL refresh_continuous_aggregate('daily', NULL, NULL)", "22012")
+    run(db, LATE, "DROP TABLE r CASCADE", "RESTORE TABLE daily")
+    assert rows(db) == before and "outdated" in states(db)
+    db.execute("PURGE TRASH")
+    assert rows(db) == before and states(db) == {"final"}
+
+
+def test_a_drop_beside_a_late_writer_costs_no_stored_bucket(db, node):
+    def write():
+        with node.connect() as other:
+            while not stop.is_set():
+                try:
+                    other.execute(LATE)
+                except psycopg.Error:
+                    return
+                saved[0] += 1
+
+    [(stored,)] = create(db) and rows(db, "SELECT sum(n) FROM daily")
+    stop, saved = threading.Event(), [0]
+    with ThreadPoolExecutor() as pool:
+        pool.submit(write)
+        try:
+            wait_until(lambda: saved[0] > 2, "late rows come")
+            run(db, "REFRESH MATERIALIZED VIEW daily", "DROP TABLE r CASCADE")
+        finally:
+            stop.set()
+    db.execute("RESTORE TABLE daily")
+    assert stored <= rows(db, "SELECT sum(n) FROM daily")[0][0] <= stored + saved[0] + 1
+
+
+def test_a_snapshot_keeps_its_answer_whatever_becomes_of_the_table(db):
+    create(db)
+    history = []
+    recompute = f"ALTER MATERIALIZED VIEW daily COMPUTE FROM now() - interval '6 days' AS {DAYS}"
+    for steps in [LATE], ["DROP TABLE r CASCADE", "RESTORE TABLE daily"], [READINGS, LATE, recompute], ["REFRESH MATERIALIZED VIEW daily", FRESH]:
+        run(db, *steps)
+        history.append((*rows(db, "SELECT trefoil_snapshot()")[0], rows(db)))
+    assert len({len(answer) for _, answer in history}) == 3
+    for snapshot, answer in history:
+        db.execute(f"SET trefoil.snapshot = {snapshot}")
+        assert rows(db) == answer

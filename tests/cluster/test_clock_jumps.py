@@ -24,9 +24,8 @@ def test_a_monotonic_clock_that_jumps_ahead_restarts_no_other_node(cluster):
         raise StillBroken(f"the nodes {restarted} have started over")
 
 
-@known_issue("the cluster's own correction of its time has nobody to refuse")
 def test_a_time_that_is_set_back_by_itself_brings_back_no_row_that_a_deletion_has_passed_over(unstarted):
-    clocks = Clocks(cluster := unstarted())
+    clocks = Clocks(cluster := unstarted(keep_free="0"))
     create = """CREATE TABLE IF NOT EXISTS r (time timestamptz, id int, kw int, PRIMARY KEY (time, id))
                 WITH (retention = '2 hours', time_window = '10 minutes')"""
     eventually(lambda: cluster.sql(create))
@@ -38,5 +37,22 @@ def test_a_time_that_is_set_back_by_itself_brings_back_no_row_that_a_deletion_ha
     eventually(lambda: cluster.sql("DELETE FROM r WHERE kw IS NULL"))
     clocks.set(*[RIGHT] * 3)
     wait_until(lambda: cluster.value("SELECT now()") < datetime.now(UTC) + DAY, "the time follows the clocks back")
-    if count(cluster):
-        raise StillBroken("the row is back")
+    assert count(cluster) == 0
+    eventually(lambda: cluster.sql("RESTORE WINDOWS OF r AS old"))
+    assert cluster.value("SELECT count(*) FROM old") == 1
+
+
+def test_nor_do_clocks_that_an_operator_accepts(unstarted):
+    clocks = Clocks(cluster := unstarted(keep_free="0"))
+    fill(cluster)
+    cluster.sql("ALTER TABLE r ADD kw int")
+    clocks.set(*[100 * DAY] * 3)
+    eventually(lambda: cluster.sql("ACCEPT CLOCKS"))
+    wait_until(lambda: count(cluster) == 0, "every window expires")
+    eventually(lambda: cluster.sql("DELETE FROM r WHERE kw IS NULL"))
+    clocks.set(*[RIGHT] * 3)
+    eventually(lambda: cluster.sql("ACCEPT CLOCKS"))
+    assert_time_is(cluster, RIGHT)
+    assert count(cluster) == 0
+    cluster.sql("RESTORE WINDOWS OF r AS old")
+    assert cluster.value("SELECT count(*) FROM old") == DAYS

@@ -90,32 +90,55 @@ PEAK = f"CREATE TABLE t AS SELECT 1500 AS kw, 7 AS wind; {GOOD.format('kw, wind'
 
 
 @pytest.mark.parametrize("is_restored_first", [False, True])
-def test_a_restored_view_does_not_meet_a_view_whose_columns_have_moved(db, is_restored_first):
+@pytest.mark.parametrize("columns", ["kw, wind", "wind, kw"])
+def test_a_restored_view_reads_no_other_view_of_the_name(db, is_restored_first, columns):
     db.execute(PEAK)
     db.execute("DROP VIEW good CASCADE")
-    first, second = [GOOD.format("wind, kw"), "RESTORE TABLE peak"][:: -1 if is_restored_first else 1]
-    db.execute(first)
-    with refused("42P16"):
-        db.execute(second)
-    db.execute(f"DROP VIEW IF EXISTS good; {GOOD.format('kw, 1 AS other')}")
-    if not is_restored_first:
-        db.execute(second)
+    for step in [GOOD.format(columns), "RESTORE TABLE peak"][:: -1 if is_restored_first else 1]:
+        db.execute(step)
+    with refused("42P01"):
+        db.execute("TABLE peak")
+    db.execute("RESTORE TABLE good AS own")
+    db.execute("DROP VIEW good")
     assert rows(db, "TABLE peak") == [(1500,)]
 
 
-def test_nor_does_one_from_a_backup(up, tmp_path):
+def test_nor_does_one_from_a_backup_until_it_is_replaced(up, tmp_path):
     cluster = up(1)
     cluster.sql(PEAK)
     trefoil("backup", "--url", cluster.url, tmp_path / "place")
     cluster.sql(f"DROP VIEW good CASCADE; {GOOD.format('wind, kw')}")
-    with refused("42P16"):
-        cluster.sql(f"RESTORE FROM '{tmp_path}/place' WITH (table = 'peak')")
+    cluster.sql(f"RESTORE FROM '{tmp_path}/place' WITH (table = 'peak')")
+    with refused("42P01"):
+        cluster.sql("TABLE peak")
+    text = cluster.value("SELECT pg_get_viewdef('peak'::regclass)")
+    cluster.sql(f"CREATE OR REPLACE VIEW peak AS {text}")
+    assert cluster.sql("TABLE peak") == [(1500,)]
 
 
-@pytest.mark.parametrize("view", ["VIEW total", "MATERIALIZED VIEW total WITH (timescaledb.continuous)"])
-def test_a_view_is_not_restored_onto_a_dropped_column(db, view):
+@pytest.mark.parametrize(
+    ("kind", "since"),
+    [
+        ("VIEW", "DROP VIEW m"),
+        ("VIEW", "CREATE OR REPLACE VIEW m AS SELECT 1 AS k, 1 AS v"),
+        ("VIEW", "ALTER TABLE t RENAME TO own; CREATE TABLE t AS SELECT 2 AS k, 2 AS v"),
+        ("MATERIALIZED VIEW", "REFRESH MATERIALIZED VIEW m"),
+    ],
+)
+def test_a_view_is_restored_onto_its_own_table_whose_column_was_replaced_before_the_backup(node, tmp_path, kind, since):
+    node.sql(f"CREATE TABLE t (k int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 5); CREATE {kind} m AS SELECT k, v FROM t")
+    node.sql("ALTER TABLE t RENAME v TO v_old; ALTER TABLE t ADD v numeric")
+    trefoil("backup", tmp_path / "backups", "--url", node.url)
+    node.sql(since)
+    trefoil("restore", tmp_path / "backups", "--table", "m", "--as", "m_before", "--url", node.url)
+    if kind != "VIEW":
+        node.sql("REFRESH MATERIALIZED VIEW m_before")
+    assert node.sql("TABLE m_before") == [(1, 5)]
+
+
+def test_a_view_is_not_restored_onto_a_dropped_column(db):
     db.execute("CREATE TABLE t (time timestamptz PRIMARY KEY, kw int)")
-    db.execute(f"CREATE {view} AS SELECT time_bucket('1 hour', time), sum(kw) FROM t GROUP BY 1")
+    db.execute("CREATE VIEW total AS SELECT time_bucket('1 hour', time), sum(kw) FROM t GROUP BY 1")
     db.execute("ALTER TABLE t DROP kw CASCADE, ADD kw int")
     with refused("42P16"):
         db.execute("RESTORE TABLE total")
@@ -135,8 +158,9 @@ def test_a_restored_view_reads_no_renamed_column_of_a_new_table(db, renames):
         db.execute(step)
     for rename in renames:
         db.execute(f"ALTER TABLE t RENAME {rename}")
-    with refused("42P16"):
-        db.execute("RESTORE TABLE v")
+    db.execute("RESTORE TABLE v")
+    with refused("42P01"):
+        db.execute("TABLE v")
 
 
 def test_a_new_table_does_not_share_its_keys_name_with_the_old_one(db):

@@ -114,6 +114,9 @@ def assert_trash_comes_back(node, schema):
     node.sql(f"RESTORE TABLE {schema}.swapped AS {schema}.earlier")
     assert node.value(f"TABLE {schema}.earlier") == 1
     node.sql(f"ALTER TABLE {schema}.power RESET (retention)")
+    node.sql(f"RESTORE WINDOWS OF {schema}.power AS {schema}.expired")
+    node.sql(f"ALTER MATERIALIZED VIEW {schema}.hourly COMPUTE FROM '1971-01-01'")
+    node.sql(f"INSERT INTO {schema}.power TABLE {schema}.expired")
     node.sql(f"DELETE FROM {schema}.power WHERE time < '1971-01-01 00:10Z'")
     raw = node.sql(f"SELECT count(*), sum(kw) FROM {schema}.power WHERE time < '2000-01-01'")
     assert raw == [(700, 64350)]

@@ -220,6 +220,8 @@ DROP, OTHER, VIEWS = "DROP TABLE pay CASCADE", PAY.format("pay"), "RESTORE TABLE
         ([DROP, "RESTORE TABLE pay", VIEWS], True),
         ([DROP, VIEWS, "RESTORE TABLE pay"], True),
         ([DROP, "RESTORE TABLE pay AS look", "ALTER TABLE look RENAME TO pay", VIEWS], True),
+        ([DROP, OTHER, "RESTORE TABLE pay AS own", VIEWS], True),
+        ([DROP, VIEWS, "DROP VIEW below CASCADE", "RESTORE TABLE pay", VIEWS], True),
         ([DROP, OTHER, VIEWS], False),
         ([DROP, VIEWS, f"{OTHER}; ALTER TABLE pay RENAME TO moved"], False),
         ([f"{DROP}; {OTHER}", VIEWS], False),
@@ -229,7 +231,7 @@ DROP, OTHER, VIEWS = "DROP TABLE pay CASCADE", PAY.format("pay"), "RESTORE TABLE
         ([DROP, OTHER, *(f"RESTORE FROM '{{}}' WITH (table = '{it}')" for it in ["shown", "below"])], False),
     ],
 )
-def test_a_restored_view_keeps_its_grants_only_with_its_own_table(up, tmp_path, steps, is_same):
+def test_a_restored_views_grants_open_only_its_own_table(up, tmp_path, steps, is_same):
     cluster = up(1, secure=True, keep_free="0")
     user = new_user(cluster, node=1)
     cluster.sql(f"{PAY.format('older')}; {OTHER}; CREATE VIEW below AS TABLE pay; CREATE VIEW shown AS TABLE below")
@@ -237,11 +239,14 @@ def test_a_restored_view_keeps_its_grants_only_with_its_own_table(up, tmp_path, 
     trefoil("backup", "--url", cluster.url, tmp_path / "place")
     for step in steps:
         cluster.sql(step.format(tmp_path / "place"))
-    if not is_same:
-        with refused("42501"):
-            user.run("postgres", "TABLE shown")
-        cluster.sql(f"GRANT SELECT ON shown TO {user.name}")
-    assert len(user.run("postgres", "TABLE shown")) == 2
+    if is_same:
+        assert len(user.run("postgres", "TABLE shown")) == 2
+        return
+    # One from a backup has no grants.
+    with refused("42501" if "RESTORE FROM" in steps[-1] else "42P01"):
+        user.run("postgres", "TABLE shown")
+    with refused("42P01"):
+        cluster.sql("TABLE shown")
 
 
 def attempt(db, table, attempt, *lines):
@@ -361,14 +366,15 @@ def test_so_is_one_from_a_backup(up, tmp_path, dropped, options):
         user.run("postgres", "TABLE m")
 
 
-def test_a_restored_materialized_view_loses_its_grants_with_its_table(up):
+def test_a_restored_materialized_view_is_refreshed_from_no_other_table(up):
     cluster = up(1, secure=True, keep_free="0")
     user = new_user(cluster, node=1)
     cluster.sql(f"{OTHER}; CREATE MATERIALIZED VIEW m AS TABLE pay; GRANT SELECT ON m TO {user.name}")
-    for step in [DROP, OTHER, "RESTORE TABLE m", "REFRESH MATERIALIZED VIEW m"]:
+    for step in [DROP, OTHER, "INSERT INTO pay VALUES ('secret', 'other')", "RESTORE TABLE m"]:
         cluster.sql(step)
-    with refused("42501"):
-        user.run("postgres", "TABLE m")
+    with refused("42P01"):
+        cluster.sql("REFRESH MATERIALIZED VIEW m")
+    assert len(user.run("postgres", "TABLE m")) == 2
 
 
 def test_no_error_of_a_write_quotes_a_row_that_a_view_hides(secure, user):

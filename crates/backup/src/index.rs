@@ -44,7 +44,7 @@ pub struct TableBackup {
     pub table: Arc<Table>,
     /// Its windows, oldest first.
     pub windows: Vec<WindowBackup>,
-    /// Lets a continuous aggregate and its table know each other, if they are restored apart.
+    /// Lets a view that is restored alone find this very table.
     #[serde(default)]
     pub original: Option<Original>,
     /// Lets a materialized view be locked once one of these gets row security.

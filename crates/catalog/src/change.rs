@@ -126,7 +126,7 @@ pub enum Change {
     Filled(crate::LastWrites, Box<Change>),
     /// Gives up what a restore has left these partitions short of. Since format 17.
     GiveUpFillings(Vec<PartitionId>),
-    /// Notes what a table's expired windows at these times have missed. Since format 17.
+    /// Does nothing. Only logs of format 17 have it.
     NoteMissed(TableId, crate::Missed, trefoil_model::TimeSet),
     /// Notes what is about to feed a table. Since format 17.
     Feed(TableId, Arc<crate::Feeds>),
@@ -176,16 +176,19 @@ impl Catalog {
             self.transactions.revision = Some(revision);
             return Ok(());
         }
-        let before = (!self.replays_before(17) && change.may_name()).then(|| self.tables.clone());
+        let is_of_17 = self.replays_before(18) && !self.replays_before(17);
+        let before = (is_of_17 && change.may_name()).then(|| self.tables.clone());
         self.make(stamp, change)?;
-        if let Some(before) = before {
-            self.revoke_from_strangers(&before, stamp);
+        if self.replays_before(18) {
+            self.replay_consequences(stamp, before, change.may_name());
+        } else {
+            if change.may_name() {
+                self.tie_views(stamp);
+                self.trace_origins(stamp);
+            }
+            self.restore_unexpired(stamp);
+            self.reconcile_aggregates(stamp);
         }
-        if change.may_name() {
-            self.tie_views(stamp);
-            self.trace_origins(stamp);
-        }
-        self.reconcile_aggregates(stamp);
         self.condense_declarations(stamp);
         self.forget_commits_to_purged();
         self.begin_version(stamp);
@@ -217,6 +220,9 @@ impl Catalog {
             }
             Change::DropTable(table) => {
                 Arc::make_mut(self.table_mut(*table)?).dropped.get_or_insert(stamp);
+                if !self.replays_before(18) {
+                    self.name_sources(stamp);
+                }
             }
             Change::AlterTable(table, changes) => {
                 self.if_it_fits(|catalog| catalog.alter_table(stamp, *table, changes))?;
@@ -255,7 +261,7 @@ impl Catalog {
                 self.note_fillings(stamp, writes);
             }
             Change::GiveUpFillings(partitions) => self.give_up_fillings(stamp, partitions),
-            Change::NoteMissed(table, missed, times) => self.note_missed(*table, *missed, times),
+            Change::NoteMissed(..) => {}
             Change::Feed(table, feeds) => self.note_feeds(stamp, *table, feeds),
             Change::SpareColumns(table, columns) => {
                 Arc::make_mut(self.table_mut(*table)?).lineage.spare_columns.extend(columns);
@@ -284,6 +290,7 @@ impl Catalog {
                 }
                 if *format >= 18 && self.replays_before(18) {
                     self.presume_origins();
+                    self.upgrade_views(stamp);
                 }
                 self.format = *format;
             }

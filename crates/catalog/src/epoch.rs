@@ -222,7 +222,7 @@ impl Catalog {
     pub fn partitions_mut(&mut self) -> impl Iterator<Item = &mut Partition> {
         let tables = self.tables.values_mut().map(Arc::make_mut);
         let windows = tables.flat_map(|entry| {
-            let expired = entry.trash.windows.values_mut().map(|expired| &mut expired.window);
+            let expired = entry.trash.all_mut();
             expired.chain(entry.windows.values_mut()).map(Arc::<Window>::make_mut)
         });
         windows.flat_map(|window| &mut window.partitions).map(Arc::make_mut)

@@ -266,7 +266,7 @@ impl TableEntry {
 
     /// Whether it may have the values of one of its `old` columns only in another. That is so if the name has gone
     /// to another column, or the column has been dropped and one that was added after it stays.
-    fn replaces_a_column_of(&self, old: &Table) -> bool {
+    pub(crate) fn replaces_a_column_of(&self, old: &Table) -> bool {
         let table = &self.table;
         if table.query().is_some() || table.declaration.columns == old.declaration.columns {
             return false;

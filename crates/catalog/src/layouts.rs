@@ -12,7 +12,7 @@ use crate::{Partition, Placement, TableEntry};
 impl TableEntry {
     /// Gives the table's layouts to all its replicas, which had those `before`.
     pub(crate) fn deal_layouts(&mut self, before: &[Layout]) {
-        let expired = self.trash.windows.values_mut().map(|expired| &mut expired.window);
+        let expired = self.trash.all_mut();
         for window in expired.chain(self.windows.values_mut()).map(Arc::make_mut) {
             for partition in window.partitions.iter_mut().map(Arc::make_mut) {
                 partition.deal_layouts(before, &self.table.layouts);

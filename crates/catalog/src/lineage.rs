@@ -10,10 +10,11 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trefoil_model::{SnapshotId, Stamp, Table, TableId, View};
 
-use crate::aggregates::Restored;
 use crate::fillings::Fillings;
-use crate::reunion::{by_name, presumed_ties};
-use crate::{Catalog, Feeds, Missed, Redefinition, TableEntry};
+use crate::originals::Restored;
+use crate::replay::presumed_ties;
+use crate::ties::by_name;
+use crate::{Catalog, Feeds, Redefinition, TableEntry};
 
 /// The default is that of any other table.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,7 +24,7 @@ pub struct Lineage {
     pub copy_of: Option<TableId>,
     /// The [first ids](TableEntry::first_id) of the tables whose rows may count in it.
     pub(crate) origins: BTreeSet<TableId>,
-    /// The first id of the table that each of its sources last led to, by their positions.
+    /// The first id of the table that each of its sources is [tied](crate::ties) to, by their positions.
     pub(crate) ties: BTreeMap<usize, TableId>,
     /// If it has come from a backup, which any table may.
     pub(crate) restored: Option<Restored>,
@@ -35,8 +36,6 @@ pub struct Lineage {
     pub feeds: Arc<Feeds>,
     /// Its stored columns whose adding was rolled back.
     pub spare_columns: BTreeSet<usize>,
-    /// What its expired windows have missed, by their starts and when they expired.
-    pub(crate) missed: BTreeSet<(i64, Stamp, Missed)>,
 }
 
 /// A table whose rows may count in a materialized view, as a backup knows it.
@@ -65,9 +64,6 @@ impl Catalog {
         for entry in self.tables.values_mut().map(Arc::make_mut) {
             entry.lineage.ties = presumed_ties(entry, &before, stamp);
             entry.lineage.upgraded = Some(stamp);
-            // Format 15 has no record of copies, so any window in the trash may have missed one.
-            let expired = entry.trash.expiries();
-            entry.lineage.missed = expired.map(|it| (it.0.first, it.1, Missed::Copy)).collect();
         }
         for (view, origins) in former_origins(&before) {
             let view = self.tables.get_mut(&view).expect("it has just been found");

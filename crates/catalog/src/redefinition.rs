@@ -9,11 +9,11 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trefoil_model::{
-    ColumnEdit, Edit, Error, ErrorKind, Result, Stamp, TEMPORARY, Table, TableId, cut_name,
-    full_name,
+    ColumnEdit, Edit, Error, ErrorKind, PartitionId, Result, Stamp, TEMPORARY, Table, TableId,
+    TimeSet, cut_name, full_name,
 };
 
-use crate::{Catalog, TableEntry};
+use crate::{Catalog, Recomputation, TableEntry};
 
 /// Every node holds them all.
 const MAX_SCHEMAS: usize = 10_000;
@@ -47,6 +47,12 @@ pub enum Redefinition {
     Expect(TableId, crate::Expected),
     /// Notes the tables from which a materialized view was filled. Since format 17.
     Trace(TableId, BTreeSet<TableId>),
+    /// Outdates the expired windows of a table that an `UPDATE` or a `DELETE` has [missed](TableEntry::windows_missed_at).
+    Outdate(TableId, Vec<PartitionId>),
+    /// Has a continuous aggregate [keep](trefoil_model::Holdings::keep) these buckets through a deletion of their raw rows.
+    Keep(TableId, TimeSet),
+    /// Has a continuous aggregate compute buckets again.
+    Recompute(TableId, Box<Recomputation>),
 }
 
 impl Redefinition {
@@ -59,6 +65,9 @@ impl Redefinition {
             | Self::Supersede(table, ..)
             | Self::Expect(table, _)
             | Self::Trace(table, _)
+            | Self::Outdate(table, _)
+            | Self::Keep(table, _)
+            | Self::Recompute(table, _)
             | Self::Tie(table, _) => Some(*table),
             Self::CreateSchema(_) | Self::DropSchema(_) => None,
         }
@@ -81,7 +90,10 @@ impl Catalog {
                 let name = full_name(schema, name);
                 seen.tables.retain(|id, it| id == table || it.name_at(stamp) != Some(&name));
             }
-            if let Redefinition::Edit(table, _) = change {
+            if let Redefinition::Edit(table, _)
+            | Redefinition::Keep(table, _)
+            | Redefinition::Recompute(table, _) = change
+            {
                 seen.rewind(*table, stamp);
             }
             let _ = seen.make_one(stamp, change);
@@ -172,11 +184,10 @@ impl Catalog {
                 })
             }
             Redefinition::Expect(id, expected) => self.check_expected(stamp, *id, expected),
-            Redefinition::Edit(id, edit @ Edit::Options(options))
-                if options.retention.is_some() =>
-            {
-                self.check_may_return(stamp, *id, &table(id)?.edited(edit)?)
+            Redefinition::Outdate(id, windows) => {
+                self.tables.get(id).map_or(Ok(()), |it| it.check_still_expired(windows))
             }
+            Redefinition::Recompute(id, how) => self.check_recomputation(stamp, *id, how),
             Redefinition::Edit(id, Edit::Show(stored, _)) => match table(id)?.column(stored) {
                 Some(at) if self.tables[id].hides_old_text(at) => Err(ErrorKind::Conflict
                     .error("the upgrade was finished while the column was being added")
@@ -241,6 +252,14 @@ impl Catalog {
             Redefinition::DropSchema(name) => _ = Arc::make_mut(&mut self.schemas).remove(name),
             Redefinition::Tie(view, sources) => self.tie(stamp, *view, sources)?,
             Redefinition::Expect(..) => {}
+            Redefinition::Outdate(table, windows) => {
+                Arc::make_mut(self.table_mut(*table)?)
+                    .outdate_windows(|it| windows.contains(&it.id()));
+            }
+            Redefinition::Keep(view, buckets) => {
+                self.change_aggregate(*view, |_, it| it.holdings.keep(stamp, buckets));
+            }
+            Redefinition::Recompute(view, how) => self.recompute(stamp, *view, how)?,
             Redefinition::Trace(view, origins) => {
                 let view = self.tables.get_mut(view).ok_or_else(was_lost)?;
                 Arc::make_mut(view).lineage.origins.extend(origins);
@@ -284,7 +303,7 @@ impl Catalog {
 
     fn tie(&mut self, stamp: Stamp, id: TableId, sources: &[(String, TableId)]) -> Result<()> {
         let before = self.tables.get(&id).ok_or_else(was_lost)?.table.clone();
-        let after = following(&before, |old| {
+        let after = before.with_source_names(|_, old| {
             let source = sources.iter().find(|it| it.0 == old)?;
             let name = self.tied_to(&before, source, stamp).and_then(|it| it.name_at(stamp));
             Some(name.map_or_else(|| format!("{old} (dropped)"), Into::into))
@@ -315,14 +334,29 @@ impl Catalog {
             self.check_name_is_free(&after.name, stamp)?;
             for id in Vec::from_iter(self.views_of(&before.name, stamp).map(|it| it.id)) {
                 let entry = Arc::make_mut(self.table_mut(id)?);
-                let new_name = |old: &str| (old == before.name).then(|| after.name.clone());
-                entry.redefine(stamp, following(&entry.table, new_name));
+                let new_name = |_, old: &str| (old == before.name).then(|| after.name.clone());
+                entry.redefine(stamp, entry.table.with_source_names(new_name));
             }
         }
         Arc::make_mut(self.table_mut(id)?).redefine(stamp, after);
         // One transaction may have thousands of edits.
         self.condense_declarations(stamp);
-        self.restore_unexpired(stamp);
+        if self.replays_before(18) {
+            self.restore_unexpired(stamp);
+            return Ok(());
+        }
+        if let Edit::Column(at, ColumnEdit::Drop) = edit {
+            self.untie_from_column(stamp, id, *at);
+        }
+        let entry = Arc::make_mut(self.table_mut(id)?);
+        if let Edit::Column(at, ColumnEdit::Drop | ColumnEdit::Rename(_)) = *edit
+            && let Some(column) = before.declared_at(at)
+        {
+            entry.note_former_column(stamp, at, column);
+        }
+        if let Edit::Column(..) | Edit::Show(..) = edit {
+            entry.outdate_for_replaced_columns();
+        }
         Ok(())
     }
 }
@@ -357,19 +391,6 @@ impl TableEntry {
                 .push((stamp, crate::FormerDeclaration::whole(&before.declaration).into()));
         }
     }
-}
-
-/// A view, once tables that it reads have been renamed.
-fn following(view: &Table, new_name: impl Fn(&str) -> Option<String>) -> Table {
-    let mut view = view.clone();
-    if let Some(query) = view.query_mut() {
-        for source in &mut query.sources {
-            if let Some(name) = new_name(&source.table) {
-                source.table = name;
-            }
-        }
-    }
-    view
 }
 
 fn is_needed(what: &str, by: &Table) -> Error {
@@ -444,9 +465,9 @@ mod tests {
 
     /// A known issue: format 15 forgets which table had a name.
     #[test]
-    #[should_panic(expected = "it would lose its grants")]
+    #[should_panic(expected = "it would have no table")]
     fn a_view_that_was_dropped_alone_long_before_the_upgrade_knows_its_table() {
-        assert!(is_tied_after(&[VIEW]), "it would lose its grants");
+        assert!(is_tied_after(&[VIEW]), "it would have no table");
     }
 
     /// Whether the upgrade finds the table that filled a materialized view, whose inner view was replaced an hour

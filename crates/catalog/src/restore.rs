@@ -5,11 +5,12 @@
 //! A restore that stops before that has therefore restored nothing. Its tables are removed when it gives
 //! up, when another restore begins with the same names, or when its lease runs out.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use trefoil_model::{Client, ErrorKind, Result, Secret, Stamp, Table};
+use trefoil_model::{Client, ErrorKind, Result, Secret, Stamp, Table, TableId};
 
 use crate::{Catalog, Original, TableEntry, User};
 
@@ -38,6 +39,8 @@ pub enum RestoreStep {
     Abandon,
     /// Says when the backup was taken, and of which tables, once all their windows are open. Since format 17.
     Trace(i64, Vec<Option<Original>>),
+    /// Ties a view that is restored alone to tables of this cluster, by the positions of its sources.
+    Tie(BTreeMap<usize, TableId>),
 }
 
 impl Catalog {
@@ -79,6 +82,9 @@ impl Catalog {
                     (entry.created, entry.restoring) = (stamp, None);
                     self.spare_expired_windows(stamp, id)?;
                 }
+                if !self.replays_before(18) {
+                    self.name_sources(stamp);
+                }
                 // Real names keep their salts, so if the others' changed, a stranger could tell them apart.
                 // A cluster that has users of its own keeps its decoys for the same reason.
                 if let (Some(secrets), Some(decoys)) = (&mut self.secrets, decoys)
@@ -89,6 +95,10 @@ impl Catalog {
                 self.users = self.users.with_missing(users)?.into();
             }
             RestoreStep::Trace(time, originals) => self.note_originals(request, *time, originals),
+            RestoreStep::Tie(ties) => {
+                let own = self.tables.values_mut().filter(|it| is_unfinished(it));
+                own.for_each(|entry| Arc::make_mut(entry).lineage.ties.clone_from(ties));
+            }
             RestoreStep::Abandon => self.tables.retain(|_, entry| !is_unfinished(entry)),
         }
         Ok(())

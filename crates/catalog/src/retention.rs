@@ -24,18 +24,22 @@ impl Catalog {
     /// Whether [`Change::Expire`](crate::Change::Expire) would do anything at `stamp`.
     pub fn has_anything_to_expire(&self, stamp: Stamp) -> bool {
         self.tables.values().any(|entry| {
-            entry.is_forgettable(stamp)
-                || entry.has_overdue_windows(stamp)
+            self.is_forgettable(entry, stamp)
+                || entry.has_overdue_windows(stamp, self.time.for_retention(stamp))
                 || self.expiring(entry, stamp).next().is_some()
         })
     }
 
     pub(crate) fn expire(&mut self, stamp: Stamp) {
-        self.tables.retain(|_, entry| !entry.is_forgettable(stamp));
+        let forgotten = self.tables.values().filter(|it| self.is_forgettable(it, stamp));
+        for id in Vec::from_iter(forgotten.map(|it| it.id)) {
+            self.tables.remove(&id);
+        }
+        let now = self.time.for_retention(stamp);
         let due = self.tables.values().map(|entry| Vec::from_iter(self.expiring(entry, stamp)));
         let due = Vec::from_iter(due);
         for (entry, due) in self.tables.values_mut().map(Arc::make_mut).zip(due) {
-            entry.forget_overdue(stamp);
+            entry.forget_overdue(stamp, now);
             for first in due {
                 entry.trash_window(stamp, first);
             }

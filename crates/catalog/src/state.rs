@@ -219,7 +219,7 @@ impl Catalog {
         Arc::make_mut(&mut outline.users).forget_passwords();
         for entry in outline.tables.values_mut().map(Arc::make_mut) {
             entry.windows.clear();
-            entry.trash.windows.clear();
+            entry.trash.clear();
             entry.lineage.fillings = Default::default();
             entry.lineage.feeds = Default::default();
         }
@@ -264,7 +264,7 @@ impl Catalog {
         }
         let tables = self.tables.values().map(|entry| (entry, earlier.tables.get(&entry.id)));
         let windows = tables.filter(|&(new, old)| !is_shared(new, old)).flat_map(|(new, old)| {
-            let before = move |window: &Window| old?.window(window.time.first);
+            let before = move |window: &Window| old?.window(window.time.first, 0, window.id());
             new.all_windows().filter(move |window| !is_shared(window, before(window)))
         });
         windows.flat_map(|window| &window.partitions)
@@ -272,22 +272,25 @@ impl Catalog {
 
     /// The partition with this key, even if it is in the trash.
     pub fn partition(&self, key: PartitionKey) -> Option<&Arc<Partition>> {
-        let window = self.tables.get(&key.table)?.window(key.window)?;
-        window.partitions.get(key.shard as usize).filter(|partition| partition.id == key.id)
+        let shard = key.shard as usize;
+        Some(&self.tables.get(&key.table)?.window(key.window, shard, key.id)?.partitions[shard])
     }
 
     /// Whether a partition of this catalog has expired, or its table has been dropped.
     pub fn is_in_trash(&self, partition: &Partition) -> bool {
         let entry = &self.tables[&partition.table];
-        entry.dropped.is_some() || !entry.windows.contains_key(&partition.time.first)
+        let live = entry.windows.get(&partition.time.first);
+        entry.dropped.is_some()
+            || !live.is_some_and(|it| it.has(partition.shard as usize, partition.id))
     }
 
     pub(crate) fn partition_mut(&mut self, key: PartitionKey) -> Option<&mut Partition> {
         self.partition(key)?;
         let TableEntry { windows, trash, .. } = Arc::make_mut(self.tables.get_mut(&key.table)?);
-        let expired = trash.windows.get_mut(&key.window).map(|expired| &mut expired.window);
-        let window = Arc::make_mut(windows.get_mut(&key.window).or(expired)?);
-        window.partitions.get_mut(key.shard as usize).map(Arc::make_mut)
+        let (shard, live) = (key.shard as usize, windows.get_mut(&key.window));
+        let mut all = live.into_iter().chain(trash.starting_at_mut(key.window));
+        let window = Arc::make_mut(all.find(|it| it.has(shard, key.id))?);
+        Some(Arc::make_mut(&mut window.partitions[shard]))
     }
 
     /// Whether a member's node still has the disk that the member lived on.
@@ -329,6 +332,12 @@ impl PartitionKey {
     }
 }
 
+impl Window {
+    fn has(&self, shard: usize, partition: PartitionId) -> bool {
+        self.partitions.get(shard).is_some_and(|it| it.id == partition)
+    }
+}
+
 impl Partition {
     /// Where to find it in the catalog.
     pub fn key(&self) -> PartitionKey {
@@ -353,15 +362,15 @@ impl TableEntry {
         self.windows.values().flat_map(|window| &window.partitions)
     }
 
-    /// The window that starts at `first`, even if it is in the trash.
-    fn window(&self, first: i64) -> Option<&Arc<Window>> {
-        let expired = || self.trash.windows.get(&first).map(|expired| &expired.window);
-        self.windows.get(&first).or_else(expired)
+    /// The window that starts at `first` and has this partition as a shard, even if it is in the trash.
+    fn window(&self, first: i64, shard: usize, partition: PartitionId) -> Option<&Arc<Window>> {
+        let is_it = |window: &&Arc<Window>| window.has(shard, partition);
+        self.windows.get(&first).filter(is_it).or_else(|| self.trash.starting_at(first).find(is_it))
     }
 
     /// Its windows, including those that have expired and are in the trash.
     pub(crate) fn all_windows(&self) -> impl Iterator<Item = &Arc<Window>> {
-        self.trash.windows.values().map(|expired| &expired.window).chain(self.windows.values())
+        self.trash.all().map(|it| it.1).chain(self.windows.values())
     }
 
     /// The partitions that can hold rows which pass `filter`.

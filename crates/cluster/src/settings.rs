@@ -54,8 +54,8 @@ pub struct Settings {
     pub own_writes: Arc<std::collections::BTreeMap<trefoil_model::TableId, crate::OwnWrites>>,
     /// In the server's own queries, what the first use of this continuous aggregate stands for.
     pub aggregate_part: Option<(trefoil_model::TableId, trefoil_model::AggregatePart)>,
-    /// In the server's own queries, a table whose windows in the trash are read too.
-    pub with_expired: Option<trefoil_model::TableId>,
+    /// A table whose scans read these windows of its trash, and no others. Only the server's own queries have one.
+    pub trashed_windows: Option<(trefoil_model::TableId, Vec<trefoil_catalog::TrashKey>)>,
     /// Who is asking. Every session has a client. Without one, it is the node itself, which sees all.
     pub client: Option<Arc<Client>>,
     /// What that client may read.
@@ -157,7 +157,7 @@ impl Default for Settings {
             unsaved: Vec::new(),
             own_writes: Arc::default(),
             aggregate_part: None,
-            with_expired: None,
+            trashed_windows: None,
             client: None,
             clearance: Clearance::default(),
             cleared_at: Default::default(),

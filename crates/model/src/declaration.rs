@@ -50,7 +50,7 @@ pub struct Declaration {
 pub struct ColumnNotes {
     /// Hidden columns that were dropped. Any other may be one that an open transaction has added.
     pub dropped: std::collections::BTreeSet<usize>,
-    /// For a continuous aggregate, the name and the type that each column which it uses last had, by its position in the raw table.
+    /// Only format 17 goes by this: for a continuous aggregate, the name and the type that each column which it uses last had, by its position in the raw table.
     pub read: BTreeMap<usize, (String, SqlType)>,
 }
 
@@ -89,13 +89,13 @@ pub struct View {
 pub struct ViewSource {
     /// The schema that the text gives, if any, and the name.
     pub written: (Option<String>, String),
-    /// Its [name](Table::name) now.
+    /// Its [name](Table::name) now, which is empty while it is in the trash or gone.
     pub table: String,
     /// The position and the name of each column that it had.
     pub columns: Vec<(usize, String)>,
     /// The positions of those that the text may use.
     pub used: Vec<usize>,
-    /// Its stored columns, which tell it from most other tables that are restored under its name.
+    /// The stored columns that it had.
     pub stored: Vec<Column>,
 }
 

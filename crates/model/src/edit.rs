@@ -1,6 +1,7 @@
 //! The changes that SQL makes to one table's definition.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +26,8 @@ pub enum Edit {
     Comment(Option<String>),
     /// Gives a view another query, which has these columns.
     Query(View, Vec<Declared>),
+    /// Sets or removes a continuous aggregate's [`start_offset`](crate::Continuous::start_offset).
+    StartOffset(Option<Duration>),
 }
 
 /// A change to one column.
@@ -66,6 +69,9 @@ impl Table {
             Edit::Column(at, edit) => table.edit_column(*at, edit)?,
             Edit::Comment(text) => Arc::make_mut(&mut table.declaration).comment.clone_from(text),
             Edit::Query(view, columns) => table.replace_query(view, columns)?,
+            Edit::StartOffset(offset) => {
+                table.continuous_mut().into_iter().for_each(|it| it.start_offset = *offset)
+            }
         }
         table.check_declared_names().map(|()| table)
     }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::ptr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -31,8 +32,11 @@ pub struct Continuous {
     pub source: Option<TableId>,
     /// The stamp at which it began to follow them, or stopped.
     pub switched: Stamp,
-    /// Whether it follows them now. One in the trash does not.
+    /// Whether it follows them now.
     pub is_following: bool,
+    /// From its refresh policy. Buckets that are older than this are [kept](Holdings::keep) when their raw rows are deleted.
+    #[serde(default, deserialize_with = "crate::format::since_18")]
+    pub start_offset: Option<Duration>,
 }
 
 /// A column of a continuous aggregate by which it groups.
@@ -101,6 +105,12 @@ impl AggregatePart {
 }
 
 impl Continuous {
+    /// One that has stored no bucket, and has yet to follow its table.
+    pub fn new(keys: Vec<GroupKey>, grid: Buckets) -> Self {
+        let (source, switched, is_following, start_offset) = Default::default();
+        Self { keys, holdings: Holdings::new(grid), source, switched, is_following, start_offset }
+    }
+
     /// The groups of just the raw rows in a scope, if no group can have others too.
     pub fn scope_like(&self, raw: &Scope) -> Option<Scope> {
         let own = |(&tag, set): (&usize, &TagSet)| {
@@ -128,6 +138,19 @@ impl Table {
             TableKind::View(view) => Some(view),
             _ => declaration.materialized.as_mut().map(|it| &mut it.view),
         }
+    }
+
+    /// The same view, with the `new_name` of each source that gets one. That is asked with its position and its name.
+    pub fn with_source_names(&self, new_name: impl Fn(usize, &str) -> Option<String>) -> Self {
+        let mut view = self.clone();
+        for (at, source) in self.query().iter().flat_map(|it| &it.sources).enumerate() {
+            if let Some(name) = new_name(at, &source.table).filter(|it| *it != source.table)
+                && let Some(query) = view.query_mut()
+            {
+                query.sources[at].table = name;
+            }
+        }
+        view
     }
 
     /// A materialized view with its own row security turned on, if a table behind it has that. It is for one whose names

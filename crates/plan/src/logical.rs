@@ -255,7 +255,13 @@ impl<'a> Planner<'a> {
         let written = (name.schema().map(String::from), name.table().to_owned());
         let known = within.and_then(|view| view.sources.iter().find(|it| it.written == written));
         if let Some((source, Snapshot { stamp, catalog })) = known.zip(self.snapshot) {
-            let gone = || undefined(ErrorKind::UndefinedTable, "table", &source.table);
+            let gone = || {
+                let name = if source.table.is_empty() { &source.written.1 } else { &source.table };
+                let message =
+                    format!("the table \"{name}\" that a view was made for has been dropped");
+                let hint = "Restore that very table from the trash, or create the view again.";
+                into_datafusion(ErrorKind::UndefinedTable.error(message).with_hint(hint))
+            };
             let entry = catalog.table_at(&source.table, *stamp).ok_or_else(gone)?.as_of(*stamp);
             self.note_view(&entry.table);
             return Ok(Found::Users(entry, known));

@@ -152,12 +152,14 @@ impl Host for Statement {
                 .clearance
                 .check_policies_reach(&**self.engine.cluster(), entry, filter, stamp)
                 .await?;
-            let whole = self.settings.with_expired.filter(|&id| id == entry.id);
-            let whole = whole.and_then(|id| Some(catalog.tables.get(&id)?.with_expired()));
-            let whole = whole.map(|it| {
-                Arc::new(TableEntry { windows: it.windows.clone(), ..TableEntry::clone(entry) })
+            let trashed = self.settings.trashed_windows.as_ref().filter(|it| it.0 == entry.id);
+            let trashed = trashed.map(|(id, keys)| {
+                let now = catalog.tables.get(id).ok_or_else(trefoil_catalog::table_was_dropped)?;
+                let windows = now.trashed_layer(keys)?;
+                Result::<_>::Ok(Arc::new(TableEntry { windows, ..TableEntry::clone(entry) }))
             });
-            let entry = whole.as_ref().unwrap_or(entry);
+            let trashed = trashed.transpose()?;
+            let entry = trashed.as_ref().unwrap_or(entry);
             // The transaction may have filled it after taking its snapshot.
             let stamp = match self.settings.holds_snapshot && self.settings.is_own(entry.id) {
                 true => self.engine.cluster().snapshot(None).await?.stamp,

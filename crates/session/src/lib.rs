@@ -443,10 +443,6 @@ impl Session {
             is_alone = Box::pin(self.enlist(statement)).await?;
             Box::pin(self.isolate(statement)).await?;
         }
-        let copied = match modification::expired::stores_its_query(statement) {
-            true => Box::pin(self.expiring_sources(statement)).await?,
-            false => Vec::new(),
-        };
         self.note_refresh(statement);
         if self.note_copy(statement) {
             Box::pin(self.note_sources(statement)).await?;
@@ -479,9 +475,6 @@ impl Session {
             if let Some(commit) = self.end_message() {
                 Box::pin(commit).await?;
             }
-        }
-        if !copied.is_empty() {
-            Box::pin(self.spare_expired(copied)).await?;
         }
         if access == Access::Read {
             // Its snapshot has brought the catalog up to date, perhaps with a `REVOKE`.
@@ -874,14 +867,11 @@ impl Session {
     }
 
     async fn change_catalog(&self, change: impl Future<Output = Result<()>>) -> Result<()> {
-        let before = self.engine.cluster().catalog();
         self.progress.lock().defining = true;
         let outcome = change.await;
         self.variables.settings.recency.note_write();
         self.note_defined(outcome.as_ref().err().map(|error| error.kind));
-        outcome?;
-        self.revive_buckets(&before).await;
-        Ok(())
+        outcome
     }
 
     fn note_defined(&self, kind: Option<ErrorKind>) {

@@ -9,7 +9,6 @@
 //!
 //! It is one entry of `system.queries` throughout, and can be cancelled until it is handed to the logs.
 
-pub(crate) mod expired;
 pub(crate) mod locks;
 
 use std::borrow::Cow;
@@ -21,8 +20,7 @@ use datafusion::common::ScalarValue;
 use futures::TryStreamExt;
 use trefoil_cluster::{Counted, Phase, Settings, Snapshot};
 use trefoil_model::{
-    AggregatePart, Deletion, ErrorKind, Fit, Privilege, Result, Table, TableId, Tag, TimeRange,
-    stored_name,
+    AggregatePart, Deletion, ErrorKind, Fit, Privilege, Result, Table, TableId, Tag, stored_name,
 };
 use trefoil_query::Running;
 use trefoil_scalar::Type;
@@ -94,18 +92,19 @@ impl Session {
             }
         }
         let (settings, before) = (&settings, &before);
-        // The times at which it may mean expired rows that it does not delete.
-        let mut missed = TimeRange::default();
-        if !is_update && !by_series {
-            let table = (settings, before.0);
-            Box::pin(self.defer_expired(statement, &parameters, table, &mut missed)).await?;
+        let changes = self.consequences_of(statement, &parameters, before.0, before.1.stamp, 1);
+        let changes = Box::pin(changes).await?;
+        if !changes.is_empty() {
+            let table = &before.1.catalog.tables[&before.0].table;
+            self.require_on(table, privilege_for(statement))?;
+            self.engine.cluster().change(trefoil_catalog::Change::Redefine(changes)).await?;
         }
         let outcome = |rows| match statement.is_truncate {
             true => Outcome::Done("TRUNCATE TABLE"),
             false => Outcome::Counted(if is_update { "UPDATE" } else { "DELETE" }, rows),
         };
         let mut rows = match by_series {
-            true => self.delete_series(statement, &parameters, settings, &mut missed).await?,
+            true => self.delete_series(statement, &parameters, settings).await?,
             false => None,
         };
         let (mut tries, mut settings) = (1, Cow::Borrowed(settings));
@@ -136,9 +135,6 @@ impl Session {
         let waits = settings.aggregate_part.is_none() && self.defers_deletions(before.0);
         if !is_update && rows > 0 {
             Box::pin(self.check_lock(statement, &parameters, (settings, before.0))).await?;
-            let reach =
-                expired::Reach::new(&self.engine.cluster().catalog(), before.0, missed, None);
-            self.deferred.delete_expired((before.0, before.1.stamp), reach, waits).await?;
             self.progress.lock().effects.advance();
         }
         if statement.is_truncate && waits {
@@ -160,14 +156,7 @@ impl Session {
         let (settings, snapshot) = (self.variables.settings.clone(), self.fresh_snapshot().await?);
         let entry = self.find_as(&snapshot, &statement.table, None)?;
         let before = (entry.id, snapshot.clone());
-        if self.deferred.has(entry.id) {
-            self.check_brings_back_no_rows(entry.id)?;
-        }
         self.engine.cluster().turnstile().until_open(entry.id, self.sender.author).await;
-        if statement.assignments.is_empty() && snapshot.catalog.watches_writes(entry.id) {
-            self.require_on(&entry.table, privilege_for(statement))?;
-            self.finish_comparing(&snapshot.catalog, entry.id).await;
-        }
         if self.defers_change((entry.id, &entry.table), statement) {
             self.require_on(&entry.table, privilege_for(statement))?;
             self.take_turn(entry.id).await;
@@ -228,15 +217,13 @@ impl Session {
         delete: &Modification,
         parameters: &[ScalarValue],
         settings: &Settings,
-        missed: &mut TimeRange,
     ) -> Result<Option<u64>> {
         let running =
             self.engine.queries().begin(&delete.text().into(), &self.variables.settings.client);
         let (turnstile, mut passes) = (self.engine.cluster().turnstile(), Vec::new());
         let count = async {
             let (table, counted) = loop {
-                let found =
-                    self.count(&running, delete, parameters.into(), settings, missed).await?;
+                let found = self.count(&running, delete, parameters.into(), settings).await?;
                 passes.push(turnstile.enter(found.0));
                 if !turnstile.is_closed(found.0, self.sender.author) {
                     break found;
@@ -248,11 +235,7 @@ impl Session {
             Ok(((table, counted), waits))
         };
         let counted = running.until_irrevocable(count).await;
-        let covered = counted
-            .as_ref()
-            .ok()
-            .map(|((table, it), waits)| ((*table, it.stamp), it.rows.clone(), *waits));
-        let mut outcome = match counted {
+        let outcome = match counted {
             Ok(((table, counted), false)) => {
                 let (total, now) = (counted.total(), self.progress.lock().effects.now);
                 self.deferred.delete((table, now), counted).await.map(|()| Some(total))
@@ -267,11 +250,6 @@ impl Session {
             }
             Err(error) => Err(error),
         };
-        if let (Ok(_), Some((table, rows, waits))) = (&outcome, covered)
-            && expired::is_meant_by(delete, &rows)
-        {
-            outcome = self.delete_expired(table, rows, waits, missed).await.and(outcome);
-        }
         running.finish(outcome.as_ref().err());
         if let Ok(Some(_)) = outcome {
             self.progress.lock().effects.advance();
@@ -291,36 +269,9 @@ impl Session {
         }
         let running = self.engine.queries().begin(&delete.text().into(), &settings.client);
         let stored = Settings { unsaved: Vec::new(), ..settings.clone() };
-        let time = &mut TimeRange::default();
-        let counted = self.count(&running, delete, parameters.into(), &stored, time).await;
+        let counted = self.count(&running, delete, parameters.into(), &stored).await;
         running.finish(None);
         counted.is_ok_and(|(table, counted)| !self.can_list(table, &counted))
-    }
-
-    /// Has a deletion of series reach the trash at its commit, although it goes by keys in the other windows.
-    async fn defer_expired(
-        &self,
-        delete: &Modification,
-        parameters: &[ScalarValue],
-        (settings, table): (&Settings, TableId),
-        missed: &mut TimeRange,
-    ) -> Result<()> {
-        let waits = self.defers_deletions(table) && settings.aggregate_part.is_none();
-        let trashed = expired::times(&self.engine.cluster().catalog(), table);
-        if !waits || trashed.is_empty() || delete.reads_more() {
-            return Ok(());
-        }
-        let running = self.engine.queries().begin(&delete.text().into(), &settings.client);
-        let stored = Settings { unsaved: Vec::new(), ..settings.clone() };
-        let counted = self.count(&running, delete, parameters.into(), &stored, missed).await;
-        running.finish(None);
-        match counted {
-            Ok((table, it)) => self.delete_expired((table, it.stamp), it.rows, true, missed).await,
-            Err(error) if matches!(error.kind, ErrorKind::Unsupported | ErrorKind::TooLarge) => {
-                Ok(())
-            }
-            Err(error) => Err(error),
-        }
     }
 
     /// Whether a deletion of series that waits is to list its rows' keys instead.
@@ -349,14 +300,13 @@ impl Session {
             && may(Privilege::Delete)
     }
 
-    /// Finds the rows, and changes nothing. It may narrow their `time` even if they are no whole series.
+    /// Finds the rows, and changes nothing.
     async fn count(
         &self,
         running: &Running,
         delete: &Modification,
         parameters: Vec<ScalarValue>,
         settings: &Settings,
-        time: &mut TimeRange,
     ) -> Result<(TableId, Counted)> {
         let cluster = self.engine.cluster();
         let snapshot = self.fresh_snapshot().await?;
@@ -379,7 +329,6 @@ impl Session {
 
         let (mut rows, fit) =
             self.engine.plan_deletion(running.part(), &delete.rows, &parameters, &settings).await?;
-        *time = rows.time;
         if fit == Fit::Loose {
             return Err(ErrorKind::Unsupported.error("it goes by its rows' keys"));
         } else if fit == Fit::Listed {

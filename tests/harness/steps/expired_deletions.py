@@ -22,4 +22,9 @@ def left(db):
     return set(rows(db, "SELECT days, tag FROM t"))
 
 
+def trashed(db):
+    db.execute("RESTORE WINDOWS OF t AS old")
+    return set(rows(db, "SELECT days, tag FROM old"))
+
+
 EXPIRED = {row for row in ALL if row[0]}

@@ -7,6 +7,7 @@ from harness import releases, wait_until
 
 READINGS = "CREATE TABLE r (time timestamptz, turbine text, kw float8, PRIMARY KEY (time, turbine))"
 QUERY = "SELECT time_bucket({}) AS day, turbine, count(*) AS n, sum(kw) AS total FROM r GROUP BY 1, 2"
+DAYS = QUERY.format("'1 day', time")
 LATE = "INSERT INTO r VALUES (now() - interval '6 days', 'T1', 1)"
 
 
@@ -17,6 +18,10 @@ def run(db, *statements):
 
 def rows(db, query="TABLE daily"):
     return sorted(tuple(row) for row in db.execute(query))
+
+
+def states(db):
+    return {state for (state,) in db.execute("SELECT state FROM system.continuous_aggregates WHERE view_name = 'daily'")}
 
 
 def refreshed(db):

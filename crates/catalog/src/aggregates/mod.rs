@@ -2,12 +2,11 @@
 //!
 //! The holdings are part of the aggregate's definition. So a backup has them, and a cached plan ends when they change.
 
-mod columns;
-mod copies;
 #[cfg(test)]
 mod lifetimes;
 #[cfg(test)]
-mod model;
+pub(crate) mod model;
+mod recompute;
 mod reconcile;
 
 use std::sync::Arc;
@@ -18,9 +17,8 @@ use trefoil_model::{
     TableKind, TimeRange, TimeSet,
 };
 
-pub use self::copies::Original;
-pub(crate) use self::copies::Restored;
-use crate::{Catalog, Change, TableEntry};
+pub use self::recompute::Recomputation;
+use crate::{Catalog, TableEntry};
 
 /// An hour, in microseconds.
 const OVERDUE: i64 = 3_600_000_000;
@@ -34,11 +32,12 @@ pub enum Upkeep {
     Begin(TableId, u64, TimeRange),
     /// Says that the job has stored them all.
     Finish(TableId, u64),
-    /// Opens final buckets whose stored rows the raw rows gave at this stamp. Since format 17.
+    /// Only logs of format 17 have it.
     Revive(TableId, Stamp, TimeSet),
-    /// Keeps the buckets of these times final, for a deletion of all rows that a raw table has there in its trash.
-    /// Since format 17.
+    /// Only logs of format 17 have it.
     KeepFinal(TableId, TimeSet),
+    /// Opens the buckets within some time that an aggregate has [kept](Holdings::keep), for a refresh.
+    Release(TableId, TimeRange),
 }
 
 /// Where a write or a deletion falls.
@@ -55,7 +54,7 @@ pub struct Footprint {
 }
 
 impl Catalog {
-    /// A continuous aggregate's raw table at `stamp`. One that was restored without it has none.
+    /// A continuous aggregate's raw table, if a snapshot at `stamp` sees that.
     pub fn raw_table_of(&self, aggregate: &Table, stamp: Stamp) -> Option<&Arc<TableEntry>> {
         let source = aggregate.query()?.sources.first()?;
         self.table_at(&source.table, stamp).filter(|entry| {
@@ -72,7 +71,8 @@ impl Catalog {
         all.filter(move |(_, it)| it.source == Some(raw))
     }
 
-    fn aggregates_of(&self, raw: TableId) -> impl Iterator<Item = (&TableEntry, &Holdings)> {
+    /// Those that do now, be they live or in the trash.
+    pub fn aggregates_of(&self, raw: TableId) -> impl Iterator<Item = (&TableEntry, &Holdings)> {
         self.followers(raw).filter(|it| it.1.is_following).map(|it| (it.0, &it.1.holdings))
     }
 
@@ -102,8 +102,7 @@ impl Catalog {
             && !write.times.is_empty()
             && !write.read.is_some_and(|read| own.holdings.may_store(&write.times, read, stamp))
         {
-            let error = ErrorKind::Conflict.error("the aggregate's buckets have changed meanwhile");
-            return Err(error.with_hint("Run the statement again."));
+            return Err(buckets_have_changed());
         }
         let is_too_late = |finals: &TimeSet| !write.times.intersect(finals).is_empty();
         match self.final_buckets(table).find(|it| !write.deletes && is_too_late(&it.1)) {
@@ -113,31 +112,8 @@ impl Catalog {
     }
 
     /// Each aggregate of a table, with the times for which it lets the table take no rows.
-    pub fn final_buckets(&self, table: TableId) -> impl Iterator<Item = (&Table, TimeSet)> {
-        self.aggregates_of(table).map(|(view, holdings)| (&*view.table, holdings.finals()))
-    }
-
-    /// An aggregate's final buckets that may be [revived](Upkeep::Revive), since its table has other windows for them.
-    pub fn replaced_buckets(&self, id: TableId) -> TimeSet {
-        let found = || {
-            let entry = self.tables.get(&id)?;
-            let Continuous { holdings, source, .. } =
-                entry.table.continuous().filter(|it| it.is_following)?;
-            let raw = self.tables.get(&(*source)?)?;
-            Some(holdings.replaced_by(raw.id, &raw.live_times()))
-        };
-        found().unwrap_or_default()
-    }
-
-    /// The change that must come before a table's expired windows are emptied at some times, if it has such buckets.
-    pub fn keeping_final(&self, raw: TableId, times: TimeSet) -> Option<Change> {
-        let mut all = self.tables.values().filter_map(|it| Some((it, it.table.continuous()?)));
-        let is_needed = all.any(|(entry, it)| {
-            let is_away = entry.dropped.is_some() && it.source == Some(raw);
-            !it.holdings.returned(raw, &times).is_empty()
-                || is_away && !it.holdings.to_renew_in(&it.holdings.buckets_of(&times)).is_empty()
-        });
-        is_needed.then_some(Change::Upkeep(Upkeep::KeepFinal(raw, times)))
+    pub fn final_buckets(&self, table: TableId) -> impl Iterator<Item = (&TableEntry, TimeSet)> {
+        self.aggregates_of(table).map(|(view, holdings)| (view, holdings.expired()))
     }
 
     /// The buckets of an aggregate that are within its own retention, or were stored in a window that still is.
@@ -158,7 +134,9 @@ impl Catalog {
             let buckets = holdings.buckets_of(&window.into()).without(&holdings.finals());
             let writable = self.accepted_times(&raw.table, stamp).into();
             let retained = self.accepted_times(&view.table, stamp).first;
-            let old = view.all_windows().map(|it| it.time).filter(|it| it.last < retained);
+            let all = view.windows.values().map(|it| it.time);
+            let old =
+                all.chain(view.trash.expiries().map(|it| it.0)).filter(|it| it.last < retained);
             let outdated = holdings.outdated_in(&old.collect());
             [writable, outdated].iter().any(|it| !buckets.intersect(it).is_empty())
         };
@@ -179,28 +157,30 @@ impl Catalog {
         raw: &TableEntry,
         window: TimeRange,
         stamp: Stamp,
-    ) -> Option<&Table> {
+    ) -> Option<&TableEntry> {
         let needs = |&(view, holdings): &(&TableEntry, &Holdings)| {
             let buckets = holdings.buckets_of(&window.into());
             let wanted = buckets.intersect(&self.retained_buckets(view, stamp));
             let writable = self.accepted_times(&raw.table, stamp).into();
             !wanted.without(&holdings.settled().without(&writable)).is_empty()
         };
-        self.aggregates_of(raw.id).find(needs).map(|it| &*it.0.table)
+        self.aggregates_of(raw.id).find(needs).map(|it| it.0)
     }
 
     /// The aggregates that have kept a window from expiring for an hour. Each attempt at its buckets changes the catalog.
     pub fn aggregate_problems(&self) -> impl Iterator<Item = Problem> {
         self.tables.values().filter_map(|raw| {
-            let oldest = raw.windows.values().next().filter(|_| raw.table.retention.is_some())?.time;
+            let expires = raw.table.retention.is_some() && raw.dropped.is_none();
+            let oldest = raw.windows.values().next().filter(|_| expires)?.time;
             let view = self.aggregate_that_needs(raw, oldest, self.changed)?;
-            let end = view.continuous()?.holdings.buckets_of(&oldest.into()).hull()?.last;
+            let end = view.table.continuous()?.holdings.buckets_of(&oldest.into()).hull()?.last;
             let kept = self.accepted_times(&raw.table, self.changed).first;
             (end.saturating_add(OVERDUE) < kept).then(|| {
-                let message = format!(
-                    "rows of \"{}\" cannot expire until \"{}\" has stored their buckets. If that lasts, a node's log says why",
-                    raw.table.name, view.name
-                );
+                let (raw, name) = (&raw.table.name, &view.table.name);
+                let message = match view.dropped {
+                    None => format!("rows of \"{raw}\" cannot expire until \"{name}\" has stored their buckets. If that lasts, a node's log says why"),
+                    Some(_) => format!("rows of \"{raw}\" cannot expire while \"{name}\" is in the trash. Restore it, or run PURGE TRASH OF {name}"),
+                };
                 Severity::Warning.problem("aggregate_behind", message)
             })
         })
@@ -224,31 +204,19 @@ impl Catalog {
                     it.holdings.finish(stamp, job);
                 }
             }),
-            Upkeep::Revive(id, read, ref buckets) => self.change_aggregate(id, |this, it| {
-                if let Some(raw) = it.source.and_then(|id| this.tables.get(&id))
-                    && it.switched <= read
-                    && raw.check_readable(read).is_ok()
-                {
-                    let buckets = buckets.intersect(&this.replaced_buckets(id));
-                    let expired = raw.as_of(read).live_times().without(&raw.live_times());
-                    let buckets = buckets.without(&it.holdings.buckets_of(&expired));
-                    it.holdings.revive(stamp, &buckets, &raw.live_times());
-                }
-            }),
-            Upkeep::KeepFinal(raw, ref times) => {
-                self.change_aggregates(|this, entry, it| {
-                    let is_away = entry.dropped.is_some() && it.source == Some(raw);
-                    if let Some(table) = this.tables.get(&raw).filter(|_| is_away) {
-                        let left = entry.left_to_compute_from(&it.holdings, table, times);
-                        it.holdings.lose_windows(stamp, raw, &left, &TimeSet::default());
-                    }
-                    it.holdings.forget_emptied(stamp, raw, times);
-                });
+            Upkeep::Release(id, time) => {
+                self.change_aggregate(id, |_, it| it.holdings.release(stamp, time));
             }
+            Upkeep::Revive(id, read, ref buckets) => self.revive(stamp, id, read, buckets),
+            Upkeep::KeepFinal(raw, ref times) => self.keep_final(stamp, raw, times),
         }
     }
 
-    fn change_aggregate(&mut self, id: TableId, change: impl FnOnce(&Self, &mut Continuous)) {
+    pub(crate) fn change_aggregate(
+        &mut self,
+        id: TableId,
+        change: impl FnOnce(&Self, &mut Continuous),
+    ) {
         let Some(before) = self.tables.get(&id).and_then(|it| it.table.continuous()) else {
             return;
         };
@@ -263,12 +231,23 @@ impl Catalog {
     }
 }
 
+fn buckets_have_changed() -> Error {
+    let error = ErrorKind::Conflict.error("the aggregate's buckets have changed meanwhile");
+    error.with_hint("Run the statement again.")
+}
+
 /// What a write is told that has a row of one of an aggregate's final buckets.
-pub fn bucket_is_final(aggregate: &Table) -> Error {
-    let name = &aggregate.name;
+pub fn bucket_is_final(aggregate: &TableEntry) -> Error {
+    let name = &aggregate.table.name;
+    let hint = match aggregate.dropped {
+        None => {
+            format!("give up those buckets: ALTER MATERIALIZED VIEW {name} COMPUTE FROM a time")
+        }
+        Some(_) => format!("give up the dropped aggregate: PURGE TRASH OF {name}"),
+    };
     ErrorKind::TimeOutOfRange
         .error(format!("some rows belong to buckets of \"{name}\" whose other rows have expired"))
-        .with_hint("Those buckets cannot be computed again. Leave the rows out.")
+        .with_hint(format!("Leave the rows out, or {hint}."))
 }
 
 impl TableEntry {

@@ -14,9 +14,9 @@ use super::*;
 use crate::Change;
 use crate::example::{SECOND, TABLE, create_table, open_window};
 
-pub(super) const VIEW: TableId = TableId(2);
-pub(super) const CELL: i64 = SECOND / 2;
-pub(super) const BUCKETS: i64 = 4;
+pub(crate) const VIEW: TableId = TableId(2);
+pub(crate) const CELL: i64 = SECOND / 2;
+pub(crate) const BUCKETS: i64 = 4;
 
 /// The stamp of the last write to each cell of a bucket, or 0.
 type Value = [i64; 3];
@@ -50,7 +50,7 @@ enum Pending {
 }
 
 #[derive(Default)]
-pub(super) struct World {
+pub(crate) struct World {
     pub catalog: Catalog,
     pub now: Stamp,
     raw: BTreeSet<(Stamp, i64)>,
@@ -59,11 +59,9 @@ pub(super) struct World {
     pending: Vec<Pending>,
     /// Each snapshot, with the catalogs that it was answered by.
     snapshots: Vec<(Stamp, Vec<Catalog>)>,
-    /// Whether rows may have expired while the view was in the trash.
-    was_dropped: bool,
 }
 
-pub(super) fn time_of(bucket: i64) -> TimeRange {
+pub(crate) fn time_of(bucket: i64) -> TimeRange {
     TimeRange { first: 3 * CELL * bucket, last: 3 * CELL * (bucket + 1) - 1 }
 }
 
@@ -77,13 +75,13 @@ impl World {
         };
         let (written, columns, used, stored) = Default::default();
         let sources = vec![ViewSource { written, table: "t".into(), columns, used, stored }];
-        let (text, zone, date_order, keys, source, switched, is_following) = Default::default();
-        let holdings = Holdings::new(Grid { width: 3 * CELL, origin: 0 }.into());
+        let (text, zone, date_order) = Default::default();
+        let grid = Grid { width: 3 * CELL, origin: 0 }.into();
         Arc::make_mut(&mut Arc::make_mut(&mut table).declaration).materialized =
             Some(Materialized {
                 view: View { text, sources, zone, date_order, has_old_buckets: true },
                 is_populated: true,
-                continuous: Some(Continuous { keys, holdings, source, switched, is_following }),
+                continuous: Some(Continuous::new(Vec::new(), grid)),
             });
         world.change(Change::CreateTable { table, request });
         world
@@ -176,10 +174,7 @@ impl World {
                     TableChanges { retention, ..Default::default() },
                 ));
             }
-            21 if rng.random_bool(0.2) => {
-                self.was_dropped = true;
-                self.change(Change::DropTable(VIEW));
-            }
+            21 if rng.random_bool(0.2) => self.change(Change::DropTable(VIEW)),
             22..24 => self.change(Change::RestoreTable { table: VIEW, name: "v".into() }),
             24 if rng.random_bool(0.3) => self.change(Change::RestoreWindows(TABLE)),
             25..35 if self.catalog.tables[&VIEW].dropped.is_none() => {
@@ -223,9 +218,8 @@ impl World {
 }
 
 /// How many answers were of buckets that had outlived some of their rows, or what went wrong.
-fn history(seed: u64, format: u8, flaw: Flaw) -> Result<usize, String> {
-    let (mut world, rng, mut outlived) =
-        (World::new(format), &mut SmallRng::seed_from_u64(seed), 0);
+fn history(seed: u64, flaw: Flaw) -> Result<usize, String> {
+    let (mut world, rng, mut outlived) = (World::new(18), &mut SmallRng::seed_from_u64(seed), 0);
     (0..600).for_each(|_| world.step(rng, flaw));
     for &(stamp, ref catalogs) in &world.snapshots {
         for (bucket, catalog) in
@@ -234,9 +228,7 @@ fn history(seed: u64, format: u8, flaw: Flaw) -> Result<usize, String> {
             let (answer, all) =
                 (world.answer(bucket, stamp, catalog), world.computed(bucket, stamp));
             let is_kept = world.seen(bucket, stamp, catalog) == all;
-            if answer != world.answer(bucket, stamp, &catalogs[0])
-                || answer != all && (is_kept || !world.was_dropped)
-            {
+            if answer != world.answer(bucket, stamp, &catalogs[0]) || answer != all {
                 return Err(format!(
                     "seed {seed}: bucket {bucket} at {stamp} is {answer:?}, of {all:?}"
                 ));
@@ -249,22 +241,20 @@ fn history(seed: u64, format: u8, flaw: Flaw) -> Result<usize, String> {
 
 #[test]
 fn every_bucket_equals_all_the_rows_that_were_ever_saved_for_it() {
-    for format in [15, 17] {
-        let outlived: usize = (0..500).map(|seed| history(seed, format, Flaw::None).unwrap()).sum();
-        assert!(outlived > 1000, "only {outlived} answers came after an expiry");
-    }
+    let outlived: usize = (0..500).map(|seed| history(seed, Flaw::None).unwrap()).sum();
+    assert!(outlived > 1000, "only {outlived} answers came after an expiry");
 }
 
 #[test]
 fn each_rule_is_needed() {
     for flaw in [Flaw::OpenNowIsEnough, Flaw::JobsAreNotFenced, Flaw::JobsDoNotLook] {
-        assert!((0..2000).any(|seed| history(seed, 17, flaw).is_err()), "{flaw:?}");
+        assert!((0..2000).any(|seed| history(seed, flaw).is_err()), "{flaw:?}");
     }
 }
 
 #[test]
 fn a_recovery_keeps_only_the_buckets_that_cannot_be_computed_again() {
-    let mut world = World::new(17);
+    let mut world = World::new(18);
     (0..6).for_each(|second| world.change(open_window(second)));
     world.change(Change::Upkeep(Upkeep::Begin(VIEW, 1, TimeRange { first: 0, ..time_of(3) })));
     world.change(Change::Upkeep(Upkeep::Finish(VIEW, 1)));

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use serde::Deserialize;
 use trefoil_model::{Stamp, TableId, with_old_form};
 
-use crate::aggregates::Restored;
 use crate::fillings::Fillings;
+use crate::originals::Restored;
 use crate::{Feeds, Lineage, Missed, User};
 
 with_old_form!(Lineage, OldLineage);
@@ -35,7 +35,7 @@ impl From<OldLineage> for Lineage {
                 Self { copy_of, origins, ties, restored, ..Self::default() }
             }
             OldLineage::Upgraded(at, rest) => Self { upgraded: Some(at), ..Self::from(*rest) },
-            OldLineage::Missed(missed, rest) => Self { missed, ..Self::from(*rest) },
+            OldLineage::Missed(_missed, rest) => Self::from(*rest),
             OldLineage::Spare(spare_columns, rest) => Self { spare_columns, ..Self::from(*rest) },
             OldLineage::Fed(feeds, rest) => Self { feeds, ..Self::from(*rest) },
             OldLineage::Filled(fillings, rest) => Self { fillings, ..Self::from(*rest) },

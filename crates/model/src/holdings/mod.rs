@@ -14,8 +14,9 @@
 //! Whatever is stored for an open bucket is read only if it has no raw table, and the next filling replaces it.
 //!
 //! A final bucket is never filled. It is opened only when the very windows that it was computed from are back, or
-//! when others have been shown to give all its rows.
+//! when a user asks for that. A bucket is also final while it is *kept* through a deletion of its raw rows.
 
+mod replay;
 mod windows;
 
 use serde::{Deserialize, Serialize};
@@ -36,10 +37,12 @@ enum Bucket {
     /// By the job that has drawn this number.
     Filling(u64),
     Held,
-    /// Stored and right, but in a window that is in the aggregate's trash. Since format 17.
+    /// Stored and right, but in a window that is in the aggregate's trash.
     Shelved,
-    /// Open, but with the rows that were last stored, which count if its raw rows go. Since format 17.
+    /// Open, but with the rows that were last stored, which count if its raw rows go.
     Outdated,
+    /// Stored, and to stay so although raw rows have been deleted. Writes pass it by.
+    Kept,
 }
 
 impl Bucket {
@@ -55,7 +58,7 @@ enum Raw {
     Absent,
     /// They are lost for good, which makes their buckets final. Before format 17, they may be in the trash.
     Gone,
-    /// Their buckets are final, but they are this table's: in its trash, or it is not followed. Since format 17.
+    /// Their buckets are final, but they can return from this table's trash.
     Aside(TableId),
 }
 
@@ -101,20 +104,25 @@ impl Holdings {
         time.without(&self.buckets_of(&TimeSet::all().without(&time)))
     }
 
-    /// The buckets that are stored, and right.
+    /// The buckets that are stored, and right or final.
     pub fn held(&self) -> TimeSet {
-        self.buckets.times_where(|it| it.0 == Bucket::Held)
+        self.buckets.times_where(|it| matches!(it.0, Bucket::Held | Bucket::Kept))
     }
 
     /// The buckets that are stored, though a write may have come since.
     pub fn last_stored(&self) -> TimeSet {
-        self.buckets
-            .times_where(|it| matches!(it.0, Bucket::Held | Bucket::Outdated | Bucket::Filling(_)))
+        self.buckets.times_where(|it| !matches!(it.0, Bucket::Open | Bucket::Shelved))
     }
 
     /// The buckets that can no longer be computed, since some of their raw rows have expired.
-    pub fn finals(&self) -> TimeSet {
+    pub fn expired(&self) -> TimeSet {
         self.buckets_of(&self.raw.times_where(|it| it.0.is_final()))
+    }
+
+    /// The buckets that follow no write: the [expired](Self::expired) ones, and those that are [kept](Self::keep).
+    pub fn finals(&self) -> TimeSet {
+        let kept = self.buckets.times_where(|it| it.0 == Bucket::Kept);
+        self.expired().iter().chain(kept.iter()).collect()
     }
 
     /// The buckets that no job need store, or can.
@@ -181,7 +189,9 @@ impl Holdings {
     /// Whether a write to the raw rows of these times may have this stamp, by holdings that have every change below it.
     /// Being open now is not enough, since a query in between may have read a bucket as held.
     pub fn was_open_at(&self, times: &TimeSet, stamp: Stamp) -> bool {
-        let is_open = |(_, (state, since))| Bucket::is_open(state) && since < stamp;
+        let is_open = |(_, (state, since))| {
+            (Bucket::is_open(state) || state == Bucket::Kept) && since < stamp
+        };
         let are_open = |it: &TimeSet| it.iter().flat_map(|it| self.buckets.within(it)).all(is_open);
         let gone = || self.raw.times_where(|(raw, since)| raw.is_final() && since < stamp);
         self.remembers(stamp)
@@ -199,7 +209,7 @@ impl Holdings {
         let is_free = |(state, since)| match state {
             Bucket::Open | Bucket::Outdated => since < stamp,
             Bucket::Filling(_) => since < read,
-            Bucket::Held | Bucket::Shelved => false,
+            Bucket::Held | Bucket::Shelved | Bucket::Kept => false,
         };
         let others = times.without(&self.buckets.times_where(is_free));
         let may_delete = |it: &Self| others.without(&it.deletable()).is_empty();
@@ -239,6 +249,26 @@ impl Holdings {
     /// Opens the buckets of some times, but for final ones.
     pub fn reopen(&mut self, stamp: Stamp, times: &TimeSet) {
         self.reopen_as(stamp, times, Bucket::Outdated);
+    }
+
+    /// Makes these buckets final as they were last stored, for a deletion of their raw rows.
+    pub fn keep(&mut self, stamp: Stamp, buckets: &TimeSet) {
+        let buckets = buckets.intersect(&self.live()).intersect(&self.last_stored());
+        self.step(stamp, &buckets, |_| true, Bucket::Kept);
+    }
+
+    /// The kept buckets within some time that can be computed again.
+    pub fn kept_within(&self, time: TimeRange) -> TimeSet {
+        self.finals().without(&self.expired()).intersect(&self.buckets_within(time))
+    }
+
+    /// Opens the buckets that are [kept within](Self::kept_within) some time.
+    pub fn release(&mut self, stamp: Stamp, time: TimeRange) {
+        let buckets = self.kept_within(time);
+        if !buckets.is_empty() {
+            self.keep_former(stamp);
+            self.step(stamp, &buckets, |_| true, Bucket::Outdated);
+        }
     }
 
     fn reopen_as(&mut self, stamp: Stamp, times: &TimeSet, state: Bucket) {

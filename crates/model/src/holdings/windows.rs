@@ -1,6 +1,6 @@
 //! What becomes of the buckets as windows come and go, be they the raw table's or the aggregate's own.
 //!
-//! A table's windows never overlap, those in its trash included, and the holdings hear of every change of the catalog.
+//! A table's windows never overlap, those that can return from its trash included, and the holdings hear of every change of the catalog.
 //! So a table and a time name one window for as long as that exists, and no later window can pass for it.
 
 use std::collections::BTreeSet;
@@ -9,7 +9,7 @@ use super::{Bucket, Holdings, LONG_AGO, MANY_PIECES, Raw};
 use crate::{Stamp, TableId, TimeRange, TimeSet};
 
 impl Holdings {
-    fn raw_times(&self, state: Raw) -> TimeSet {
+    pub(super) fn raw_times(&self, state: Raw) -> TimeSet {
         self.raw.times_where(|it| it.0 == state)
     }
 
@@ -18,7 +18,7 @@ impl Holdings {
         self.gain_windows_as(stamp, windows, Bucket::Outdated);
     }
 
-    fn gain_windows_as(&mut self, stamp: Stamp, windows: &TimeSet, state: Bucket) {
+    pub(super) fn gain_windows_as(&mut self, stamp: Stamp, windows: &TimeSet, state: Bucket) {
         let new = windows.intersect(&self.raw_times(Raw::Absent));
         if !new.is_empty() {
             self.raw.update(&new, |_| (Raw::Kept, LONG_AGO));
@@ -57,23 +57,10 @@ impl Holdings {
         self.note_change(stamp);
     }
 
-    /// The times of the outdated buckets that these windows cover whole. A gap may be a window that has been purged.
-    pub fn renewable_from(&self, windows: &TimeSet) -> TimeSet {
-        let incomplete =
-            self.buckets_of(&TimeSet::all().without(&self.raw_times(Raw::Kept).intersect(windows)));
-        self.to_renew_in(&TimeSet::all()).without(&incomplete)
-    }
-
     /// The tables whose windows final buckets are known to come from.
     pub fn former_tables(&self) -> BTreeSet<TableId> {
         let table = |(_, (raw, _))| if let Raw::Aside(id) = raw { Some(id) } else { None };
         self.raw.within(TimeRange::default()).filter_map(table).collect()
-    }
-
-    /// Takes note that another table has the windows that a `former` one had at some times.
-    pub fn hand_over(&mut self, former: TableId, to: TableId, times: &TimeSet) {
-        let times = self.returned(former, times);
-        self.raw.update(&times, |(_, since)| (Raw::Aside(to), since));
     }
 
     /// Lets the buckets take rows again of which nothing is left: no raw row, and no stored one at the `kept` times.
@@ -105,7 +92,7 @@ impl Holdings {
     }
 
     /// Keeps a sparse history from growing without bound, by making empty buckets between purged windows final.
-    fn bridge_gaps(&mut self, stamp: Stamp) {
+    pub(super) fn bridge_gaps(&mut self, stamp: Stamp) {
         let aside = self.raw.times_where(|it| matches!(it.0, Raw::Aside(_)));
         let (gone, empty) = (self.raw_times(Raw::Gone), self.deletable().without(&aside));
         let is_empty = |gap| TimeSet::from(gap).without(&empty).is_empty();
@@ -118,18 +105,12 @@ impl Holdings {
         windows.intersect(&self.raw_times(Raw::Aside(table)))
     }
 
-    /// The final buckets for which a table's windows stand in the place of all that have expired.
-    /// Only their rows can tell whether the buckets can be computed again.
-    pub fn replaced_by(&self, table: TableId, windows: &TimeSet) -> TimeSet {
-        let expired = self.raw.times_where(|it| [Raw::Gone, Raw::Aside(table)].contains(&it.0));
-        self.finals().without(&self.buckets_of(&expired.without(windows)))
-    }
-
-    /// Opens final buckets, whose rows are all in these windows.
-    pub fn revive(&mut self, stamp: Stamp, buckets: &TimeSet, windows: &TimeSet) {
-        self.thaw(stamp, buckets);
-        self.raw.update(&buckets.without(windows), |_| (Raw::Absent, stamp));
-        self.reopen(stamp, &buckets.intersect(windows));
+    /// Opens the bucket of a time and all later ones, even if they are final. Their stored rows no longer count.
+    pub fn recompute_from(&mut self, stamp: Stamp, time: i64) {
+        let later = self.buckets_of(&TimeRange { first: time, last: i64::MAX }.into());
+        let buckets = later.without(&self.live());
+        self.thaw(stamp, &buckets);
+        self.step(stamp, &buckets, |_| true, Bucket::Open);
     }
 
     /// Takes note that the rows of these times are back. Their buckets must then be [reopened](Self::reopen).
@@ -172,57 +153,5 @@ impl Holdings {
     pub fn outdated_in(&self, windows: &TimeSet) -> TimeSet {
         let right = self.buckets.times_where(|it| matches!(it.0, Bucket::Held | Bucket::Shelved));
         self.stored_in(windows).without(&right)
-    }
-}
-
-/// Before format 17 the holdings knew only the times of windows. These rules are part of that format.
-impl Holdings {
-    /// Opens the buckets of some times, and forgets that they were stored.
-    pub fn reopen_until_17(&mut self, stamp: Stamp, times: &TimeSet) {
-        self.reopen_as(stamp, times, Bucket::Open);
-    }
-
-    /// Takes note of its own windows that are in the trash as format 17 begins. Their buckets were opened, and so did
-    /// not become final when raw windows expired. Those are `aside` in a table's trash, or were at the `purged` times.
-    pub fn upgrade_trashed(
-        &mut self,
-        stamp: Stamp,
-        trashed: &TimeSet,
-        (table, aside): (TableId, &TimeSet),
-        purged: &TimeSet,
-    ) {
-        let lost = self
-            .stored_in(trashed)
-            .without(&self.settled())
-            .intersect(&self.raw_times(Raw::Absent));
-        if !lost.is_empty() {
-            self.keep_former(stamp);
-            self.raw.update(&lost.intersect(purged).without(&self.live()), |_| (Raw::Gone, stamp));
-            self.raw.update(&lost.intersect(aside), |_| (Raw::Aside(table), stamp));
-            let buckets = self.buckets_of(&lost).intersect(&self.finals());
-            self.step(stamp, &buckets, |_| true, Bucket::Held);
-        }
-    }
-
-    /// Takes note of the times for which the raw table now has windows.
-    pub fn follow_times(&mut self, stamp: Stamp, windows: &TimeSet) {
-        let lost = self.raw_times(Raw::Kept).without(windows);
-        if lost.is_empty() && windows.intersect(&self.raw_times(Raw::Absent)).is_empty() {
-            return;
-        }
-        self.gain_windows_as(stamp, windows, Bucket::Open);
-        self.raw.update(&lost, |_| (Raw::Absent, stamp));
-        self.raw.update(&lost.intersect(&self.held()), |_| (Raw::Gone, stamp));
-        self.bridge_gaps(stamp);
-        self.note_change(stamp);
-    }
-
-    /// Takes note of a raw window that is in the trash as format 17 begins. One that may have `expired` after its
-    /// buckets became final need not be the one that they came from, so its rows are compared if it comes back.
-    pub fn upgrade(&mut self, table: TableId, window: TimeRange, expired: Stamp) {
-        self.raw.update(&window.into(), |it| match it {
-            (Raw::Gone, since) if expired <= since => (Raw::Aside(table), since),
-            other => other,
-        });
     }
 }

@@ -5,6 +5,7 @@
 //! has all of them install those at one position, and says what their digest must be. No log ever depends on
 //! the store: a replica that comes to the entry without the files copies a peer.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -81,38 +82,27 @@ impl Job<'_> {
         }
         let (known, own) =
             (self.cluster.catalog(), self.owner().took(&name).then_some(backup.snapshot));
-        let is_renamed = only.as_ref().is_some_and(|it| it.0 != it.1);
-        let count = |it: &TableBackup| it.windows.iter().map(|it| it.shards.len()).sum();
-        let partitions =
-            backup.tables.iter().map(|it| (it.table.name.clone(), count(it))).collect();
-        for it in backup.tables.iter_mut().filter(|it| it.original.is_none()) {
-            let found = own.and_then(|backup| known.original_then(&it.table, backup, &partitions));
-            it.original =
-                found.or((own.is_none() || is_renamed).then(|| Original::by_name(&it.table)));
-        }
-        if backup.format < 17 {
-            let all = Vec::from_iter(backup.tables.iter().map(|it| it.table.clone()));
+        let all = Vec::from_iter(backup.tables.iter().map(|it| it.table.clone()));
+        if let Some(snapshot) = own.filter(|_| backup.format < 17) {
             for TableBackup { table, former_sources, .. } in &mut backup.tables {
-                if let Some(snapshot) = own {
-                    former_sources.extend(known.former_sources_then(table, &all, snapshot));
-                }
-                if table.continuous().is_some_and(|it| it.is_following)
-                    && let Some(raw) = all.iter().find(|it| table.reads(&it.name))
-                    && let Some(noted) = trefoil_catalog::Catalog::noting_columns(table, raw)
-                {
-                    *table = noted;
-                }
+                former_sources.extend(known.former_sources_then(table, &all, snapshot));
             }
         }
         if backup.format < 18 {
-            let all = Vec::from_iter(backup.tables.iter().map(|it| it.table.clone()));
             for TableBackup { table, former_sources, .. } in &mut backup.tables {
                 former_sources.extend(known.presumed_sources(table, &all));
             }
         }
+        for TableBackup { table, .. } in &mut backup.tables {
+            let has_none = table.continuous().is_some_and(|it| !it.is_following);
+            let is_gone = |name: &str| has_none || all.iter().all(|it| it.name != name);
+            *table = table.with_source_names(|_, name| is_gone(name).then(String::new)).into();
+        }
+        let (originals, mut ties) = (originals(&backup), BTreeMap::new());
         let mut notes_so_far = Vec::from_iter(note);
         if let Some((table, new_name)) = only {
             let Snapshot { stamp, catalog } = self.cluster.snapshot(None).await?;
+            let is_renamed = table != new_name;
             narrow(&mut backup, &table, new_name, &Vec::from_iter(catalog.schemas_at(stamp)))?;
             if is_renamed {
                 let original =
@@ -122,6 +112,9 @@ impl Job<'_> {
                     original.map(|it| &*it.table),
                 ));
             }
+            ties = part_from_sources(&mut backup.tables[0].table, |name| {
+                catalog.find_original(*originals.get(name)?)
+            });
         }
         self.check_present(&backup.tables).await?;
         let mut report = report(name, backup.snapshot.0, &backup.tables);
@@ -149,6 +142,9 @@ impl Job<'_> {
             if !backup.schemas.is_empty() {
                 let schemas = backup.schemas.iter().cloned().map(Redefinition::CreateSchema);
                 self.change(Change::Redefine(schemas.collect())).await?;
+            }
+            if !ties.is_empty() {
+                step(RestoreStep::Tie(ties)).await?;
             }
             let originals = backup.tables.iter().map(|it| it.original).collect();
             step(RestoreStep::Trace(backup.time, originals)).await?;
@@ -353,6 +349,12 @@ fn notes(snapshot: &Snapshot, backup: &Backup) -> Vec<String> {
         }
     }
     for TableBackup { table, windows, .. } in &backup.tables {
+        if table.continuous().is_some() && table.reads("") {
+            let name = &table.name;
+            notes.push(format!(
+                "\"{name}\" has its stored buckets, and follows no table until ALTER MATERIALIZED VIEW {name} COMPUTE FROM a time AS its query"
+            ));
+        }
         let oldest = table.accepted_times(snapshot.now()).first;
         if windows.iter().any(|window| window.time(table).last < oldest) {
             notes.push(format!(
@@ -363,6 +365,28 @@ fn notes(snapshot: &Snapshot, backup: &Backup) -> Vec<String> {
         }
     }
     notes
+}
+
+/// The very table that each of a backup's names meant, where it says.
+fn originals(backup: &Backup) -> BTreeMap<String, Original> {
+    let own =
+        backup.tables.iter().filter(|it| backup.format >= 18 || it.table.continuous().is_none());
+    own.filter_map(|it| Some((it.table.name.clone(), it.original?))).collect()
+}
+
+/// Takes the names of its tables and its grants from a view that is restored alone. Returns those of its own
+/// tables that this cluster has, as `find` gives them. An aggregate gets none, since it has missed their writes.
+fn part_from_sources(
+    view: &mut Arc<Table>,
+    find: impl Fn(&str) -> Option<TableId>,
+) -> BTreeMap<usize, TableId> {
+    let Some(query) = view.query() else { return BTreeMap::new() };
+    let sources = query.sources.iter().enumerate().filter(|_| view.continuous().is_none());
+    let ties = sources.filter_map(|(at, it)| Some((at, find(&it.table)?))).collect();
+    let mut parted = view.with_source_names(|_, _| Some(String::new()));
+    Arc::make_mut(&mut Arc::make_mut(&mut parted.declaration).rights).grants.clear();
+    *view = parted.into();
+    ties
 }
 
 /// Leaves only one table in a backup, under a new name. That may begin with a schema of the backup, or one of those `here`.

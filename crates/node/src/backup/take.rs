@@ -191,7 +191,7 @@ impl Job<'_> {
             TableBackup {
                 table: entry.table.clone(),
                 windows: windows.collect(),
-                original: catalog.original_of(entry),
+                original: Some(entry.original()),
                 feeds: entry.lineage.feeds.clone(),
                 former_sources: catalog.former_sources(entry),
             }

@@ -540,7 +540,6 @@ impl LeaderTerm {
         let before = self.catalog();
         let mut trial = Catalog::clone(&before);
         trial.apply(stamp, &change).map_err(LeaderError::Refused)?;
-        trial.check_reunions(&before, stamp, &change).map_err(LeaderError::Refused)?;
         trial.check_schemas(&before, stamp, &change).map_err(LeaderError::Refused)?;
         super::size::check(&change, &before, &trial, stamp).map_err(LeaderError::Refused)?;
         let last_write = |id| self.recent.last_write(id, &self.watermarks);

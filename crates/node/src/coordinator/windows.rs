@@ -43,7 +43,7 @@ impl Opener {
         let (windows, rows) = if is_large { blocking(find).await? } else { find()? };
 
         let lacks_some = windows.iter().any(|&it| first_gap(&entry, it).is_some());
-        let reaches_trash = lacks_some && !entry.trashed_times().is_empty() && rows.deletes();
+        let reaches_trash = lacks_some && rows.deletes();
         let reached = |it: Arc<TableEntry>| if reaches_trash { it.with_expired() } else { it };
         entry = reached(entry);
         let missing =

@@ -17,11 +17,16 @@ pub(super) fn buckets(tables: &[Arc<TableEntry>]) -> Vec<Buckets> {
     let mut rows = Vec::new();
     for TableEntry { table, .. } in tables.iter().map(|it| &**it) {
         let Some(holdings) = table.continuous().map(|it| &it.holdings) else { continue };
-        let (live, held) = (holdings.live(), holdings.held());
+        let (live, held, expired) = (holdings.live(), holdings.held(), holdings.expired());
+        let unheld = match table.reads("") {
+            true => ("outdated", live.intersect(&holdings.last_stored()).without(&held)),
+            false => ("computed", live.without(&held)),
+        };
         for (state, times) in [
-            ("final", holdings.finals()),
+            ("kept", holdings.finals().without(&expired)),
+            ("final", expired),
             ("stored", live.intersect(&held)),
-            ("computed", live.without(&held)),
+            unheld,
         ] {
             rows.extend(times.iter().map(|time| Buckets { aggregate: table.clone(), state, time }));
         }
@@ -31,7 +36,9 @@ pub(super) fn buckets(tables: &[Arc<TableEntry>]) -> Vec<Buckets> {
 
 pub(super) fn columns(columns: &mut Columns<'_, Buckets>) {
     columns.text("view_name", |row| Some(row.aggregate.name.clone()));
-    columns.text("table_name", |row| Some(row.aggregate.query()?.sources.first()?.table.clone()));
+    columns.text("table_name", |row| {
+        Some(row.aggregate.query()?.sources.first()?.table.clone()).filter(|it| !it.is_empty())
+    });
     columns.text("state", |row| Some(row.state.into()));
     columns.time("range_start", |row| Some(row.time.first).filter(|&it| it > i64::MIN));
     columns.time("range_end", |row| row.time.last.checked_add(1));

@@ -48,4 +48,5 @@ pub(super) fn columns(columns: &mut Columns<'_, TrashRow>) {
     columns.integer("partitions", |row| Some(row.item.partitions().count()));
     columns.integer("rows", |row| Some(row.rows));
     columns.integer("bytes", |row| Some(row.bytes));
+    columns.boolean("outdated", |row| Some(row.item.is_outdated));
 }

@@ -228,16 +228,7 @@ impl Served {
         let unknown = || ErrorKind::Internal.error("a worker scans a table that it was not shown");
         let entry_in = |it: &Snapshot| it.catalog.tables.get(&table).map(|it| it.as_of(stamp));
         let snapshot = self.snapshot.lock().clone().ok_or_else(unknown)?;
-        let mut entry = entry_in(&snapshot).ok_or_else(unknown)?;
-        // The transaction's longer retention may bring windows back.
-        let settings = &self.statement.settings;
-        if settings.uncommitted.iter().any(|it| it.table() == Some(table))
-            && !entry.trashed_times().is_empty()
-            && let Some(seen) = entry_in(&settings.view(snapshot))
-        {
-            Arc::make_mut(&mut entry).windows = seen.windows.clone();
-        }
-        Ok(entry)
+        entry_in(&snapshot).ok_or_else(unknown)
     }
 
     fn route(&self, id: StatsId) -> Result<Arc<Route>> {

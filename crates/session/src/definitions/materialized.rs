@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use arrow::array::{ArrayRef, Int32Array};
 use datafusion::common::ScalarValue;
-use trefoil_catalog::Redefinition;
+use trefoil_catalog::{Change, Recomputation, Redefinition, TableEntry, Upkeep};
 use trefoil_cluster::{Answer, Settings, Snapshot};
 use trefoil_model::{
-    AggregatePart, Bucketing, Continuous, Declared, ErrorKind, Holdings, Materialized, Result,
-    SqlType, TEMPORARY, Table, TableChanges, TableDefinition, TableId, TimeRange, View,
+    AggregatePart, Bucketing, Continuous, Declared, Edit, ErrorKind, Materialized, Result, SqlType,
+    TEMPORARY, Table, TableChanges, TableDefinition, TableId, TimeRange, View,
 };
 use trefoil_plan::bucketing::refusal;
 use trefoil_sql::Query;
@@ -20,7 +20,6 @@ use trefoil_sql::statement::{Alteration, Materialization, NewMaterializedView, N
 
 use super::create::{columns_of, schema_of};
 use super::{MAX_TRIES, Uncommitted};
-use crate::replacements::behind;
 use crate::upkeep::{Filler, rows_of, sql_name};
 use crate::{Outcome, Session, answer_of};
 
@@ -62,38 +61,118 @@ impl Session {
             },
             Materialization::Refresh(with_data) => self.refresh(name, *with_data).await?,
             Materialization::Store(query) => {
-                let (id, settings) = (aggregate(self)?.id, &self.variables.settings);
-                let ends = rows_of(self.engine.run(query, parameters, settings).await?).await?;
-                let end = |at: usize| match ends.first()?[at] {
-                    ScalarValue::TimestampMicrosecond(time, _) => time,
-                    _ => None,
-                };
-                let last = end(1).map_or(i64::MAX, |it| it.saturating_sub(1));
-                let time = TimeRange { first: end(0).unwrap_or(i64::MIN), last };
-                Filler::new(&self.engine, &self.loads, id).fill_now(time).await?;
-            }
-            Materialization::Policy { function, retention, if_not_exists } => {
-                let mut keeps = false;
-                if let Some(query) = if_not_exists {
-                    let answer =
-                        self.engine.run(query, parameters, &self.variables.settings).await?;
-                    keeps = rows_of(answer).await? == [[ScalarValue::from(true)]];
+                let (entry, ends) = (aggregate(self)?, self.row_of(query, parameters).await?);
+                let last = time_in(&ends[1]).map_or(i64::MAX, |it| it.saturating_sub(1));
+                let time = TimeRange { first: time_in(&ends[0]).unwrap_or(i64::MIN), last };
+                if entry
+                    .table
+                    .continuous()
+                    .is_some_and(|it| !it.holdings.kept_within(time).is_empty())
+                {
+                    self.engine
+                        .cluster()
+                        .change(Change::Upkeep(Upkeep::Release(entry.id, time)))
+                        .await?;
+                    self.variables.settings.recency.note_write();
                 }
-                match *retention {
-                    None => _ = aggregate(self)?,
-                    _ if keeps && self.find_as(snapshot, name, None)?.table.retention.is_some() => {
+                Filler::new(&self.engine, &self.loads, entry.id).fill_now(time).await?;
+            }
+            Materialization::Recompute { from, query } => {
+                let (entry, row) = (aggregate(self)?, self.row_of(from, parameters).await?);
+                let changes =
+                    self.recomputation(snapshot, &entry, time_in(&row[0]), query.as_ref()).await?;
+                self.redefine(changes.into()).await?;
+            }
+            Materialization::Policy { function, retention, arguments } => {
+                let row = match arguments {
+                    Some(query) => self.row_of(query, parameters).await?,
+                    None => Vec::new(),
+                };
+                let (entry, edit, has_one) = match *retention {
+                    None => {
+                        let entry = aggregate(self)?;
+                        let has_one =
+                            entry.table.continuous().is_some_and(|it| it.start_offset.is_some());
+                        (entry, Edit::StartOffset(start_offset(row.get(1))?), has_one)
                     }
-                    retention => {
-                        let id = self.find_as(snapshot, name, None)?.id;
-                        let options = TableChanges { retention, ..TableChanges::default() };
-                        let changes = self.alter(id, &[Alteration::Options(options)]).await?;
-                        self.redefine(changes).await?;
+                    Some(new) => {
+                        let entry = self.find_as(snapshot, name, None)?;
+                        let has_one = entry.table.retention.is_some();
+                        (
+                            entry,
+                            Edit::Options(TableChanges {
+                                retention: Some(new),
+                                ..TableChanges::default()
+                            }),
+                            has_one,
+                        )
                     }
+                };
+                if !(has_one && row.first() == Some(&true.into())) {
+                    let changes = match edit {
+                        Edit::Options(options) => {
+                            self.alter(entry.id, &[Alteration::Options(options)]).await?
+                        }
+                        edit => vec![Redefinition::Edit(entry.id, edit)].into(),
+                    };
+                    self.redefine(changes).await?;
                 }
                 return Ok(Outcome::Rows(policy_answer(function)));
             }
         }
         Ok(done)
+    }
+
+    /// The one row of a query for a statement's arguments.
+    async fn row_of(
+        &self,
+        query: &Query,
+        parameters: Vec<ScalarValue>,
+    ) -> Result<Vec<ScalarValue>> {
+        let answer = self.engine.run(query, parameters, &self.variables.settings).await?;
+        let row = <[_; 1]>::try_from(rows_of(answer).await?).map(|[row]| row);
+        row.map_err(|_| ErrorKind::InvalidParameter.error("an argument must be a single value"))
+    }
+
+    /// The changes that have an aggregate compute its buckets from a time on, perhaps by a new query.
+    async fn recomputation(
+        &self,
+        snapshot: &Snapshot,
+        entry: &TableEntry,
+        from: Option<i64>,
+        query: Option<&Query>,
+    ) -> Result<Vec<Redefinition>> {
+        let from =
+            from.ok_or_else(|| ErrorKind::InvalidParameter.error("the time cannot be null"))?;
+        let recompute =
+            |query| Redefinition::Recompute(entry.id, Recomputation { from, query }.into());
+        let Some(query) = query else { return Ok(vec![recompute(None)]) };
+        let (view, sources, prepared) = self.view_of(snapshot, query).await?;
+        let (old, tables) = (&*entry.table, tables_named(snapshot, &sources)?);
+        let stored_names = old.declared().into_iter().map(|it| old.columns[it.0].name.clone());
+        let names = Vec::from_iter(stored_names.take(prepared.schema.fields().len()));
+        let definition = TableDefinition { name: old.name.clone(), ..Default::default() };
+        let columns = columns_of(&prepared.schema, &names)?;
+        let (definition, mut new) =
+            continuous(definition, columns, (&view, &tables), prepared.bucketing, Some(old))?;
+        let (table, new) = (Table::new(definition)?, new.take().expect("it is an aggregate"));
+        let types = |it: &Table| Vec::from_iter(it.declared().into_iter().map(|it| it.1.ty));
+        let difference = if old.continuous().is_none_or(|it| it.holdings.grid != new.holdings.grid)
+        {
+            "has other buckets"
+        } else if types(old) != types(&table) {
+            "has other columns or types"
+        } else if (&old.columns, old.time, &old.tags) != (&table.columns, table.time, &table.tags) {
+            "has other keys, or other tags among them,"
+        } else {
+            return Ok(vec![
+                recompute(Some((view, new.keys))),
+                Redefinition::Tie(entry.id, sources),
+            ]);
+        };
+        Err(ErrorKind::InvalidTableDefinition
+            .error(format!("the query {difference} than \"{}\" has stored", old.name))
+            .with_hint("Create another aggregate, and a view that unites the two."))
     }
 
     /// Returns how many rows it has stored, if it was to store any.
@@ -104,17 +183,14 @@ impl Session {
         new: &NewMaterializedView,
     ) -> Result<Option<u64>> {
         let (view, sources, prepared) = self.view_of(snapshot, &new.query).await?;
-        let tables =
-            sources.iter().filter_map(|it| snapshot.catalog.table_at(&it.0, snapshot.stamp));
-        let tables = Vec::from_iter(tables.map(|it| &*it.table));
-        if schema_of(&name) == TEMPORARY || tables.iter().any(|it| it.schema() == TEMPORARY) {
-            let message = "a materialized view cannot be temporary, or read what is";
-            return Err(ErrorKind::Unsupported.error(message));
+        let tables = tables_named(snapshot, &sources)?;
+        if schema_of(&name) == TEMPORARY {
+            return Err(cannot_be_temporary());
         }
         let columns = columns_of(&prepared.schema, &new.columns)?;
         let stored = TableDefinition { name: str::to_owned(&name), ..new.options.clone() };
         let (mut stored, continuous) = match new.is_continuous {
-            true => continuous(stored, columns, (&view, &tables), prepared.bucketing)?,
+            true => continuous(stored, columns, (&view, &tables), prepared.bucketing, None)?,
             false => (stored.with_declared(columns)?, None),
         };
         let is_populated = new.with_data || new.is_continuous;
@@ -135,9 +211,6 @@ impl Session {
         let id = created.new_table();
         created.append(vec![Redefinition::Tie(id, sources)].into());
         self.redefine(created).await?;
-        if rows.is_some() {
-            self.spare_expired(tables_behind(&table, snapshot)).await?;
-        }
         Ok(rows)
     }
 
@@ -199,25 +272,47 @@ impl Session {
             let name = TableName::new(copy.schema(), copy.own_name());
             self.fill_unseen(name, &changes, (&query, Vec::new(), &settings)).await?;
         }
-        self.redefine(changes).await?;
-        if with_data {
-            self.spare_expired(tables_behind(&copy, &snapshot)).await?;
-        }
-        Ok(())
+        self.redefine(changes).await
     }
 }
 
-fn tables_behind(view: &Table, snapshot: &Snapshot) -> Vec<TableId> {
-    let read = view.query().into_iter().flat_map(|it| behind(&it.sources, snapshot));
-    read.filter(|it| it.1.is_none()).map(|it| it.0).collect()
+/// The tables that a materialized view's names mean.
+fn tables_named<'a>(
+    snapshot: &'a Snapshot,
+    sources: &[(String, TableId)],
+) -> Result<Vec<&'a Table>> {
+    let tables = sources.iter().filter_map(|it| snapshot.catalog.table_at(&it.0, snapshot.stamp));
+    let tables = Vec::from_iter(tables.map(|it| &*it.table));
+    if tables.iter().any(|it| it.schema() == TEMPORARY) {
+        Err(cannot_be_temporary())
+    } else {
+        Ok(tables)
+    }
+}
+
+fn cannot_be_temporary() -> trefoil_model::Error {
+    ErrorKind::Unsupported.error("a materialized view cannot be temporary, or read what is")
+}
+
+fn time_in(value: &ScalarValue) -> Option<i64> {
+    if let ScalarValue::TimestampMicrosecond(time, _) = *value { time } else { None }
+}
+
+/// A policy's `start_offset`, given its microseconds. Null stands for none.
+fn start_offset(micros: Option<&ScalarValue>) -> Result<Option<Duration>> {
+    let Some(&ScalarValue::Int64(Some(micros))) = micros else { return Ok(None) };
+    let negative = |_| ErrorKind::InvalidParameter.error("start_offset cannot be negative");
+    u64::try_from(micros).map(|it| Some(Duration::from_micros(it))).map_err(negative)
 }
 
 /// The table that stores a continuous aggregate. By default it is sharded and sorted like its raw table, as far as it has the same tags.
+/// Its keys are in the order of the raw table's tags, or of those of a table that it is to be `like`.
 fn continuous(
     mut stored: TableDefinition,
     mut columns: Vec<Declared>,
     (view, sources): (&View, &[&Table]),
     bucketing: Option<Result<Bucketing>>,
+    like: Option<&Table>,
 ) -> Result<(TableDefinition, Option<Continuous>)> {
     if sources.iter().any(|it| it.query().is_some()) {
         return Err(refusal("of a view or of another aggregate"));
@@ -246,6 +341,9 @@ fn continuous(
     keys.sort_by_key(|key| {
         raw.tags.iter().position(|&it| Some(it) == key.tag).unwrap_or(usize::MAX)
     });
+    if let Some(old) = like.and_then(Table::continuous) {
+        keys.sort_by_key(|key| old.keys.iter().position(|it| it.column == key.column));
+    }
 
     let shown = columns.len();
     stored.primary_key = vec![columns[time].name.clone()];
@@ -279,6 +377,5 @@ fn continuous(
     let hidden = shown..columns.len();
     let mut stored = stored.with_declared(columns)?;
     stored.declaration.columns.extend(hidden.map(|at| (at, None)));
-    let (holdings, (source, switched, is_following)) = (Holdings::new(grid), Default::default());
-    Ok((stored, Some(Continuous { keys, holdings, source, switched, is_following })))
+    Ok((stored, Some(Continuous::new(keys, grid))))
 }

@@ -9,6 +9,7 @@ mod drop;
 mod grants;
 mod materialized;
 mod names;
+mod restored_windows;
 mod uncommitted;
 
 use datafusion::common::ScalarValue;
@@ -100,6 +101,9 @@ impl Session {
             Definition::DropSchemas { names, if_exists, cascade } => {
                 drop::schemas(snapshot, names, *if_exists, *cascade)?.into()
             }
+            Definition::RestoreWindows { name, new_name } => {
+                Box::pin(self.copy_expired_windows(snapshot, name, new_name)).await?
+            }
             Definition::Rights(statement) => self.change_rights(snapshot, statement).await?.into(),
             Definition::DropTemporary => unreachable!("it needs no snapshot"),
         };
@@ -124,13 +128,6 @@ impl Session {
         let Snapshot { stamp, catalog } = self.fresh_snapshot().await?;
         let mut after = Catalog::clone(&catalog);
         after.redefine(stamp, &changes.list())?;
-        if let [Ok(()), Err(error)] =
-            [&*catalog, &after].map(|it| self.deferred.check_still_expired(it))
-        {
-            return Err(ErrorKind::NotPopulated
-                .error(error.message)
-                .with_hint("Set the retention first."));
-        }
         changes.check_room_beside(&self.variables.settings.uncommitted)?;
         if !self.defers() {
             return self.commit_definitions(changes, None).await;
@@ -178,7 +175,6 @@ impl Session {
         // A replica turns away queries of a column that its node has yet to hear of.
         let must_spread = list.iter().any(|it| matches!(it, Redefinition::Edit(..)));
         let replaced = waited.map_or(Vec::new(), |it| it.of(&list, &cluster.catalog()));
-        let parted = crate::upkeep::parted_by(&cluster.catalog(), &list);
         let commit = async {
             cluster.replace(Change::Redefine(list), self.sender.author, replaced).await?;
             changes.keep();
@@ -188,10 +184,7 @@ impl Session {
             Ok(())
         };
         let outcome = match self.require(Access::Admin, || summary.clone()) {
-            Ok(()) => {
-                Box::pin(self.renew_buckets(parted)).await;
-                self.change_catalog(commit).await
-            }
+            Ok(()) => self.change_catalog(commit).await,
             refusal => refusal,
         };
         match entry {

@@ -217,7 +217,9 @@ impl Uncommitted {
                 about("DROP", table, None)
             }
             Redefinition::Edit(table, _) => about("ALTER", table, None),
+            Redefinition::Recompute(table, _) => about("ALTER", table, None),
             Redefinition::Tie(..) | Redefinition::Expect(..) | Redefinition::Trace(..) => None,
+            Redefinition::Outdate(..) | Redefinition::Keep(..) => None,
             Redefinition::CreateSchema(name) => Some(format!("CREATE SCHEMA {}", quote_name(name))),
             Redefinition::DropSchema(name) => Some(format!("DROP SCHEMA {}", quote_name(name))),
         });

@@ -6,7 +6,6 @@
 //! The stored rows are all that an aggregate has if it is parted from its table. So a job writes over them, and
 //! after each piece [deletes](super::sweep) just the groups that have gone.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -53,8 +52,6 @@ pub(super) enum Work<'a> {
     Store(Job),
     /// Stores them in the place of the rows that there are, and adds their number to this.
     Replace(Job, &'a mut u64),
-    /// Takes the stored rows that are among them off these counts, by the start of their bucket.
-    Compare(&'a mut BTreeMap<i64, i64>),
 }
 
 #[derive(Clone, Copy)]
@@ -77,7 +74,6 @@ impl Filler {
 
     /// Stores the buckets of some time that have ended, but for those that others write or store meanwhile.
     pub async fn fill_now(&self, time: TimeRange) -> Result<()> {
-        let revived = self.revive().await;
         // Those that another job has are left to the last, by when it has probably finished.
         for takes_over in [false, true] {
             let wanted = |aggregate: &Table, snapshot: &Snapshot| {
@@ -90,7 +86,7 @@ impl Filler {
             let outcome = self.fill(wanted, Duration::MAX, &mut TimeRange::default()).await;
             outcome.map_err(crate::definitions::never_seen).map_err(recency::for_unpinned)?;
         }
-        revived.map_err(crate::definitions::never_seen).map_err(recency::for_unpinned)
+        Ok(())
     }
 
     /// Stores the buckets that are `wanted`, in one pass over the time that is `left`. It begins no job after its `turn`.
@@ -140,7 +136,8 @@ impl Filler {
     pub(super) async fn look(&self) -> Result<Option<Look>> {
         let snapshot = self.engine.cluster().snapshot(None).await?;
         let Snapshot { stamp, catalog } = &snapshot;
-        let aggregate = catalog.tables.get(&self.id).map(|it| it.table.clone());
+        let live = catalog.tables.get(&self.id).filter(|it| it.dropped.is_none());
+        let aggregate = live.map(|it| it.table.clone());
         let aggregate = aggregate.filter(|it| it.continuous().is_some_and(|it| it.is_following));
         let raw = aggregate.as_ref().and_then(|it| catalog.raw_table_of(it, *stamp)).cloned();
         Ok(aggregate.zip(raw).map(|(aggregate, raw)| Look { snapshot, aggregate, raw }))
@@ -194,7 +191,6 @@ impl Filler {
     async fn look_at(&self, work: &Work<'_>) -> Result<Look> {
         match *work {
             Work::Store(job) | Work::Replace(job, _) => self.look_for(job).await,
-            Work::Compare(_) => self.look().await?.ok_or_else(taken_over),
         }
     }
 
@@ -289,9 +285,6 @@ impl Filler {
                             Box::pin(self.sweep(&look, (unswept, last), keys)).await?;
                             **written += rows as u64;
                             rows
-                        }
-                        Work::Compare(unmet) => {
-                            self.compare_piece(&look, time, values, unmet).await?
                         }
                     });
                 }

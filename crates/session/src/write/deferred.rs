@@ -26,7 +26,6 @@ use super::guard::{MAX_OWN_KEYS, SavedEarly};
 use super::waiting::{Waiting, only};
 use super::{Budget, Progress, collisions, passed_over};
 use crate::effects::{Effect, Moment};
-use crate::modification::expired;
 
 /// Replicas can compare rows only with those of the last ten minutes.
 const VERIFY_EVERY: Duration = Duration::from_secs(60);
@@ -231,39 +230,6 @@ impl Deferred {
         })
     }
 
-    /// Has a deletion reach the table's expired windows, now or once it is saved.
-    pub async fn delete_expired(
-        &self,
-        (table, seen): (TableId, Stamp),
-        rows: expired::Reach,
-        waits: bool,
-    ) -> Result<()> {
-        if rows.times.is_empty() {
-            return Ok(());
-        } else if !waits {
-            let deleted = expired::delete(&*self.cluster, table, &rows);
-            return self.in_doubt_during(table, None, deleted).await;
-        }
-        self.change((table, seen), |waiting, now| {
-            waiting.trash.push((now, rows));
-            Ok(())
-        })
-    }
-
-    /// Runs the last step of a deletion, which says whether it found rows. If it is cancelled, the others are gone already.
-    pub async fn in_doubt_during(
-        &self,
-        table: TableId,
-        at: Option<Moment>,
-        step: impl Future<Output = Result<bool>>,
-    ) -> Result<()> {
-        let at = at.unwrap_or_else(|| self.progress.lock().effects.now);
-        self.progress.lock().in_doubt = vec![(Effect::Deleted(table), at)];
-        let outcome = step.await;
-        self.progress.lock().end_doubt(outcome != Ok(false));
-        outcome.map(drop)
-    }
-
     /// Keeps a batch of a statement whose snapshot is `seen`.
     pub(super) async fn add(
         &self,
@@ -398,16 +364,7 @@ impl Deferred {
     pub fn check_at(&self, snapshot: &Snapshot, only: Option<TableId>) -> Result<()> {
         let tables = self.tables.lock();
         let mut meant = tables.iter().filter(|it| only.is_none_or(|only| only == *it.0));
-        meant.try_for_each(|(table, waiting)| waiting.meaning().check(*table, snapshot))?;
-        drop(tables);
-        self.check_still_expired(&snapshot.catalog)
-    }
-
-    /// Fails if a catalog has windows back that were in the trash when a deletion that waits was run.
-    pub fn check_still_expired(&self, catalog: &Catalog) -> Result<()> {
-        self.tables.lock().iter().try_for_each(|(table, waiting)| {
-            waiting.trash.iter().try_for_each(|it| it.1.check_still_expired(catalog, *table))
-        })
+        meant.try_for_each(|(table, waiting)| waiting.meaning().check(*table, snapshot))
     }
 
     /// Saves all before the commit. What stays after a failure must be the first statements, and no others.

@@ -59,8 +59,6 @@ pub(super) struct Waiting {
     /// A deletion of too many rows to list their keys. It counts as coming before the steps, and follows only deletions.
     pub series: Option<(Moment, Counted)>,
     steps: Vec<Step>,
-    /// The deletions that have yet to reach its expired windows.
-    pub trash: Vec<(Moment, crate::modification::expired::Reach)>,
     /// The error for a row of these that would change a stored value.
     pub collision: trefoil_model::Error,
     pub bytes: usize,
@@ -112,8 +110,7 @@ enum Fate {
 
 impl Waiting {
     pub fn new(began: Moment, seen: (Stamp, Arc<Table>)) -> Self {
-        let (columns, series, steps, trash, bytes, keys, lists_all_keys, paid_keys) =
-            Default::default();
+        let (columns, series, steps, bytes, keys, lists_all_keys, paid_keys) = Default::default();
         let verified = seen.0;
         Self {
             collision: collisions::collision_with_stored(),
@@ -123,7 +120,6 @@ impl Waiting {
             columns,
             series,
             steps,
-            trash,
             bytes,
             passed_over: PassedOver::default(),
             slow_showings: 0,
@@ -227,7 +223,6 @@ impl Waiting {
     /// Gives up all from this moment on.
     pub fn roll_back(&mut self, to: Moment) {
         self.series.take_if(|series| series.0 >= to);
-        self.trash.retain(|it| it.0 < to);
         if self.steps.last().is_some_and(|step| step.at >= to) {
             self.steps.retain(|step| step.at < to);
             self.bytes = self.steps.iter().map(|step| step.rows.size()).sum();

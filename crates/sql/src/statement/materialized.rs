@@ -17,7 +17,7 @@ const POLICIES: &[&str] = &[
     "add_retention_policy",
     "remove_retention_policy",
 ];
-/// The other arguments of a refresh policy, which an aggregate that is always current has no use for.
+/// The other arguments of a refresh policy. An aggregate that is always current has no use for most of them.
 const OF_REFRESHES: [&str; 10] = [
     "start_offset",
     "end_offset",
@@ -43,14 +43,21 @@ pub enum Materialization {
     Refresh(bool),
     /// `CALL refresh_continuous_aggregate`, with a query for the start and the end of its time.
     Store(Query),
+    /// `ALTER MATERIALIZED VIEW ... COMPUTE FROM`.
+    Recompute {
+        /// A query for the time.
+        from: Query,
+        /// The aggregate's new query, after `AS`.
+        query: Option<Query>,
+    },
     /// `SELECT` of a function that adds or removes a policy.
     Policy {
         /// Its name.
         function: &'static str,
         /// The retention that it sets, if it is about that.
         retention: Option<Option<Duration>>,
-        /// A query for whether it leaves alone a retention that the table has.
-        if_not_exists: Option<Query>,
+        /// If it adds one, a query for `if_not_exists`, and for the microseconds of any `start_offset`.
+        arguments: Option<Query>,
     },
 }
 
@@ -82,17 +89,14 @@ pub(super) fn parse(
             (name, Materialization::Refresh(with_data))
         }
         "call" if lexer.keywords("refresh_continuous_aggregate") => {
-            // A stored bucket is never out of date, so there is nothing to force.
+            // Every bucket that may be out of date is stored again, so there is nothing to force.
             let required = ["continuous_aggregate", "window_start", "window_end"];
             let ([name, start, end], _) = arguments(lexer, required, ["force", "options"])?;
-            let time = |text: &str| match Lexer::new(text).keywords("interval") {
-                true => format!("now() - ({text})"),
-                false => format!("CAST(({text}) AS timestamptz)"),
-            };
             let query = format!("SELECT {} AS first, {} AS last", time(start), time(end));
             (relation(name)?, Materialization::Store(allowance.parse(&query)?))
         }
         "select" if let Some(function) = policy(lexer) => policy_call(function, lexer, allowance)?,
+        "alter" if let Some(name) = recomputed(lexer) => (name, recomputation(lexer, allowance)?),
         "alter" => return moot_alteration(lexer),
         _ => return Ok(None),
     };
@@ -129,6 +133,44 @@ fn create(lexer: &mut Lexer, allowance: &mut Allowance) -> Result<(TableName, Ma
     let view =
         NewMaterializedView { if_not_exists, columns, is_continuous, options, query, with_data };
     Ok((name, Materialization::Create(view.into())))
+}
+
+/// An argument as a time. An interval counts back from now.
+fn time(text: &str) -> String {
+    match Lexer::new(text).keywords("interval") {
+        true => format!("now() - ({text})"),
+        false => format!("CAST(({text}) AS timestamptz)"),
+    }
+}
+
+/// Reads `MATERIALIZED VIEW name COMPUTE FROM`, if that comes next.
+fn recomputed(lexer: &mut Lexer) -> Option<TableName> {
+    let mut ahead = *lexer;
+    let name = ahead.keywords("materialized view").then(|| table_name(&mut ahead))?.ok()?;
+    ahead.keywords("compute from").then(|| *lexer = ahead).map(|()| name)
+}
+
+/// Reads the time after `COMPUTE FROM`, and any query.
+fn recomputation(lexer: &mut Lexer, allowance: &mut Allowance) -> Result<Materialization> {
+    let start = *lexer;
+    while lexer.peek()? != Token::End && !{ *lexer }.keywords("as") {
+        match lexer.peek()? {
+            Token::Symbol(b'(') => {
+                _ = lexer.group(|it| match it.peek()? {
+                    Token::Symbol(b')') => Ok(""),
+                    _ => it.list_item(),
+                })?
+            }
+            Token::Symbol(b')') => return Err(lexer.expected("a time")),
+            _ => _ = lexer.next()?,
+        }
+    }
+    let from = allowance.parse(&format!("SELECT {}", time(lexer.since(start))))?;
+    let query = match lexer.keywords("as").then(|| query_and_ending(lexer)).transpose()? {
+        Some((_, Some(ending))) => return Err(unsupported(&ending.to_uppercase())),
+        text => text.map(|it| allowance.parse(it.0)).transpose()?,
+    };
+    Ok(Materialization::Recompute { from, query })
 }
 
 /// `ALTER MATERIALIZED VIEW name SET (timescaledb....)`, which changes nothing.
@@ -178,27 +220,34 @@ fn policy_call(
     lexer: &mut Lexer,
     allowance: &mut Allowance,
 ) -> Result<(TableName, Materialization)> {
-    let (name, retention, if_not_exists) = match function {
+    let mut query = |if_not_exists: Option<&str>, offset: Option<&str>| {
+        let (keeps, offset) = (if_not_exists.unwrap_or("false"), offset.unwrap_or("NULL"));
+        let micros =
+            format!("CAST(extract(epoch FROM CAST(({offset}) AS interval)) * 1000000 AS bigint)");
+        allowance.parse(&format!("SELECT CAST(({keeps}) AS boolean) AS keeps, {micros} AS micros"))
+    };
+    let (name, retention, arguments) = match function {
         "add_retention_policy" => {
             let optional = ["if_not_exists", "schedule_interval", "initial_start", "timezone"];
             let ([name, after], [keeps, ..]) =
                 arguments(lexer, ["relation", "drop_after"], optional)?;
             let retention = literal::duration(&constant(after, "interval")?, "s")?;
-            let keeps = keeps.map(|it| allowance.parse(&format!("SELECT CAST(({it}) AS boolean)")));
-            (name, Some(Some(retention)), keeps.transpose()?)
+            (name, Some(Some(retention)), keeps.map(|it| query(Some(it), None)).transpose()?)
         }
         "remove_retention_policy" => {
             (arguments(lexer, ["relation"], ["if_exists"])?.0[0], Some(None), None)
         }
         "add_continuous_aggregate_policy" => {
-            (arguments(lexer, ["continuous_aggregate"], OF_REFRESHES)?.0[0], None, None)
+            let ([name], [offset, _, _, keeps, ..]) =
+                arguments(lexer, ["continuous_aggregate"], OF_REFRESHES)?;
+            (name, None, Some(query(keeps, offset)?))
         }
         _ => {
             let optional = ["if_not_exists", "if_exists"];
             (arguments(lexer, ["continuous_aggregate"], optional)?.0[0], None, None)
         }
     };
-    Ok((relation(name)?, Materialization::Policy { function, retention, if_not_exists }))
+    Ok((relation(name)?, Materialization::Policy { function, retention, arguments }))
 }
 
 /// The texts of a call's arguments, given by position or by name. Any other is refused.

@@ -480,7 +480,7 @@ fn command(sql: &str, allowance: &mut query::Allowance) -> Result<Command> {
         "confirm" if lexer.keywords("users") => users::confirm(),
         "accept" if lexer.keywords("clocks") => Command::AcceptClocks,
         "finish" if lexer.keywords("upgrade") => Command::FinishUpgrade,
-        "restore" => Command::Trash(trash::restore(lexer)?),
+        "restore" => trash::restore(lexer)?,
         "purge" => Command::Trash(trash::purge(lexer)?),
         "drain" if lexer.keywords("node") => Command::Drain { node: node(lexer)?, draining: true },
         "remove" if lexer.keywords("node") => Command::RemoveNode(node(lexer)?),

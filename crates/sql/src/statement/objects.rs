@@ -67,6 +67,11 @@ pub enum Definition {
         columns: Vec<String>,
     },
     Rights(super::RightsStatement),
+    /// `RESTORE WINDOWS OF name AS new_name`, which copies a table's expired windows to a table of their own.
+    RestoreWindows {
+        name: TableName,
+        new_name: TableName,
+    },
     /// `DISCARD TEMP`.
     DropTemporary,
 }
@@ -93,8 +98,8 @@ impl Definition {
             | Self::Alter { name, .. }
             | Self::Comment { name, .. } => std::slice::from_ref(name),
             Self::Drop { names, .. } => names,
-            // Only admins change rights, even those on a temporary table.
-            Self::Rights(_) => &[],
+            // Only admins change rights or use the trash, even for a temporary table.
+            Self::Rights(_) | Self::RestoreWindows { .. } => &[],
             Self::CreateSchema { .. } | Self::DropSchemas { .. } | Self::DropTemporary => &[],
         }
     }
@@ -106,7 +111,8 @@ impl Definition {
             | Self::Materialize {
                 action:
                     Materialization::Store(query)
-                    | Materialization::Policy { if_not_exists: Some(query), .. },
+                    | Materialization::Recompute { from: query, .. }
+                    | Materialization::Policy { arguments: Some(query), .. },
                 ..
             } => Some(query),
             _ => None,
@@ -130,7 +136,8 @@ impl Definition {
         | Self::Materialize {
             action:
                 Materialization::Store(query)
-                | Materialization::Policy { if_not_exists: Some(query), .. },
+                | Materialization::Recompute { from: query, .. }
+                | Materialization::Policy { arguments: Some(query), .. },
             ..
         } = &mut changed
         {
@@ -151,10 +158,12 @@ impl Definition {
             Self::Drop { noun: Noun::View, .. } => "DROP VIEW",
             Self::Alter { noun: Noun::MaterializedView, .. } => "ALTER MATERIALIZED VIEW",
             Self::Drop { noun: Noun::MaterializedView, .. } => "DROP MATERIALIZED VIEW",
+            Self::RestoreWindows { .. } => "RESTORE WINDOWS",
             Self::Materialize { action, .. } => match action {
                 Materialization::Create(_) => "CREATE MATERIALIZED VIEW",
                 Materialization::Refresh(_) => "REFRESH MATERIALIZED VIEW",
                 Materialization::Store(_) => "CALL",
+                Materialization::Recompute { .. } => "ALTER MATERIALIZED VIEW",
                 Materialization::Policy { .. } => "SELECT",
             },
             Self::Comment { .. } => "COMMENT",

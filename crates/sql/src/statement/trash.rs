@@ -9,7 +9,7 @@ use trefoil_model::{
 };
 
 use super::objects::unsupported;
-use super::{TableName, table_name};
+use super::{Command, Definition, TableName, table_name};
 use crate::lexer::Lexer;
 
 #[derive(Debug)]
@@ -23,16 +23,20 @@ pub enum TrashCommand {
 }
 
 /// Parses what follows `RESTORE`.
-pub(super) fn restore(lexer: &mut Lexer) -> Result<TrashCommand> {
+pub(super) fn restore(lexer: &mut Lexer) -> Result<Command> {
     if lexer.keywords("windows of") {
-        return table_name(lexer).map(TrashCommand::RestoreWindows);
+        let name = table_name(lexer)?;
+        return Ok(match lexer.keywords("as").then(|| table_name(lexer)).transpose()? {
+            None => Command::Trash(TrashCommand::RestoreWindows(name)),
+            Some(new_name) => Command::Define(Definition::RestoreWindows { name, new_name }.into()),
+        });
     }
     if !lexer.keywords("table") {
         return Err(lexer.expected("TABLE or WINDOWS OF"));
     }
     let name = table_name(lexer)?;
     let new_name = lexer.keywords("as").then(|| table_name(lexer)).transpose()?;
-    Ok(TrashCommand::RestoreTable { name, new_name })
+    Ok(Command::Trash(TrashCommand::RestoreTable { name, new_name }))
 }
 
 /// Parses what follows `PURGE`.

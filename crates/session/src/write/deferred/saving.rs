@@ -19,7 +19,6 @@ use trefoil_sql::off_the_reactor;
 
 use super::Deferred;
 use crate::effects::{Effect, Moment};
-use crate::modification::expired;
 use crate::write::Progress;
 use crate::write::waiting::Meaning;
 
@@ -70,13 +69,7 @@ impl Deferred {
         self.recency.note_write();
         // After a failure they still wait, so that no commit can pass over them.
         outcome?;
-        let saved = std::mem::take(&mut *self.tables.lock());
-        for (table, waiting) in saved {
-            for (at, rows) in waiting.trash {
-                let deleted = expired::delete(&*self.cluster, table, &rows);
-                self.in_doubt_during(table, Some(at), deleted).await?;
-            }
-        }
+        self.tables.lock().clear();
         Ok(())
     }
 

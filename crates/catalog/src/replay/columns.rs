@@ -1,4 +1,4 @@
-//! Leads an aggregate to the columns of a table that has been made anew.
+//! Format 17 led an aggregate to the columns of a table that had been made anew.
 //!
 //! It knows them by their positions and stored names, which differ if one of the old table's was ever dropped or renamed.
 
@@ -7,11 +7,9 @@ use std::sync::Arc;
 
 use trefoil_model::{Declared, SqlType, Stamp, Table, TableKind};
 
-use crate::reunion::is_alike;
 use crate::{Catalog, TableEntry};
 
 impl Catalog {
-    /// Since format 17.
     pub(super) fn match_columns(&mut self, stamp: Stamp) {
         let matched = |it: &Arc<TableEntry>| Some((it.id, self.matched(it, stamp)?));
         for (id, table) in Vec::from_iter(self.tables_at(stamp).filter_map(matched)) {
@@ -37,7 +35,7 @@ impl Catalog {
     }
 
     /// An aggregate of format 15, with notes of what it reads of its `raw` table.
-    pub fn noting_columns(aggregate: &Table, raw: &Table) -> Option<Arc<Table>> {
+    fn noting_columns(aggregate: &Table, raw: &Table) -> Option<Arc<Table>> {
         let source = aggregate.continuous().and(aggregate.query())?.sources.first()?;
         raw.columns.starts_with(&source.stored).then_some(())?;
         let mut noted = aggregate.clone();
@@ -133,4 +131,9 @@ fn columns_at<'a>(
         .into_iter()
         .filter_map(|&at| table.declared_at(at).map(|it| (at, (it.name, it.ty))))
         .collect()
+}
+
+/// Whether two types differ at most in the lengths that they allow.
+fn is_alike(one: &SqlType, other: &SqlType) -> bool {
+    one.name == other.name || [one, other].iter().all(|it| matches!(&*it.name, "text" | "varchar"))
 }

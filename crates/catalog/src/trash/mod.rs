@@ -2,17 +2,20 @@
 //!
 //! Something in the trash takes no rows, and new snapshots do not see it. In every other way its
 //! partitions are like the rest: they stay on their nodes, and are sealed, repaired and moved. So
-//! restoring one changes only the catalog. An expired window still takes deletions.
+//! restoring one changes only the catalog. No statement reaches it, so an expired window can become [outdated].
 //!
 //! A snapshot must keep its answer whatever is trashed or restored after it. So a table remembers
 //! between which stamps it, or one of its windows, was absent, until the horizon has passed them.
+
+mod outdated;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use trefoil_model::{ErrorKind, Result, Stamp, Table, TableId, TimeSet};
+use trefoil_model::format::since_18;
+use trefoil_model::{Declared, ErrorKind, Result, Stamp, Table, TableId, TimeRange, TimeSet};
 
 use crate::retention::has_expired;
 use crate::{Catalog, Partition, TableEntry, Window};
@@ -20,7 +23,7 @@ use crate::{Catalog, Partition, TableEntry, Window};
 /// A table's windows that are in the trash, and the record of what has come back from it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Trash {
-    /// By their first microsecond, which no live window shares.
+    /// Those that can return, by their first microsecond. They overlap no live window.
     pub(crate) windows: BTreeMap<i64, Expired>,
     /// Windows that have been restored.
     window_absences: Vec<(Absence, i64)>,
@@ -34,6 +37,12 @@ pub struct Trash {
     pub(crate) readable_from: Option<Stamp>,
     /// The stamps that forced recoveries have leapt over. They are no running time.
     skipped: Vec<std::ops::Range<Stamp>>,
+    /// The windows that cannot return, by their first microsecond and the stamp at which they expired.
+    #[serde(default, deserialize_with = "since_18")]
+    outdated: BTreeMap<(i64, Stamp), Arc<Window>>,
+    /// Each column that was dropped or renamed after one of the windows had expired: when, its position, and what it was.
+    #[serde(default, deserialize_with = "since_18")]
+    former_columns: Vec<(Stamp, usize, Declared)>,
 }
 
 /// A window that is in the trash.
@@ -64,8 +73,10 @@ pub struct TrashItem {
     pub window: Option<Arc<Window>>,
     /// When it expired or was dropped.
     pub trashed: Stamp,
-    /// When it is purged, unless its room is needed sooner.
+    /// When it is purged, unless its room is needed sooner. An outdated window also stays while the retention covers it.
     pub kept_until: Stamp,
+    /// Whether it is a window that cannot return to its table.
+    pub is_outdated: bool,
 }
 
 impl TrashItem {
@@ -83,6 +94,35 @@ impl TrashItem {
 }
 
 impl Trash {
+    /// All its windows, each with the stamp at which it expired.
+    pub(crate) fn all(&self) -> impl Iterator<Item = (Stamp, &Arc<Window>)> {
+        let outdated = self.outdated.iter().map(|(key, window)| (key.1, window));
+        outdated.chain(self.windows.values().map(|it| (it.at, &it.window)))
+    }
+
+    pub(crate) fn all_mut(&mut self) -> impl Iterator<Item = &mut Arc<Window>> {
+        self.outdated.values_mut().chain(self.windows.values_mut().map(|it| &mut it.window))
+    }
+
+    pub(crate) fn starting_at(&self, first: i64) -> impl Iterator<Item = &Arc<Window>> {
+        let outdated = self.outdated.range(any_expiry(first)).map(|it| it.1);
+        self.windows.get(&first).map(|it| &it.window).into_iter().chain(outdated)
+    }
+
+    pub(crate) fn starting_at_mut(&mut self, first: i64) -> impl Iterator<Item = &mut Arc<Window>> {
+        let outdated = self.outdated.range_mut(any_expiry(first)).map(|it| it.1);
+        self.windows.get_mut(&first).map(|it| &mut it.window).into_iter().chain(outdated)
+    }
+
+    /// Forgets all its windows.
+    pub(crate) fn clear(&mut self) {
+        (self.windows, self.outdated, self.former_columns) = Default::default();
+    }
+
+    fn oldest_expiry(&self) -> Option<Stamp> {
+        self.all().map(|it| it.0).min()
+    }
+
     /// A table that is renamed counts as absent for no time.
     pub(crate) fn note_former_name(&mut self, until: Stamp, name: &str) {
         self.table_absences.retain(|(absence, _)| until.horizon() < absence.end);
@@ -103,15 +143,20 @@ impl Catalog {
     pub fn trash(&self) -> Vec<TrashItem> {
         let mut items = Vec::new();
         for entry in self.tables.values() {
-            let item = |window, trashed, grace| {
-                let kept_until = entry.trash.kept_until(trashed, grace);
-                TrashItem { entry: entry.clone(), window, trashed, kept_until }
-            };
-            items.extend(entry.trash.windows.values().map(|Expired { at, window }| {
-                item(Some(window.clone()), *at, entry.table.window_grace())
+            items.extend(entry.trash.all().map(|(trashed, window)| TrashItem {
+                entry: entry.clone(),
+                window: Some(window.clone()),
+                trashed,
+                kept_until: entry.trash.kept_until(trashed, entry.table.window_grace()),
+                is_outdated: entry.trash.outdated.contains_key(&(window.time.first, trashed)),
             }));
-            let dropped = entry.dropped.filter(|_| !entry.is_purged());
-            items.extend(dropped.map(|at| item(None, at, entry.table.table_grace())));
+            items.extend(entry.dropped.filter(|_| !entry.is_purged()).map(|trashed| TrashItem {
+                entry: entry.clone(),
+                window: None,
+                trashed,
+                kept_until: self.kept_until(entry, trashed),
+                is_outdated: false,
+            }));
         }
         let latest = BTreeMap::from_iter(self.tables.values().map(|it| (it.first_id(), it.id)));
         let is_replaced =
@@ -120,20 +165,36 @@ impl Catalog {
         items
     }
 
-    /// The same, as if a table had just the windows that are in its trash, or are `back` from it.
-    pub fn with_only_expired(&self, table: TableId, back: &TimeSet) -> Self {
-        let mut catalog = self.clone();
-        if let Some(entry) = catalog.tables.get_mut(&table).map(Arc::make_mut) {
-            let expired = std::mem::take(&mut entry.trash).windows.into_iter();
-            entry.windows.retain(|&first, _| back.contains(first));
-            entry.windows.extend(expired.map(|(first, it)| (first, it.window)));
-        }
-        catalog
+    /// When a table that was dropped at a stamp is purged. A view stays for as long as its tables do in the trash.
+    fn kept_until(&self, entry: &TableEntry, dropped: Stamp) -> Stamp {
+        let own = |it: &TableEntry, dropped| it.trash.kept_until(dropped, it.table.table_grace());
+        let is_tied = entry.table.query().is_some()
+            && !self.replays_before(18)
+            && self.successor_of(entry.id).is_none();
+        let sources = if is_tied { self.dropped_sources(entry) } else { Vec::new() };
+        sources
+            .iter()
+            .filter_map(|it| Some(own(it, it.dropped?)))
+            .fold(own(entry, dropped), Stamp::max)
+    }
+
+    /// Whether a table was dropped, and neither an operator nor a snapshot can want it any more, or it belongs to
+    /// a restore that has stopped.
+    pub(crate) fn is_forgettable(&self, entry: &TableEntry, now: Stamp) -> bool {
+        let is_over = |dropped| match entry.is_purged() {
+            true => entry.trash.kept_until(dropped, Duration::ZERO) < now,
+            false => {
+                entry.trash.kept_until(dropped, entry.table.table_grace()) < now
+                    && self.kept_until(entry, dropped) < now
+            }
+        };
+        entry.dropped.is_some_and(is_over) || entry.restoring.is_some_and(|lease| lease < now)
     }
 
     pub(crate) fn purge(&mut self, key: &TrashKey) {
         let goes = |it: &Arc<TableEntry>| it.dropped == Some(key.trashed) && !it.is_purged();
         if !self.replays_before(17)
+            && self.replays_before(18)
             && key.window.is_none()
             && self.tables.get(&key.table).is_some_and(goes)
         {
@@ -145,9 +206,12 @@ impl Catalog {
             Some(first) if trash.windows.get(&first).is_some_and(|it| it.at == key.trashed) => {
                 trash.windows.remove(&first);
             }
+            Some(first) if trash.outdated.contains_key(&(first, key.trashed)) => {
+                trash.outdated.remove(&(first, key.trashed));
+            }
             None if entry.dropped == Some(key.trashed) => {
                 entry.windows.clear();
-                trash.windows.clear();
+                trash.clear();
             }
             _ => return,
         }
@@ -178,7 +242,11 @@ impl Catalog {
         entry.trash.table_absences.push((dropped..stamp, entry.table.name.clone()));
         entry.table = renamed(&entry.table, name);
         entry.dropped = None;
-        Ok(())
+        if self.replays_before(18) {
+            return Ok(());
+        }
+        self.name_sources(stamp);
+        self.check_columns_remain(&self.tables[&id].table, stamp)
     }
 
     /// The latest copy of a materialized view, if this is one that a refresh has put in the trash.
@@ -191,6 +259,7 @@ impl Catalog {
     /// unless the table's retention has been raised by then.
     pub(crate) fn restore_windows(&mut self, stamp: Stamp, id: TableId) -> Result<()> {
         let entry = Arc::make_mut(self.table_mut(id)?);
+        entry.check_none_is_outdated()?;
         let until = entry.trash.kept_until(stamp, entry.table.table_grace());
         for first in Vec::from_iter(entry.trash.windows.keys().copied()) {
             entry.restore_window(stamp, first);
@@ -209,8 +278,8 @@ impl Catalog {
         Ok(())
     }
 
-    /// Brings back the windows that are within their retention again, because the time has been set
-    /// back or the retention raised. So a row that is accepted never belongs to a window in the trash.
+    /// Brings back the windows that can return and are within their retention again, because the time has been set
+    /// back or the retention raised. So a row that is accepted never belongs to such a window.
     pub(crate) fn restore_unexpired(&mut self, stamp: Stamp) {
         let now = self.time.for_retention(stamp);
         for entry in self.tables.values_mut() {
@@ -224,8 +293,8 @@ impl Catalog {
 }
 
 impl Trash {
-    /// The time of each window, and when it expired.
-    pub(crate) fn expiries(&self) -> impl Iterator<Item = (trefoil_model::TimeRange, Stamp)> {
+    /// The time of each window that can return, and when it expired.
+    pub(crate) fn expiries(&self) -> impl Iterator<Item = (TimeRange, Stamp)> {
         self.windows.values().map(|it| (it.window.time, it.at))
     }
 
@@ -238,6 +307,15 @@ impl Trash {
     pub(crate) fn restored_at(&self, stamp: Stamp) -> impl Iterator<Item = i64> {
         self.window_absences.iter().filter(move |it| it.0.end == stamp).map(|it| it.1)
     }
+}
+
+fn any_expiry(first: i64) -> std::ops::RangeInclusive<(i64, Stamp)> {
+    (first, Stamp(i64::MIN))..=(first, Stamp(i64::MAX))
+}
+
+/// The starts of those among some windows, which do not overlap one another, that have any of a time.
+fn overlapping(windows: &BTreeMap<i64, Arc<Window>>, time: TimeRange) -> impl Iterator<Item = i64> {
+    windows.range(..=time.last).rev().take_while(move |it| it.1.time.overlaps(time)).map(|it| *it.0)
 }
 
 fn renamed(table: &Table, name: &str) -> Arc<Table> {
@@ -285,8 +363,15 @@ impl TableEntry {
         }
         if stamp < self.trash.changed {
             let windows = &mut Arc::make_mut(&mut then).windows;
-            let expired_since = self.trash.windows.iter().filter(|(_, it)| stamp < it.at);
-            windows.extend(expired_since.map(|(&first, it)| (first, it.window.clone())));
+            let mut expired_since = Vec::from_iter(self.trash.all().filter(|it| stamp < it.0));
+            // A window that overlaps an outdated one was opened after that had expired.
+            expired_since.sort_by_key(|it| std::cmp::Reverse(it.0));
+            for (_, window) in expired_since {
+                for later in Vec::from_iter(overlapping(windows, window.time)) {
+                    windows.remove(&later);
+                }
+                windows.insert(window.time.first, window.clone());
+            }
             for (_, first) in self.trash.window_absences.iter().filter(|it| it.0.contains(&stamp)) {
                 windows.remove(first);
             }
@@ -294,21 +379,21 @@ impl TableEntry {
         then
     }
 
-    /// The table as if none of the windows in its trash had expired.
+    /// The table with the windows in its trash that no live one overlaps, for a deletion of rows that were read there.
     pub fn with_expired(&self) -> Arc<Self> {
-        let windows = self.all_windows().map(|it| (it.time.first, it.clone())).collect();
+        let (mut windows, mut expired) = (self.windows.clone(), Vec::from_iter(self.trash.all()));
+        expired.sort_by_key(|it| std::cmp::Reverse(it.0));
+        for (_, window) in expired {
+            if overlapping(&windows, window.time).next().is_none() {
+                windows.insert(window.time.first, window.clone());
+            }
+        }
         Arc::new(Self { windows, ..self.clone() })
     }
 
-    /// The times of its windows that are in the trash.
+    /// The times of its windows that can return from the trash.
     pub fn trashed_times(&self) -> TimeSet {
         self.trash.expiries().map(|it| it.0).collect()
-    }
-
-    /// The times of its live windows that were in the trash at `stamp`.
-    pub fn times_back_since(&self, stamp: Stamp) -> TimeSet {
-        let absent = self.trash.window_absences.iter().filter(|it| it.0.contains(&stamp));
-        absent.filter_map(|it| Some(self.windows.get(&it.1)?.time)).collect()
     }
 
     /// Fails if a snapshot at `stamp` would see rows that have been purged.
@@ -339,37 +424,38 @@ impl TableEntry {
         self.trash.changed = stamp;
     }
 
-    /// Whether it was dropped, and neither an operator nor a snapshot can want it any more, or it belongs to
-    /// a restore that has stopped.
-    pub(crate) fn is_forgettable(&self, now: Stamp) -> bool {
-        let grace = if self.is_purged() { Duration::ZERO } else { self.table.table_grace() };
-        self.dropped.is_some_and(|dropped| self.trash.kept_until(dropped, grace) < now)
-            || self.restoring.is_some_and(|lease| lease < now)
-    }
-
     /// Notes that stamps leap ahead, and keeps that from using up any grace period.
     pub(crate) fn skip(&mut self, from: Stamp, to: Stamp) {
         self.trash
             .spared
             .values_mut()
             .for_each(|until| until.0 = until.0.saturating_add(to.0 - from.0));
-        match self.dropped.is_some() || !self.trash.windows.is_empty() {
+        match self.dropped.is_some() || self.trash.oldest_expiry().is_some() {
             true => self.trash.skipped.push(from..to),
             false => self.trash.skipped.clear(),
         }
     }
 
-    pub(crate) fn has_overdue_windows(&self, now: Stamp) -> bool {
-        let grace = self.table.window_grace();
-        self.trash.windows.values().any(|expired| self.trash.kept_until(expired.at, grace) < now)
+    /// Whether a window's grace period is over at the stamp `now`, whose `time` is that which retention goes by.
+    fn is_overdue(&self, (expired, window): (Stamp, &Window), now: Stamp, time: i64) -> bool {
+        self.trash.kept_until(expired, self.table.window_grace()) < now
+            && has_expired(&self.table, window.time, time)
+    }
+
+    pub(crate) fn has_overdue_windows(&self, now: Stamp, time: i64) -> bool {
+        self.trash.all().any(|(expired, window)| self.is_overdue((expired, window), now, time))
     }
 
     /// Forgets the windows whose grace period is over, and records that no snapshot needs.
-    pub(crate) fn forget_overdue(&mut self, now: Stamp) {
-        let (trash, grace) = (&mut self.trash, self.table.window_grace());
-        let mut windows = std::mem::take(&mut trash.windows);
-        windows.retain(|_, expired| now <= trash.kept_until(expired.at, grace));
-        trash.windows = windows;
+    pub(crate) fn forget_overdue(&mut self, now: Stamp, time: i64) {
+        let mut windows = std::mem::take(&mut self.trash.windows);
+        let mut outdated = std::mem::take(&mut self.trash.outdated);
+        windows.retain(|_, it| !self.is_overdue((it.at, &it.window), now, time));
+        outdated.retain(|key, window| !self.is_overdue((key.1, window), now, time));
+        let trash = &mut self.trash;
+        (trash.windows, trash.outdated) = (windows, outdated);
+        let oldest = trash.oldest_expiry();
+        trash.former_columns.retain(|it| oldest.is_some_and(|oldest| oldest < it.0));
         trash.window_absences.retain(|(absence, _)| now.horizon() < absence.end);
         trash.table_absences.retain(|(absence, _)| now.horizon() < absence.end);
         trash.spared.retain(|_, until| now < *until);

@@ -1,0 +1,96 @@
+//! What an `UPDATE` or a `DELETE` changes in the catalog, besides its rows.
+//!
+//! It outdates the expired windows that it has missed, since no statement reaches the trash. And an aggregate keeps
+//! those of its buckets through a deletion that lie before its policy's `start_offset`.
+
+use datafusion::common::ScalarValue;
+use trefoil_catalog::{Catalog, Redefinition};
+use trefoil_cluster::Settings;
+use trefoil_model::{Result, Stamp, TableId, TimeRange, TimeSet};
+use trefoil_sql::statement::Modification;
+
+use super::Filler;
+use crate::Session;
+
+impl Session {
+    /// The changes that must be committed with a statement, which has `read` its table at a stamp and found so many `rows`.
+    pub(crate) async fn consequences_of(
+        &self,
+        statement: &Modification,
+        parameters: &[ScalarValue],
+        table: TableId,
+        read: Stamp,
+        rows: u64,
+    ) -> Result<Vec<Redefinition>> {
+        let catalog = self.engine.cluster().catalog();
+        let Some(entry) = catalog.tables.get(&table) else { return Ok(Vec::new()) };
+        let deletes = statement.assignments.is_empty() && rows > 0;
+        let keepers = if deletes { keepers(&catalog, table, read) } else { Vec::new() };
+        if keepers.is_empty() && entry.windows_missed_at(read, TimeRange::default()).is_empty() {
+            return Ok(Vec::new());
+        }
+        let time = self.time_meant_by(statement, parameters).await;
+        let missed = Some(entry.windows_missed_at(read, time)).filter(|it| !it.is_empty());
+        let mut changes = Vec::from_iter(missed.map(|it| Redefinition::Outdate(table, it)));
+        for (aggregate, buckets) in keepers {
+            changes.extend(self.keeping(aggregate, &buckets, time).await?);
+        }
+        Ok(changes)
+    }
+
+    /// The change that has an aggregate keep those of some buckets which a deletion's time meets. It stores them first.
+    pub(crate) async fn keeping(
+        &self,
+        aggregate: TableId,
+        buckets: &TimeSet,
+        deleted: TimeRange,
+    ) -> Result<Option<Redefinition>> {
+        let holdings = || {
+            let catalog = self.engine.cluster().catalog();
+            Some(catalog.tables.get(&aggregate)?.table.continuous()?.holdings.clone())
+        };
+        let Some(before) = holdings() else { return Ok(None) };
+        let buckets = before.buckets_of(&deleted.into()).intersect(buckets);
+        let mut kept = buckets.clone();
+        for time in buckets.without(&before.held()).iter() {
+            match Box::pin(Filler::new(&self.engine, &self.loads, aggregate).fill_now(time)).await {
+                // The deletion may be of the very rows that fail the aggregate's query.
+                Err(error) if error.kind.sqlstate().starts_with("22") => {
+                    let held = holdings().map(|it| it.held()).unwrap_or_default();
+                    kept = kept.without(&TimeSet::from(time).without(&held));
+                }
+                outcome => outcome?,
+            }
+        }
+        Ok((!kept.is_empty()).then_some(Redefinition::Keep(aggregate, kept)))
+    }
+
+    /// The times outside which a statement's condition holds for no row. All of time is always right.
+    async fn time_meant_by(
+        &self,
+        statement: &Modification,
+        parameters: &[ScalarValue],
+    ) -> TimeRange {
+        let settings = Settings::clone(&self.cleared_settings());
+        let running = self.engine.queries().begin(&statement.text().into(), &settings.client);
+        let planned =
+            self.engine.plan_deletion(running.part(), &statement.rows, parameters, &settings).await;
+        running.finish(None);
+        planned.map_or_else(|_| TimeRange::default(), |it| it.0.time)
+    }
+}
+
+/// Each aggregate of a table that has live buckets before its `start_offset`, with those buckets.
+fn keepers(catalog: &Catalog, table: TableId, stamp: Stamp) -> Vec<(TableId, TimeSet)> {
+    let all = catalog.aggregates_of(table).filter_map(|(entry, holdings)| {
+        let offset = i64::try_from(entry.table.continuous()?.start_offset?.as_micros()).ok()?;
+        let last = catalog.time.at(stamp).saturating_sub(offset) - 1;
+        // As in TimescaleDB, a policy covers only the buckets that lie wholly after its start.
+        let earlier = holdings.buckets_of(&TimeRange { last, ..TimeRange::default() }.into());
+        let ended = TimeRange { last: catalog.time.at(stamp), ..TimeRange::default() };
+        let buckets =
+            earlier.intersect(&holdings.buckets_within(ended)).intersect(&holdings.live());
+        (!buckets.is_empty()).then_some((entry.id, buckets))
+    });
+    all.collect()
+}

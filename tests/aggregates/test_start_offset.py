@@ -1,0 +1,110 @@
+"""As in TimescaleDB, buckets before a policy's `start_offset` outlast the deletion of their raw rows."""
+
+import pytest
+
+from harness import trefoil
+from harness.steps.final_buckets import DAYS, LATE, READINGS, assert_live, assert_refused, create, expire, refreshed, rows, run, states
+
+POLICY = """SELECT add_continuous_aggregate_policy('daily', start_offset => interval '3 days',
+    end_offset => interval '1 hour', schedule_interval => interval '1 hour')"""
+THIN = "DELETE FROM r WHERE turbine = 'T2' AND time < now() - interval '5 days'"
+
+
+@pytest.mark.parametrize(
+    "deletion",
+    [THIN, "DELETE FROM r WHERE kw > 150", "DELETE FROM r WHERE time < (SELECT now() - interval '5 days')", f"BEGIN; {THIN}; COMMIT"],
+)
+def test_deleting_old_rows_keeps_their_statistics(db, deletion):
+    before = create(db)
+    run(db, POLICY, deletion)
+    assert rows(db) == before != rows(db, DAYS)
+    db.execute("REFRESH MATERIALIZED VIEW daily")
+    assert rows(db) == before and "kept" in states(db)
+
+
+def test_buckets_that_were_not_stored_yet_are_kept_too(db):
+    run(db, READINGS, f"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS {DAYS}", POLICY, LATE)
+    refreshed(db)
+    run(db, LATE, LATE.replace("6 days", "9 days"))
+    before = rows(db)
+    db.execute("TRUNCATE r")
+    assert rows(db) == before and len(before) == 2
+
+
+def test_later_buckets_follow_a_deletion_and_earlier_ones_all_else(db):
+    create(db)
+    run(db, POLICY, LATE, "UPDATE r SET kw = 0 WHERE kw = 200", "DELETE FROM r WHERE time > now() - interval '30 hours'")
+    assert (before := rows(db)) == rows(db, DAYS)
+    [(start,)] = rows(db, "SELECT now() - interval '3 days'")
+    db.execute("DELETE FROM r WHERE turbine = 'T2'")
+    assert rows(db) == [row for row in before if row[0] < start or row[1] == "T1"]
+
+
+def test_a_refresh_computes_the_kept_buckets_of_its_range_again(db):
+    before = create(db)
+    [(day,)] = rows(db, "SELECT time_bucket('1 day', now() - interval '6 days')")
+    run(db, POLICY, THIN, LATE)
+    assert rows(db) == before
+    [(snapshot,)] = rows(db, "SELECT trefoil_snapshot()")
+    db.execute("CALL refresh_continuous_aggregate('daily', %s, NULL)", [day])
+    assert rows(db) == [row for row in before if row[0] < day] + [row for row in rows(db, DAYS) if row[0] >= day]
+    db.execute(f"SET trefoil.snapshot = {snapshot}")
+    assert rows(db) == before
+
+
+def test_a_transaction_sees_them_kept_and_its_rollback_leaves_them_live(db):
+    before = create(db)
+    run(db, POLICY, "BEGIN", THIN)
+    assert rows(db) == before
+    run(db, "ROLLBACK", LATE)
+    assert rows(db) == rows(db, DAYS)
+
+
+def test_kept_buckets_outlast_expiry_the_trash_and_a_backup(db, node, up, tmp_path):
+    before = create(db)
+    run(db, POLICY, THIN)
+    trefoil("backup", tmp_path / "backups", "--url", node.url)
+    expire(db)
+    run(db, "DROP TABLE r CASCADE", "RESTORE TABLE daily", "RESTORE TABLE r", "ALTER TABLE r RESET (retention)", "REFRESH MATERIALIZED VIEW daily")
+    assert rows(db) == before
+    other = up(1)
+    trefoil("restore", tmp_path / "backups", "--url", other.url)
+    with other.connect() as restored:
+        run(restored, "REFRESH MATERIALIZED VIEW daily", THIN.replace("T2", "T1"))
+        assert rows(restored) == before
+
+
+def test_a_kept_bucket_can_be_deleted(db):
+    before = create(db)
+    run(db, POLICY, "DELETE FROM r WHERE turbine = 'T2'", "DELETE FROM daily WHERE turbine = 'T2'")
+    assert rows(db) == [row for row in before if row[1] == "T1"]
+
+
+def test_a_row_that_fails_the_query_can_be_deleted(db):
+    run(db, READINGS, LATE, LATE.replace(", 1)", ", 0)"))
+    db.execute(f"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS {DAYS.replace('sum(kw)', 'sum(1 / kw)')}")
+    run(db, POLICY, "DELETE FROM r WHERE kw = 0")
+    assert rows(db, "SELECT n FROM daily") == [(1,)]
+
+
+@pytest.mark.parametrize(
+    "end",
+    ["SELECT remove_continuous_aggregate_policy('daily')", "SELECT add_continuous_aggregate_policy('daily', NULL, NULL, '1 hour')"],
+)
+def test_without_a_start_every_bucket_follows_deletions(db, end):
+    create(db)
+    assert_refused(db, POLICY.replace("'3 days'", "'-3 days'"), "22023")
+    run(db, POLICY, end)
+    assert_live(db)
+
+
+def test_a_second_policy_replaces_the_first_unless_told_not_to(db):
+    before = create(db)
+    longer = "SELECT add_continuous_aggregate_policy('daily', %s, NULL, '1 hour', if_not_exists => %s)"
+    db.execute(POLICY)
+    db.execute(longer, ["1 month", True])
+    db.execute(THIN)
+    assert rows(db) == before
+    db.execute(longer, ["1 month", False])
+    refreshed(db)
+    assert_live(db)
