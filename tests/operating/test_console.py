@@ -34,10 +34,10 @@ def browser():
 
 
 @contextlib.contextmanager
-def console(browser, node, path="", **login):
+def console(browser, node, path="", zone=None, **login):
     """The console's page. It must raise no error, break no rule of its policy, and ask nothing of any other host."""
     address = f"http{'s' if node.authorities else ''}://127.0.0.1:{node.http_port}/"
-    with browser.new_context(http_credentials=login or None, ignore_https_errors=True) as context:
+    with browser.new_context(http_credentials=login or None, ignore_https_errors=True, timezone_id=zone) as context:
         page, complaints = context.new_page(), []
         page.on("pageerror", lambda error: complaints.append(error))
         page.on("dialog", lambda dialog: complaints.append(dialog))
@@ -48,8 +48,8 @@ def console(browser, node, path="", **login):
         assert complaints == []
 
 
-def as_admin(browser, cluster, path=""):
-    return console(browser, cluster.node(1), path, username="trefoil", password=cluster.password)
+def as_admin(browser, cluster, path="", zone=None):
+    return console(browser, cluster.node(1), path, zone, username="trefoil", password=cluster.password)
 
 
 def run(page, statement):
@@ -103,6 +103,81 @@ def test_an_admin_cancels_a_query_of_another_node_and_a_reader_cannot_see_it(bro
         page.reload()
         expect(page.locator("#kinds")).to_contain_text("generate_series(?) AS t(n) WHERE n % ? = ?")
         expect(page.locator("#spent canvas")).to_be_visible()
+
+
+@pytest.mark.parametrize("way", ["double click", "slow double click", "held keys"])
+def test_one_gesture_runs_a_statement_once(browser, secure, way):
+    secure.sql("DROP TABLE IF EXISTS counter; CREATE TABLE counter AS SELECT 0 AS n")
+    with as_admin(browser, secure, "#sql") as page:
+        sent = []
+        page.on("request", lambda request: "UPDATE" in (request.post_data or "") and sent.append(request))
+        page.fill("#statement", "UPDATE counter SET n = n + 1")
+        if way == "double click":
+            page.dblclick("#run")
+        elif way == "slow double click":
+            page.click("#run")
+            expect(page.locator("#outcome")).to_contain_text("UPDATE in")
+            page.mouse.down(click_count=2)
+            page.mouse.up(click_count=2)
+        else:
+            page.keyboard.down("Control")
+            page.keyboard.down("Enter")
+            expect(page.locator("#outcome")).to_contain_text("UPDATE in")
+            page.keyboard.down("Enter")
+            page.keyboard.up("Enter")
+            page.keyboard.up("Control")
+        expect(page.locator("#outcome")).to_contain_text("UPDATE in")
+        run(page, "SELECT n AS once FROM counter")
+        expect(page.locator("#result")).to_have_text("once1")
+        assert len(sent) == 1
+        for _ in range(2):
+            run(page, "UPDATE counter SET n = n + 1")
+            expect(page.locator("#outcome")).to_contain_text("UPDATE in")
+    assert secure.value("SELECT n FROM counter") == 3
+    secure.sql("DROP TABLE counter")
+
+
+def test_cancel_reaches_only_the_query_that_the_pointer_was_aimed_at(browser, secure):
+    def running():
+        rows = secure.sql("SELECT sql, id FROM system.queries WHERE state = 'running'")
+        return {sql.split("'")[1]: number for sql, number in rows if sql.startswith(ENDLESS)}
+
+    with ThreadPoolExecutor(3) as threads, as_admin(browser, secure, "#queries") as page:
+        try:
+            for number, name in enumerate(["earliest", "aimed", "latest"], 1):
+                threads.submit(secure.node(number).sql, f"{ENDLESS} AND n::text <> '{name}'")
+                expect(page.locator("#running tr", has_text=f"'{name}'")).to_contain_text("now running")
+            page.locator("#running tr", has_text="'aimed'").get_by_text("Cancel").hover()
+            secure.sql(f"CANCEL QUERY {running()['earliest']}")
+            expect(page.locator("#running tr:not(.ended)", has_text="'earliest'")).to_have_count(0)
+            page.mouse.down()
+            page.mouse.up()
+            wait_until(lambda: len(running()) == 1, "a second query is cancelled")
+            assert list(running()) == ["latest"]
+            page.mouse.move(0, 0)
+            expect(page.locator("#running tbody tr")).to_have_count(1)
+        finally:
+            for number in running().values():
+                secure.sql(f"CANCEL QUERY {number}")
+
+
+def test_numbers_are_shown_with_all_their_digits(browser, secure):
+    numbers = ["99999999999999.99", "1.50", "0.10000000000000000001", "1000000000000000000000000"]
+    with as_admin(browser, secure, "#sql") as page:
+        run(page, f"SELECT {', '.join(numbers)}, ARRAY[{numbers[0]}]")
+        expect(page.locator("#result td")).to_have_text([*numbers, numbers[0]])
+
+
+@pytest.mark.parametrize("zone", ["America/Los_Angeles", "Pacific/Auckland"])
+@pytest.mark.parametrize("ty", ["date", "timestamp", "timestamptz"])
+def test_a_chart_has_the_dates_of_its_rows_in_every_zone(browser, secure, zone, ty):
+    with as_admin(browser, secure, "#sql", zone) as page:
+        page.evaluate("() => { const Plot = uPlot; uPlot = function (...all) { return (window.plot = new Plot(...all)); }; }")
+        run(page, f"SELECT (date '2026-03-01' + n)::{ty}, n FROM generate_series(0, 9) n")
+        expect(page.locator("#plot canvas")).to_be_visible()
+        # The ticks are whole days, so the first point must lie on one, and that must have its date.
+        first, label = page.evaluate("[plot.data[0][0], plot.axes[0].values(plot, [plot.data[0][0]], 0, 0, 86400)[0]]")
+        assert (first % 86400, label) == (0, "3/1/26")
 
 
 def test_neither_a_stranger_nor_another_site_can_use_it(browser, secure):

@@ -21,8 +21,14 @@ function exactly(_, value, context) {
   return Number.isInteger(value) && !Number.isSafeInteger(value) && context ? context.source : value;
 }
 
+/** Keeps every number as the text that the server wrote, since a JavaScript number holds few `numeric`s exactly. */
+function asWritten(_, value, context) {
+  return typeof value === "number" && context ? context.source : value;
+}
+
 /** Runs one statement. It gives `columns` and `rows`, or else the `command` that it was. */
-export async function sql(query, { parameters = [], settings = {}, signal } = {}) {
+export async function sql(query, { parameters = [], settings = {}, signal, numbersAsText = false } = {}) {
+  const reviver = numbersAsText ? asWritten : exactly;
   const response = await request(`sql?${new URLSearchParams(settings)}`, {
     method: "POST",
     headers: { "Content-Type": "application/json" },
@@ -33,14 +39,14 @@ export async function sql(query, { parameters = [], settings = {}, signal } = {}
   let text = "";
   while (text.length < MAX_ANSWER) {
     const { value, done } = await reader.read();
-    if (done) return JSON.parse(text, exactly);
+    if (done) return JSON.parse(text, reviver);
     text += value;
   }
   reader.cancel();
   // Each row begins a line.
   const end = text.lastIndexOf(",\n");
   if (end < 0) throw new Error("The first row is too long to show.");
-  return { ...JSON.parse(`${text.slice(0, end)}]}`, exactly), isCut: true };
+  return { ...JSON.parse(`${text.slice(0, end)}]}`, reviver), isCut: true };
 }
 
 /** A query's rows as objects. */

@@ -8,19 +8,19 @@ export const colour = (name) => getComputedStyle(document.documentElement).getPr
 const SECOND_STEPS = [0.001, 0.01, 0.1, 1, 5, 15, 30, 60, 120, 300, 900, 1800, 3600, 10800, 21600];
 const TIME_STEPS = [...SECOND_STEPS, ...[1, 2, 7, 30, 90, 365, 3650].map((days) => days * 86400)];
 
-function timeLabel(seconds, step) {
+function timeLabel(seconds, step, timeZone) {
   const date = new Date(1000 * seconds);
-  if (step >= 86400) return date.toLocaleDateString([], { dateStyle: "short" });
-  return step >= 60 ? clock(date).slice(0, 5) : clock(date);
+  if (step >= 86400) return date.toLocaleDateString([], { dateStyle: "short", timeZone });
+  return step >= 60 ? clock(date, timeZone).slice(0, 5) : clock(date, timeZone);
 }
 
 export class Chart {
   /**
    * `format` writes a value. A chart that is `stacked` piles its series up, and one of `bars` draws each time as a
-   * bar. `onPick` is told the time that the viewer clicks.
+   * bar. `onPick` is told the time that the viewer clicks. Times are labelled in `timeZone`, or else in the browser's.
    */
-  constructor(title, { format = count, height = 120, stacked, bars, fromZero = true, onPick } = {}) {
-    Object.assign(this, { format, height, stacked, bars, fromZero, onPick });
+  constructor(title, { format = count, height = 120, stacked, bars, fromZero = true, onPick, timeZone } = {}) {
+    Object.assign(this, { format, height, stacked, bars, fromZero, onPick, timeZone });
     this.note = el("span.quiet");
     this.figure = el("span.figure.right");
     this.area = el("div");
@@ -80,7 +80,7 @@ export class Chart {
           space: 70,
           grid: { show: false },
           incrs: TIME_STEPS,
-          values: (_, times, _axis, _space, step) => times.map((time) => timeLabel(time, step)),
+          values: (_, times, _axis, _space, step) => times.map((time) => timeLabel(time, step, this.timeZone)),
         },
         { ...axis, size: 56, grid: { stroke: () => colour("line"), width: 1 }, values: (_, all) => all.map(this.format) },
       ],

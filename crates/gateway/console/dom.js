@@ -51,7 +51,7 @@ export const count = (number) => compact.format(number);
 export const counted = (number, noun) => `${number.toLocaleString("en")} ${noun}${number === 1 ? "" : "s"}`;
 export const percent = (fraction) => `${Math.round(100 * fraction)}%`;
 export const sum = (numbers) => numbers.reduce((total, number) => total + number, 0);
-export const clock = (time) => new Date(time).toLocaleTimeString([], { hourCycle: "h23" });
+export const clock = (time, timeZone) => new Date(time).toLocaleTimeString([], { hourCycle: "h23", timeZone });
 
 export function bytes(number) {
   const power = Math.min(Math.floor(Math.log2(Math.max(number, 1)) / 10), 5);

@@ -11,6 +11,7 @@ const SHOWN_ROWS = 1000;
 const SHOWN_BARS = 30;
 const LINE_COLOURS = ["#8b72e8", "#e08ac0", "#5fc3d9", "#c9b03a", "#e5484d", "#9a7b5c", "#939bad", "#7fb34a"];
 const IS_QUERY = /^(\s|\(|--.*\n|\/\*[^]*?\*\/)*(select|with)\b/i;
+const OFFSET = /([+-])(\d\d):(\d\d)$/;
 
 const isNumber = ({ type }) => /^(int|float|numeric)/.test(type);
 const isTime = ({ type }) => /^(timestamp|date)/.test(type);
@@ -19,14 +20,19 @@ const RESERVED = new Set("all end from group order select table to user where".s
 const plain = new Intl.NumberFormat("en", { maximumSignificantDigits: 5 });
 
 let running = null;
+/** The text of the statement whose answer has yet to come. */
+let awaited = null;
 let tables = [];
 let examplesOf = null;
 
 export function start() {
-  byId("run").onclick = run;
+  // The first run may have ended before a double click's second click, or a held key's repeat.
+  byId("run").onclick = (event) => {
+    if (event.detail < 2) run();
+  };
   byId("stop").onclick = () => running.abort();
   byId("statement").onkeydown = (event) => {
-    if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) run();
+    if (event.key === "Enter" && (event.ctrlKey || event.metaKey) && !event.repeat) run();
   };
 }
 
@@ -77,12 +83,16 @@ async function stoppable(work) {
 
 function run() {
   const statement = byId("statement").value;
+  if (statement === awaited) return;
+  awaited = statement;
   byId("outcome").textContent = "Running…";
   fill(byId("plot"));
   fill(byId("costs"), el("p.quiet", "Run a query on a table to see."));
   return stoppable(async (signal) => {
     const began = performance.now();
-    const answer = await sql(statement, { signal });
+    const answer = await sql(statement, { signal, numbersAsText: true }).finally(() => {
+      if (awaited === statement) awaited = null;
+    });
     const what = answer.columns ? `${answer.isCut ? "The first " : ""}${counted(answer.rows.length, "row")}` : answer.command;
     byId("outcome").textContent = `${what} in ${duration((performance.now() - began) / 1000)}`;
     byId("result").hidden = !answer.columns;
@@ -100,6 +110,17 @@ function showRows({ columns, rows }) {
   const shown = columns.map((column, at) => [column.name, (row) => cell(row[at]), isNumber(column) ? "number" : ""]);
   const more = rows.length > SHOWN_ROWS && el("p.quiet", `Only the first ${SHOWN_ROWS} rows are shown.`);
   fill(byId("result"), table(rows.slice(0, SHOWN_ROWS), shown, "No rows."), more);
+}
+
+/** The seconds since 1970 of a time or a date, which is in UTC unless it has an offset. NaN if it is null or infinite. */
+function secondsOf(text) {
+  return Date.parse(OFFSET.test(text) || !text?.includes("T") ? text : `${text}Z`) / 1000;
+}
+
+/** How many seconds east of Greenwich a time's text is. */
+function offsetOf(text) {
+  const [, sign, hours = 0, minutes = 0] = OFFSET.exec(text) ?? [];
+  return (sign === "-" ? -60 : 60) * (60 * hours + Number(minutes));
 }
 
 /** Lines if the answer has a time and numbers, one for each value of its other columns. Without a time, bars. */
@@ -122,9 +143,11 @@ function plot({ columns, rows }) {
     return fill(byId("plot"), el("div.card", el("h3", columns[at].name), el("div.ranking", shown.map(line))));
   }
 
+  // The axis shows the times as the rows do, whatever the browser's zone.
+  const shift = offsetOf(rows.find((row) => OFFSET.test(row[time]))?.[time]);
   const lines = new Map();
   for (const row of rows) {
-    const seconds = Date.parse(row[time]) / 1000;
+    const seconds = secondsOf(row[time]) + shift;
     for (const at of Number.isNaN(seconds) ? [] : numbers) {
       const label = [...labels.map((at) => row[at]), ...(labels.length && numbers.length < 2 ? [] : [columns[at].name])].join(" ");
       if (!lines.has(label)) lines.set(label, new Map());
@@ -133,7 +156,7 @@ function plot({ columns, rows }) {
   }
   const shown = [...lines].slice(0, LINE_COLOURS.length);
   const times = [...new Set(shown.flatMap(([, points]) => [...points.keys()]))].sort((a, b) => a - b);
-  const chart = new Chart("", { format: plain.format, height: 260, fromZero: false });
+  const chart = new Chart("", { format: plain.format, height: 260, fromZero: false, timeZone: "UTC" });
   if (lines.size > shown.length) chart.note.textContent = `The first ${shown.length} of ${lines.size} series`;
   fill(byId("plot"), chart.card);
   const series = ([label, points], at) => ({ label, colour: LINE_COLOURS[at], values: times.map((it) => points.get(it) ?? null) });
@@ -180,7 +203,7 @@ async function race(statement, layouts, verdict, signal) {
     verdict.textContent = [...times, `${name}…`].join(", ");
     const settings = { "trefoil.snapshot": snapshot, "trefoil.layout": name, "trefoil.shortcuts": "off" };
     const began = performance.now();
-    const { rows, isCut } = await sql(statement, { settings, signal });
+    const { rows, isCut } = await sql(statement, { settings, signal, numbersAsText: true });
     times.push(`${name} ${duration((performance.now() - began) / 1000)}`);
     // Without ORDER BY, rows may come in any order.
     answers.add(isCut ? null : rows.map((row) => JSON.stringify(row)).sort().join());

@@ -14,6 +14,8 @@ const PHASES = {
   sending: "#939bad",
 };
 const MAX_ROWS = 200;
+/** For how long a Cancel button that has taken another's place takes no click. */
+const SETTLING_MS = 700;
 /** The totals are asked for once in so many refreshes. */
 const TOTALS_EVERY = 10;
 
@@ -67,20 +69,39 @@ const QUERY_COLUMNS = [
   ["query", (row) => [el("code", row.sql), row.error && el("div.bad", row.error)], "wide"],
 ];
 
-function cancelButton({ id }) {
+function cancelButton(id) {
   async function onclick({ target }) {
     target.disabled = true;
     const outcome = await sql(`CANCEL QUERY ${BigInt(id)}`).then(() => `Query ${id} was cancelled.`, (error) => error.message);
     byId("running-note").textContent = outcome;
     await showRunning();
   }
-  return el("button", { onclick }, "Cancel");
+  return el("button", { onclick, value: id }, "Cancel");
 }
 
-function showRunning() {
+/** Lists the running queries, so that a click on Cancel reaches only the query at which it was aimed. */
+async function showRunning() {
   const isOwn = (row) => [RUNNING, SLOW, MINUTES, KINDS].includes(row.sql);
-  const rows = records(RUNNING).then((rows) => rows.filter((row) => !isOwn(row)));
-  return showTable("running", rows, [...QUERY_COLUMNS, ["", cancelButton]], "No query is running at this moment.");
+  const rows = await records(RUNNING).then((rows) => rows.filter((row) => !isOwn(row)), (error) => error);
+  const list = byId("running");
+  const buttons = () => [...list.querySelectorAll("button")];
+  const before = buttons();
+  // No row moves while the pointer is on the list. Those that have ended only say so.
+  if (before.length && list.matches(":hover") && matchMedia("(hover)").matches) {
+    const hasEnded = (button) => Array.isArray(rows) && !rows.some(({ id }) => String(id) === button.value);
+    for (const button of before.filter(hasEnded)) {
+      button.disabled = true;
+      button.closest("tr").classList.add("ended");
+    }
+    return;
+  }
+  const columns = [...QUERY_COLUMNS, ["", ({ id }) => cancelButton(id)]];
+  refill(list, Array.isArray(rows) ? table(rows, columns, "No query is running at this moment.") : el("p.bad", rows.message));
+  // A finger, or a pointer on its way, may still be aimed at the query that had this place.
+  for (const button of buttons().filter((button, at) => before[at] && before[at].value !== button.value)) {
+    button.disabled = true;
+    setTimeout(() => (button.disabled = false), SETTLING_MS);
+  }
 }
 
 function showSlow() {
