@@ -55,3 +55,30 @@ class BucketTrial(StructureTrial):
         table = next(iter(self.tables))
         sql, parameters = constant.bound(shape.format(f"time_bucket({commas(arguments)})", table))
         return sql, parameters, False, reply(self.oracle, shape.format(plain, table))
+
+
+class EpochTrial(StructureTrial):
+    """Buckets of any width, which a query computes from the seconds since 1970 of times at and around their edges."""
+
+    QUERIES = 150
+    #: Each has the seconds, the width and its reciprocal.
+    FORMS = (
+        "floor({0} / {1}) * {1}",
+        "{1} * floor({0} / {1})",
+        "floor({0} * {2}) / {2}",
+        "ceil({0} / {1}) * {1}",
+        "round({0} / {1}) * {1}",
+        "trunc({0} * 1000 / ({1} * 1000)) * {1}",
+        "{0} - {0} % {1}",
+        "floor(({0} - 1700000000.05) / {1}) * {1}",
+    )
+
+    def draw_query(self, random):
+        width, reciprocal = random.choice([("0.001", 1000), ("0.02", 50), ("0.1", 10), ("0.2", 5), ("0.3", 3), ("1.5", 0.5), ("60", 0.1)])
+        step, nudge = random.choice(["1 ms", "50 ms", "100 ms", "333333 us"]), random.choice([0, 0, 1, -1])
+        time = f"time + step * interval '{step}' + interval '{nudge} us'"
+        rows = f"(SELECT {time} AS fine, extract(epoch FROM {time}) AS seconds FROM {list(self.tables)[1]}, generate_series(0, 40) step) s"
+        bucket = random.choice(self.FORMS).format(random.choice(["seconds", "extract(epoch FROM fine)"]), width, reciprocal)
+        # The verdict lets doubles differ in their last digits, which a microsecond does not reach.
+        sql = f"SELECT min(fine), max(fine), count(*) FROM {rows} GROUP BY {bucket}"
+        return sql, [], False, reply(self.oracle, sql)

@@ -100,6 +100,7 @@ def test_joins_subqueries_groups_and_windows_give_postgresqls_answer(unstarted, 
         (gaps.GapTrial, {"queries beside PostgreSQL: equal": 150, "queries that return rows": 90}),
         (gaps.NestedGapTrial, {"queries beside PostgreSQL: equal": 150, "queries that return rows": 90}),
         (buckets.BucketTrial, {"queries beside PostgreSQL: equal": 250, "queries that return rows": 200}),
+        (buckets.EpochTrial, {"queries beside PostgreSQL: equal": 150, "queries that return rows": 150}),
         (definitions.DefinitionTrial, {"changes beside PostgreSQL": 120, "rows compared after changes": 500}),
     ],
 )

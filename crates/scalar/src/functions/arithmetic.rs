@@ -11,6 +11,7 @@ use trefoil_model::Result;
 use super::{MIXED_NUMBERS, Table};
 use crate::column::internal;
 use crate::function::Context;
+use crate::number::decimal::{Decimal, is_whole};
 use crate::number::short::Short;
 use crate::number::{division_by_zero, out_of_range, overflow, short, underflow};
 use crate::{Argument, Rounding, Type, Value};
@@ -109,10 +110,32 @@ fn checked(operands: &[Argument], kernel: Kernel, operator: char) -> Result<Arra
     Ok(result)
 }
 
-/// The same for decimals. A numeric has no negative zero, which adding zero removes.
+/// The same for [decimals](Decimal). A numeric has no negative zero, which adding zero removes.
 fn decimal(operands: &[Argument], kernel: Kernel, operator: char) -> Result<ArrayRef> {
     let values = checked(operands, kernel, operator)?;
-    each_double(&Argument { values, is_constant: false }, |it| it + 0.0)
+    let [lefts, rights] =
+        [0, 1].map(|at| operands[at].values.as_primitive::<Float64Type>().values());
+    // Doubles are as good for whole operands, and for the `floor` of a quotient by a whole number.
+    let suits_doubles = |left, right| is_whole(right) && (operator == '/' || is_whole(left));
+    let all_whole = |all: &[f64]| all.iter().all(|&it| is_whole(it));
+    if all_whole(rights) && (operator == '/' || all_whole(lefts)) {
+        return each_double(&Argument { values, is_constant: false }, |it| it + 0.0);
+    }
+    // A constant, or a time that several rows share, is read once.
+    let mut known = [(f64::NAN, None); 2];
+    let mut read = |side: usize, value: f64| {
+        if known[side].0 != value {
+            known[side] = (value, Decimal::of(value).map(Decimal::trimmed));
+        }
+        known[side].1
+    };
+    let doubles = values.as_primitive::<Float64Type>();
+    let results = doubles.values().iter().enumerate().map(|(row, &double)| {
+        let (left, right) = (lefts[row.min(lefts.len() - 1)], rights[row.min(rights.len() - 1)]);
+        let mut exact = || read(0, left)?.apply(operator, read(1, right)?);
+        if suits_doubles(left, right) { None } else { exact() }.unwrap_or(double) + 0.0
+    });
+    Ok(Arc::new(Float64Array::new(results.collect(), doubles.nulls().cloned())))
 }
 
 /// Only a result that is zero or not finite can be an error, so one quick pass looks for those.

@@ -1,5 +1,6 @@
 //! Numbers: the exact `numeric`, and the text forms of all kinds.
 
+pub(crate) mod decimal;
 mod numeric;
 mod picture;
 pub(crate) mod short;

@@ -135,6 +135,11 @@ impl Numeric {
         }
     }
 
+    /// Whether the nearest double is written as this number.
+    pub fn is_a_double(&self) -> bool {
+        Self::of_float(self.to_float(), None).compare(self).is_eq()
+    }
+
     /// The nearest integer, if it fits.
     pub fn to_integer(&self) -> Option<i64> {
         let Self::Finite(digits, _) = self.round(0, Rounding::Nearest).ok()? else { return None };
