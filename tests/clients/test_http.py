@@ -77,7 +77,7 @@ def test_every_type_of_field_and_awkward_names_come_back(node):
 
 
 def test_fields_that_come_in_separate_lines_make_one_row(node):
-    node.sql("CREATE TABLE wide (time timestamptz, k text, a float8, b float8, c float8, PRIMARY KEY (time, k))")
+    node.sql("CREATE TABLE wide (time timestamptz, k text, a float8, b float8, c float8, PRIMARY KEY (time, k)) WITH (on_duplicate = 'replace')")
     write(node, ["wide,k=x a=1", "wide,k=y b=2", "wide,k=x b=3,c=4", "wide,k=x c=5"])
     assert node.sql("SELECT k, a, b, c FROM wide ORDER BY k") == [("x", 1, 3, 5), ("y", None, 2, None)]
 

@@ -11,7 +11,7 @@ from harness.steps.backup import backup, restore
 from harness.steps.collectors import send
 
 BUCKET = "/api/v2/write?precision=s&bucket="
-WITH_SITE = """CREATE TABLE {new} (time timestamptz, site text, v float8, PRIMARY KEY (time, site));
+WITH_SITE = """CREATE TABLE {new} (time timestamptz, site text, v float8, PRIMARY KEY (time, site)) WITH (shards = 1);
     INSERT INTO {new} SELECT time, 'north', v FROM {old}"""
 _names = (f"fed_{n}" for n in itertools.count())
 
@@ -82,7 +82,7 @@ def test_buckets_with_many_series_of_their_own_need_send_nothing_again(shared_cl
 def test_a_copy_of_a_table_knows_its_buckets(shared_cluster, swap):
     node, old, new = shared_cluster.node(1), next(_names), next(_names)
     assert [status(node, it, f"{old},area=a,site={it} v=1 60") for it in ("north", "south")] == [204, 204]
-    node.sql(f"""CREATE TABLE {new} (time timestamptz, area text, site text, v float8, PRIMARY KEY (time, site, area));
+    node.sql(f"""CREATE TABLE {new} (time timestamptz, area text, site text, v float8, PRIMARY KEY (time, site, area)) WITH (shards = 1);
         INSERT INTO {new} SELECT time, area, site, v FROM {old}; {swap.format(old=old, new=new)}""")
     table = old if swap else new
     points = enumerate(["north", "south", "east"], 2)
@@ -108,17 +108,35 @@ def test_an_organisation_corrects_a_point_by_its_id(shared_cluster):
         raise StillBroken("the correction is refused")
 
 
-@known_issue("a new tag's values are not known")
-def test_a_copy_with_a_new_tag_knows_its_buckets(shared_cluster):
+@pytest.mark.parametrize(
+    "copy",
+    [
+        "INSERT INTO {new} SELECT time, 'north', v FROM {old}",
+        "INSERT INTO {new} SELECT time, replace(site, 'N', 'north'), v FROM {old}",
+        "CREATE TABLE {old}_staged AS SELECT time, 'north' AS site, v FROM {old}; INSERT INTO {new} TABLE {old}_staged",
+    ],
+    ids=["new_tag", "changed_tag", "through_an_ordinary_table"],
+)
+def test_a_copy_with_a_new_tag_knows_its_buckets(shared_cluster, copy):
     node, old, new = shared_cluster.node(1), next(_names), next(_names)
-    assert status(node, "north", f"{old} v=1 60") == 204
-    node.sql(WITH_SITE.format(old=old, new=new))
-    if status(node, "south", f"{new},site=north v=2 60") == 204:
-        raise StillBroken("the other bucket's point is replaced")
+    assert status(node, "north", f"{old},site=N v=1 60") == 204
+    node.sql(f"{WITH_SITE.split(';')[0]}; {copy}".format(old=old, new=new))
+    assert [status(node, it, f"{new},site=north v={v} 60") for it, v in (("north", 3), ("south", 2))] == [204, 400]
+    assert node.sql(f"SELECT v FROM {new}") == [(3,)]
+
+
+def test_a_copy_that_exchanges_two_buckets_series_lets_neither_replace_the_others(shared_cluster):
+    node, old, new = shared_cluster.node(1), next(_names), next(_names)
+    assert [status(node, it, f"{old},site={it} v=1 60") for it in ("north", "south")] == [204, 204]
+    node.sql(WITH_SITE.replace("'north'", "CASE site WHEN 'north' THEN 'south' ELSE 'north' END").format(old=old, new=new))
+    assert [status(node, it, f"{new},site={it} v=2 60") for it in ("north", "south")] == [400, 400]
 
 
 def test_a_tag_that_a_copy_adds_parts_two_buckets(shared_cluster):
     node, old, new = shared_cluster.node(1), next(_names), next(_names)
     assert [status(node, it, f"{old} v={v} 60") for v, it in enumerate(["north", "south"])] == [204, 400]
     node.sql(WITH_SITE.format(old=old, new=new))
-    assert {status(node, it, f"{new},site={it} v={v} 60") for it in ("north", "south") for v in (3, 4)} == {204}
+    own_points = ("south", 60), ("south", 61), ("north", 61)
+    assert {status(node, it, f"{new},site={it} v={v} {time}") for it, time in own_points for v in (3, 4)} == {204}
+    # The copied point may have been either bucket's.
+    assert status(node, "north", f"{new},site=north v=3 60") == 400

@@ -1,7 +1,9 @@
 """One seed's table, writes and queries, and what came of them."""
 
 import contextlib
+import math
 import re
+import sys
 import tempfile
 from collections import Counter
 from dataclasses import dataclass, field
@@ -23,6 +25,7 @@ from .sql import commas
 from .table import LAYOUTS, Table
 
 QUERIES_IN_A_TRIAL = 200
+LARGEST = {"double precision": sys.float_info.max, "real": 3.4028234663852886e38}
 ROUNDS = 4
 #: Most tables are small. Some pass DataFusion's batches of 8,192 rows, and blocks of the usual size.
 SIZES = [300] * 12 + [1000] * 20 + [2000] * 7 + [20_000]
@@ -83,6 +86,8 @@ class Trial:
         self.history = History(self.random, self.table)
         self.oracle = Oracle()
         self.stamps = []
+        #: The float columns whose finite values have added up to more than their type holds, at some snapshot.
+        self.overflowing = set()
         self.outcome = Outcome()
 
     def make_table(self, sizes):
@@ -119,7 +124,17 @@ class Trial:
         [(stamp,)] = self.clients[0].ask("SELECT trefoil_snapshot()", snapshot=None)
         self.stamps.append(stamp)
         self.oracle.keep(stamp, self.table, self.history.live.values())
+        for at, column in enumerate(self.table.columns):
+            if column.declared in LARGEST:
+                sizes = (abs(row[at]) for row in self.history.live.values() if row[at] is not None)
+                if sum(filter(math.isfinite, sizes)) > LARGEST[column.declared]:
+                    self.overflowing.add(column.name)
         return stamp
+
+    def is_due_overflow(self, query, error):
+        """Whether a query has failed for a sum that can be out of range. It may be of rows that the answer does not need."""
+        is_overflow = error.sqlstate == "22003" and "overflow" in str(error)
+        return is_overflow and "sum(" in query.sql and any(name in query.sql for name in self.overflowing)
 
     def check_rows(self):
         """Every layout must give back the very bits that were written."""
@@ -187,16 +202,22 @@ class Trial:
             return f"DuckDB failed: {expected}"
         counts, answers = self.outcome.counts, []
         counts["queries"] += 1
-        for way in ways:
+        for way in list(ways):
             settings = {name: value for name, value in way.items() if name != "node"}
             try:
                 answers.append(self.clients[way["node"]].ask(query.sql, query.parameters, **settings))
             except psycopg.Error as error:
                 if error.sqlstate is None:
                     raise
-                return f"Trefoil failed: {error}\n  asked with {way}"
+                if not self.is_due_overflow(query, error):
+                    return f"Trefoil failed: {error}\n  asked with {way}"
+                counts["answers refused for a sum that overflows"] += 1
+                ways = [it for it in ways if it is not way]
+                continue
             counts["answers"] += 1
             counts["answers with stages forced"] += way.get("distribute") == "on"
+        if not answers:
+            return None
         first = bits(answers[0], query.ordered)
         for way, answer in zip(ways[1:], answers[1:]):
             if bits(answer, query.ordered) != first:

@@ -45,13 +45,39 @@ def test_nor_does_a_parquet_file_of_the_same_import(table, tmp_path, kind):
     assert [it.turbine for it in table.rows()] == [0, 0]
 
 
-def test_readings_are_corrected_beside_a_status_that_has_begun_to_change(table):
+def test_no_import_changes_a_value_until_the_key_is_confirmed(table):
     first = "time,site,kw,status\n2026-01-01,S,1,ok\n2026-01-02,S,2,ok\n"
-    assert table.load(first, "--create") == table.load(first + "2026-01-03,S,3,\n") == ""
-    assert table.load(first.replace(",2,", ",5,") + "2026-01-03,S,3,fault\n") == ""
-    assert [(it.kw, it.status) for it in table.rows()] == [(1, "ok"), (5, "ok"), (3, "fault")]
-    table.cluster.sql(f"COMMENT ON COLUMN {table.name}.status IS NULL")
-    assert table.load(first.replace("ok", "idle")) == ""
+    assert table.load(first, "--create") == table.load(first + "2026-01-03,S,3,\n") == table.load(first + "2026-01-03,S,3,fault\n") == ""
+    assert "line 3: " in table.load(first.replace(",2,", ",5,"))
+    table.cluster.sql(f"INSERT INTO {table.name} (time, site, kw) VALUES ('2026-01-03', 'S', 4)")
+    assert [(it.kw, it.status) for it in table.rows()] == [(1, "ok"), (2, "ok"), (4, "fault")]
+    assert table.load(first.replace(",2,", ",5,"), "--key time,site") == table.load(first.replace(",2,", ",6,")) == ""
+    assert [it.kw for it in table.rows()] == [1, 6, 4]
+
+
+def test_a_key_that_was_given_needs_no_confirming(table):
+    form = "time,kw\n2026-01-01,{}\n".format
+    assert table.load(form(1), "--create --key time") == table.load(form(2)) == ""
+    assert table.cluster.value(f"SELECT kw FROM {table.name}") == 2
+
+
+def test_the_comment_of_an_earlier_release_still_marks_a_guessed_key(table):
+    table.cluster.sql(f"""CREATE TABLE {table.name} (time timestamptz PRIMARY KEY, kw float8, turbine text) WITH (shards = 1);
+        COMMENT ON COLUMN {table.name}.turbine IS 'trefoil import: may name a series'""")
+    form = "time,kw,turbine\n2026-01-01,1,T{}\n".format
+    assert table.load(form(1)) == ""
+    assert "would replace rows" in table.load(form(2))
+    assert table.load(form(2), "--key time") == ""
+
+
+def test_of_imports_that_run_at_once_none_replaces_the_rows_of_another(table, tmp_path):
+    def load(turbine):
+        (file := tmp_path / f"{turbine}.csv").write_text(f"time,kw,turbine\n2026-01-01,1,T{turbine}\n2026-01-01 00:10,1,U{turbine}\n")
+        return run(table.cluster, "import", table.name, file, "--create", check=False).returncode == 0
+
+    with ThreadPoolExecutor(6) as pool:
+        saved = [turbine for turbine, is_saved in enumerate(pool.map(load, range(6))) if is_saved]
+    assert [it.turbine for it in table.rows()] == [f"{it}{turbine}" for turbine in saved for it in "TU"]
 
 
 def test_imports_that_create_one_table_at_once_all_succeed(table, tmp_path):
@@ -64,10 +90,11 @@ def test_imports_that_create_one_table_at_once_all_succeed(table, tmp_path):
     assert len(table.rows()) == 6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a status, and the next file like a correction")
 def test_a_first_file_with_two_names_is_not_replaced_either(table):
     first, second = (f"time,kw,turbine\n2026-01-01,1,T{it}\n2026-01-02,2,T{it + 1}\n" for it in (1, 3))
-    assert table.load(first, "--create") or table.load(second) or len(table.rows()) == 4
+    assert table.load(first, "--create") == ""
+    assert "would replace rows" in table.load(second)
+    assert [it.turbine for it in table.rows()] == ["T1", "T2"]
 
 
 def test_a_key_that_is_not_the_tables_confirms_nothing(table):

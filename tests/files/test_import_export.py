@@ -32,7 +32,7 @@ numbers = itertools.count()
 def table(shared_cluster):
     def make():
         name = f"t{next(numbers)}"
-        shared_cluster.sql(f"CREATE TABLE {name} ({COLUMNS})")
+        shared_cluster.sql(f"CREATE TABLE {name} ({COLUMNS}) WITH (on_duplicate = 'replace')")
         return name
 
     return make

@@ -18,7 +18,7 @@ class Table:
     def __init__(self, cluster, folder):
         self.cluster, self.folder, self.name = cluster, folder, f"t{next(numbers)}"
         columns = "time timestamptz, turbine text, kw float8, note text, PRIMARY KEY (time, turbine)"
-        cluster.sql(f"CREATE TABLE {self.name} ({columns})")
+        cluster.sql(f"CREATE TABLE {self.name} ({columns}) WITH (on_duplicate = 'replace')")
 
     def load(self, contents, *flags, env=None, query=""):
         """Each of `contents` is the text of a CSV file, or the columns of a Parquet file."""

@@ -123,7 +123,6 @@ def test_what_is_beyond_a_table_of_readings_is_carried_or_named(up):
         "the comments on: r",
         "NOT NULL of the column n in r",
         "DEFAULT 3 of the column n in r",
-        "varchar(2) of the column s in r",
     ]
     assert done.returncode != 0 and done.stderr.count("move this one with a backup") == 2
     assert target.sql("TABLE r") == source.sql("TABLE r") and target.sql("TABLE keyless") == []

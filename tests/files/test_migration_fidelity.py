@@ -65,6 +65,8 @@ def test_every_run_lists_the_keys_and_defaults_that_the_target_lacks(database, u
         assert json.loads(migrate_postgres(source, target, "--json").stdout)["not_carried"] == [
             "the key (id) of orders",
             "DEFAULT nextval('orders_id_seq'::regclass) of the column id in orders",
+            "the type timestamp(3) with time zone of due in orders, which is timestamp with time zone here",
+            "the type character varying(20)[] of labels in orders, which is text[] here",
         ]
     target.sql("INSERT INTO orders (id, turbine, due) VALUES (1, 'T1', '2026-01-01')")
     assert target.sql("SELECT since::text, kw FROM orders") == [("2020-03-04", 2000)]

@@ -169,7 +169,7 @@ def test_ignore_spares_a_column_whose_name_differs_in_case(shared_cluster, impor
 
 
 def test_rows_that_a_default_gives_one_key_are_counted(shared_cluster, tmp_path):
-    shared_cluster.sql("CREATE TABLE one_tag (time timestamptz, tag text DEFAULT 'a', v int, PRIMARY KEY (time, tag))")
+    shared_cluster.sql("CREATE TABLE one_tag (time timestamptz, tag text DEFAULT 'a', v int, PRIMARY KEY (time, tag)) WITH (on_duplicate = 'replace')")
     (file := tmp_path / "in.csv").write_text("time,v\n2026-03-01,1\n2026-03-01,2\n2026-03-02,3\n")
     assert "; 1 replaced" in load(shared_cluster, "one_tag", file).stdout
 

@@ -14,7 +14,7 @@ from adbc_driver_flightsql import DatabaseOptions
 from .readings import at
 from .waiting import PATIENCE
 
-TABLE = "CREATE TABLE {} (time timestamptz, tag text, value float8, PRIMARY KEY (time, tag))"
+TABLE = "CREATE TABLE {} (time timestamptz, tag text, value float8, PRIMARY KEY (time, tag)) WITH (shards = 1)"
 
 
 class Refused(Exception):

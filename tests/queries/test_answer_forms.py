@@ -64,10 +64,12 @@ def test_arrays_and_their_elements_are_as_in_postgres(both, sql):
 @pytest.mark.parametrize(
     "sql",
     [
-        pytest.param(
-            "SELECT sum(1e308::float8) FROM scada",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the exact sum is rounded to infinity"),
-        ),
+        "SELECT sum(1e308::float8) FROM scada",
+        "SELECT sum(-3e38::real) FROM scada",
+        "SELECT sum(1e308::float8) OVER (ORDER BY n) FROM scada",
+        "SELECT sum(3e38::real) OVER (ORDER BY n) FROM scada",
+        "SELECT sum(x) FROM (VALUES (1e308::float8), ('Infinity')) v (x)",
+        "SELECT sum(x) FROM (VALUES (3e38::real), ('-Infinity')) v (x)",
         "SELECT * FROM curves WHERE model = $1",
         "EXPLAIN SELECT * FROM curves WHERE model = $1",
     ],
@@ -234,10 +236,17 @@ def test_a_join_that_carries_long_texts_is_divided_until_it_fits(up):
     [
         "extract(hour FROM {} + n * interval '1 hour')",
         "{} - n * interval '1 day'",
-        *(
-            pytest.param(it, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="DataFusion takes the constants for equal"))
-            for it in ["extract(hour FROM CASE WHEN n > 1 THEN {} END)", "concat({}, n)", "max({}) OVER ()"]
-        ),
+        "extract(hour FROM CASE WHEN n > 1 THEN {} END)",
+        "CASE WHEN n > 1 THEN {} END",
+        "coalesce(CASE WHEN n > 1 THEN {} END, '2027-01-01'::date + n)::text",
+        "nullif({}, '2026-01-01'::date + n)::text",
+        "concat({}, n)",
+        "format('%s %s', {} + interval '0', n)",
+        "concat({}, n) LIKE '%+01%'",
+        "max({}) OVER ()",
+        "max({} + interval '1 hour') OVER ()::text",
+        "lag({}) OVER (ORDER BY n)",
+        "(SELECT {})::text",
     ],
 )
 def test_times_with_and_without_a_zone_are_computed_apart(both, form):
@@ -250,3 +259,34 @@ def test_times_with_and_without_a_zone_are_computed_apart(both, form):
 
     ours, theirs = map(answer, both)
     assert ours == theirs
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT {0}, {1}, count(*) FROM scada GROUP BY 1, 2",
+        "SELECT DISTINCT {0}, {1} FROM scada",
+        "SELECT CASE WHEN n > 1 THEN {0} END, CASE WHEN n > 1 THEN {1} END FROM scada GROUP BY 1, 2 ORDER BY 1",
+        "SELECT max({0})::text, max({1})::text FROM scada",
+        "SELECT turbine, array_agg({0}), array_agg({1}) FROM scada GROUP BY 1 ORDER BY 1",
+        "SELECT concat(a, n), concat(b, n) FROM (SELECT {0} AS a, {1} AS b, n FROM scada) s ORDER BY n",
+    ],
+)
+def test_times_with_and_without_a_zone_are_grouped_and_aggregated_apart(both, sql):
+    sql = sql.format("timestamptz '2026-01-01 00:00Z'", "timestamp '2026-01-01 00:00'")
+    ours, theirs = (it.execute(sql).fetchall() for it in both)
+    assert ours == theirs
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT array_agg(kw) FROM curves",
+        "SELECT array_agg(ARRAY[n, 1]) OVER () FROM scada",
+        "SELECT (array_agg(kw))[1] FROM curves",
+        "SELECT ARRAY(SELECT kw FROM curves)",
+        "SELECT ARRAY[kw, kw] FROM curves",
+    ],
+)
+def test_an_array_of_arrays_is_refused(both, sql):
+    assert outcome(both[0], sql) == "0A000"

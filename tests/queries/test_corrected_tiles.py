@@ -6,7 +6,7 @@ QUERY = """SELECT k % 2, stddev(v), var_pop(v * 2 + 1) FILTER (WHERE v > 3), app
 
 def test_moments_and_sketches_are_mended_by_difference(up):
     node = up(1).node(1)
-    node.sql("CREATE TABLE t (time timestamptz, k int, v float8, PRIMARY KEY (time, k))")
+    node.sql("CREATE TABLE t (time timestamptz, k int, v float8, PRIMARY KEY (time, k)) WITH (on_duplicate = 'replace')")
     node.sql("""INSERT INTO t SELECT to_timestamp(1700000000 + s), k, (s * 37 + k) % 500 / 10.0
         FROM generate_series(0, 599) AS s, generate_series(0, 3) AS k""")
     node.sql("CHECKPOINT")

@@ -56,7 +56,7 @@ def test_the_answer_has_postgres_types_and_digits(both, sql):
         "SELECT count(*) FILTER (WHERE v BETWEEN -0.5 AND 0.5 * 3), avg(v) / 1000.0 FROM m",
         "SELECT count(*) FROM m WHERE n > 2.5 AND big IN (3.0, 4, 4.5) AND v IN (0.3, 1)",
         "SELECT floor(extract(epoch FROM time) / 60.0) * 60.0, avg(n) * 0.5 FROM m GROUP BY 1",
-        "SELECT sum(v * CASE WHEN n > 1 THEN 0.5 ELSE 1 END), sum(coalesce(r, 0.0)) FROM m",
+        "SELECT sum(v * CASE WHEN n > 1 THEN 0.5 ELSE 1 END), max(coalesce(r, 0.0)) FROM m",
     ],
 )
 def test_beside_a_double_it_is_a_double_in_a_plan_that_is_cached(both, sql):
@@ -82,3 +82,15 @@ def is_cached(connection, sql):
         connection.execute(sql)
     cached = connection.execute("SELECT bool_or(plan = 'cached') FROM system.queries WHERE sql = %s", [sql])
     return cached.fetchone()[0]
+
+
+@pytest.mark.parametrize(("width", "buckets"), [("0.1", 600), ("0.2", 300), ("0.3", 200)])
+def test_buckets_of_under_a_second_each_get_their_readings(up, width, buckets):
+    node = up(1).node(1)
+    node.sql("CREATE TABLE fast (time timestamptz PRIMARY KEY, kw float8)")
+    node.sql("INSERT INTO fast SELECT timestamptz '2026-03-01' + n * interval '100 ms', n FROM generate_series(0, 599) n")
+    bucket = f"floor(extract(epoch FROM time) / {width}) * {width}"
+    for _ in range(3):
+        counts = node.sql(f"SELECT {bucket}, count(*) FROM fast GROUP BY 1 ORDER BY 1")
+        assert counts == [(round(1772323200 + at * float(width), 1), 600 // buckets) for at in range(buckets)]
+        assert node.value(f"SELECT count(*) FROM fast WHERE {bucket} = 1772323200.6") == 600 // buckets

@@ -211,8 +211,8 @@ def test_a_condition_on_tags_fails_only_for_a_series_whose_rows_are_read(shared_
 
 def test_a_cached_subquery_follows_inserts_corrections_and_deletes(shared_cluster):
     node = shared_cluster.node(1)
-    node.sql("CREATE TABLE loads (time timestamptz, name text, v int, PRIMARY KEY (time, name))")
-    node.sql("CREATE TABLE owners (time timestamptz, name text, team text, PRIMARY KEY (time, name))")
+    node.sql("CREATE TABLE loads (time timestamptz, name text, v int, PRIMARY KEY (time, name)) WITH (on_duplicate = 'replace')")
+    node.sql("CREATE TABLE owners (time timestamptz, name text, team text, PRIMARY KEY (time, name)) WITH (on_duplicate = 'replace')")
     node.sql(f"INSERT INTO loads SELECT '{FROM}', 'n' || n, 1 << n FROM generate_series(0, 29) AS n")
     query = "SELECT sum(v) FROM loads WHERE name IN (SELECT name FROM owners WHERE team = 'ours')"
     for change, expected in [

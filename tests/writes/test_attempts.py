@@ -45,7 +45,7 @@ def holding_back_the_first_copy(port):
 
 def test_a_batch_that_an_import_gave_up_on_does_not_replace_a_later_one(up, tmp_path):
     cluster = up(nodes=1)
-    cluster.sql("CREATE TABLE t (time timestamptz, k int, v text, PRIMARY KEY (time, k))")
+    cluster.sql("CREATE TABLE t (time timestamptz, k int, v text, PRIMARY KEY (time, k)) WITH (on_duplicate = 'replace')")
     files = [tmp_path / "first.csv", tmp_path / "corrected.csv"]
     for file in files:
         file.write_text(f"time,k,v\n2020-01-01,1,{file.stem}\n")
@@ -57,7 +57,7 @@ def test_a_batch_that_an_import_gave_up_on_does_not_replace_a_later_one(up, tmp_
 
 
 def test_an_earlier_attempt_is_refused_through_any_node_and_after_a_restart(cluster):
-    cluster.sql("CREATE TABLE t (time timestamptz, k int, v text, PRIMARY KEY (time, k))")
+    cluster.sql("CREATE TABLE t (time timestamptz, k int, v text, PRIMARY KEY (time, k)) WITH (on_duplicate = 'replace')")
 
     def send(node, attempt, value, is_stale=False):
         def copy():

@@ -299,6 +299,12 @@ def test_a_reading_on_a_whole_microsecond_replaces_none_that_was_rounded_to_it(n
     assert (1,) in node.sql("SELECT v FROM vibration")
 
 
+def test_nor_does_it_in_a_table_that_has_not_asked_to_replace(node):
+    node.sql("CREATE TABLE strain (time timestamptz PRIMARY KEY, v float8)")
+    assert [post(node, f"strain v=1 {NOON - 300}"), post(node, f"strain v=2 {NOON}")] == [204, 400]
+    assert node.sql("SELECT v FROM strain") == [(1,)]
+
+
 class Rounded(Exception):
     """Another number was stored than was set."""
 
@@ -369,7 +375,6 @@ class Unfit(Exception):
     """An answer was refused since no double holds it."""
 
 
-@pytest.mark.xfail(strict=True, raises=Unfit, reason="nothing tells their digits from those that somebody has chosen")
 def test_flight_reads_stored_quotients_and_long_products(node):
     node.sql("""CREATE TABLE shares AS SELECT n / 7 AS share, n::numeric(12, 4)
         FROM unnest(ARRAY[0.001, 1, 50, 12345678.1234]) n""")

@@ -45,7 +45,7 @@ def test_an_insert_with_a_key_twice_after_four_million_rows_saves_nothing(up):
 def test_a_long_insert_whose_last_row_is_forbidden_saves_nothing(up, rights):
     node = up(1, memory="2GiB").node(1)
     node.sql("CREATE USER narrow PASSWORD 'a-long-secret'")
-    node.sql("CREATE TABLE t (time timestamptz, k bigint, v bigint, PRIMARY KEY (time, k))")
+    node.sql("CREATE TABLE t (time timestamptz, k bigint, v bigint, PRIMARY KEY (time, k)) WITH (on_duplicate = 'replace')")
     node.sql(f"INSERT INTO t VALUES (to_timestamp(1772323200 + 4500), 1, 0); {rights}")
     rows = "SELECT to_timestamp(1772323200 + g / 1000::float8), g / 4500000, g FROM generate_series(1::bigint, 4500000) g"
     with node.connect(user="narrow", password="a-long-secret") as narrow, pytest.raises(errors.InsufficientPrivilege):

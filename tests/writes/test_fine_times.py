@@ -17,7 +17,7 @@ _names = itertools.count()
 @pytest.fixture
 def table(shared_cluster):
     name = f"fine_{next(_names)}"
-    shared_cluster.sql(f"CREATE TABLE {name} (time timestamptz, k int, v int, PRIMARY KEY (time, k))")
+    shared_cluster.sql(f"CREATE TABLE {name} (time timestamptz, k int, v int, PRIMARY KEY (time, k)) WITH (on_duplicate = 'replace')")
     return name
 
 
@@ -105,7 +105,7 @@ def test_they_are_found_in_different_parts_of_a_write(shared_cluster, table, wri
 
 
 def test_a_rounded_row_changes_no_stored_value_through_any_node_or_after_a_restart(cluster):
-    cluster.sql("CREATE TABLE t (time timestamptz PRIMARY KEY, a int, b int)")
+    cluster.sql("CREATE TABLE t (time timestamptz PRIMARY KEY, a int, b int) WITH (on_duplicate = 'replace')")
 
     def insert(node, nanos, column, value):
         cluster.node(node).sql(f"INSERT INTO t (time, {column}) VALUES ('2026-10-07 00:00:00.{nanos:09}Z', {value})")

@@ -275,7 +275,7 @@ def test_a_row_cannot_grow_without_bound_by_keeping_its_text(shared_cluster):
 @pytest.mark.parametrize("write", ["INSERT INTO t VALUES ('2026-01-01', 2)", "UPDATE t SET v = 2"])
 def test_a_row_can_be_written_again_once_its_long_text_is_dropped(up, columns, write):
     cluster = up(1)
-    cluster.sql(f"CREATE TABLE t (time timestamptz PRIMARY KEY, {columns}")
+    cluster.sql(f"CREATE TABLE t (time timestamptz PRIMARY KEY, {columns}; ALTER TABLE t SET (on_duplicate = 'replace')")
     cluster.sql("INSERT INTO t VALUES ('2026-01-01', 1, repeat('x', 9000000))")
     cluster.sql("ALTER TABLE t DROP COLUMN doc")
     cluster.sql(write)

@@ -290,14 +290,24 @@ BPCHARS += ["ANY (SELECT $1)", "ANY (SELECT $1 UNION SELECT 'x')", "ANY (VALUES 
         *(f"{it} = $1" for it in VARCHARS),
         *(f"{column} = {it}" for column in ["code", "note"] for it in BPCHARS),
         *(f"CASE WHEN note > '' THEN code ELSE $1 END {it}" for it in ["= 'E1 '", "IN ('E1 ', 'x')", """= ANY ('{"E1 "}')"""]),
-        pytest.param("free = $1", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is stored as a text")),
+        "free = $1",
+        "added = $1",
+        "plain = $1",
+        "EXISTS (SELECT $1 INTERSECT SELECT free)",
+        "EXISTS (SELECT $1 EXCEPT SELECT note)",
+        "EXISTS (SELECT free INTERSECT SELECT $1)",
+        "(SELECT count(*) FROM (SELECT $1 UNION SELECT added) s) = 1",
     ],
 )
 def test_a_bpchar_parameter_finds_such_a_varchar_through_an_expression(both, test):
     def found(it):
         run(it, "CREATE TEMP TABLE padded AS SELECT 'E1 '::varchar(4) AS code, 'E1 '::varchar AS free, 'E1 ' AS note")
+        run(it, "ALTER TABLE padded ADD added varchar")
+        run(it, "UPDATE padded SET added = note")
+        run(it, "ALTER TABLE padded RENAME TO first_padded")
+        run(it, "CREATE TEMP TABLE padded AS SELECT *, note || '' AS plain FROM first_padded")
         answer = outcome(it, f"SELECT count(*) FROM padded WHERE {test}", [b"E1"], [1042])
-        run(it, "DROP TABLE padded")
+        run(it, "DROP TABLE padded, first_padded")
         return answer
 
     ours, theirs = map(found, both)

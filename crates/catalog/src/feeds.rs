@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trefoil_model::{ShardKey, Stamp, Table, TableId};
+use trefoil_model::{ShardKey, Stamp, TableId};
 
 use crate::{Catalog, Change};
 
@@ -39,8 +39,22 @@ pub struct Feed {
 impl Feed {
     /// One with these values of each tag, at any time.
     pub fn new(bucket: ShardKey, tags: impl Iterator<Item = BTreeSet<ShardKey>>) -> Self {
+        Self::of_copies(Some(bucket), tags, i64::MAX)
+    }
+
+    /// One with copied points that have these values of each tag, up to a time. Without a bucket, they are foreign to all.
+    pub fn of_copies(
+        bucket: Option<ShardKey>,
+        tags: impl Iterator<Item = BTreeSet<ShardKey>>,
+        last_time: i64,
+    ) -> Self {
         let tags = tags.map(|it| (it.len() <= MOST_VALUES).then_some(it)).collect();
-        Self { bucket: Some(bucket), tags, last_time: i64::MAX, rivals: 0 }
+        Self { bucket, tags, last_time, rivals: 0 }
+    }
+
+    /// Its bucket, unless it stands for several.
+    pub fn bucket(&self) -> Option<ShardKey> {
+        self.bucket
     }
 
     /// Whether it may have a point with this key.
@@ -118,19 +132,19 @@ impl Feeds {
 }
 
 impl Catalog {
-    /// The change which notes that a table is to get another's points, unless it knows their buckets. A tag
-    /// keeps the values of its namesake. With a new tag nothing is noted, or that could never part the buckets.
-    pub fn passing_on_feeds(&self, from: TableId, to: TableId, stamp: Stamp) -> Option<Change> {
-        let (source, target) =
-            (self.tables.get(&from)?, self.tables.get(&to).filter(|_| from != to)?);
-        let tags_of = |table: &Table| {
-            Vec::from_iter(table.tags.iter().map(|&at| table.declared_at(at).map(|it| it.name)))
-        };
-        let (old, new) = (tags_of(&source.table), tags_of(&target.table));
-        new.iter().all(|it| old.contains(it)).then_some(())?;
+    /// The change which notes that a table is to get another's points, unless it knows their buckets. Each of its tags
+    /// gets the values of the other's tag at the position that `tags` has for it.
+    pub fn passing_on_feeds(
+        &self,
+        from: TableId,
+        to: TableId,
+        tags: &[usize],
+        stamp: Stamp,
+    ) -> Option<Change> {
+        let (source, target) = (self.tables.get(&from)?, self.tables.get(&to)?);
         let copied = source.lineage.feeds.buckets.iter().map(|feed| {
-            let values = |name| old.iter().zip(&feed.tags).find(|it| it.0 == name)?.1.clone();
-            Feed { tags: new.iter().map(values).collect(), rivals: 0, ..*feed }
+            let values = |&at: &usize| feed.tags.get(at)?.clone();
+            Feed { tags: tags.iter().map(values).collect(), rivals: 0, ..*feed }
         });
         let only = |buckets| Feeds { buckets, ..Feeds::default() };
         let is_known = |it: &Feed| {

@@ -114,16 +114,7 @@ impl FormerDeclaration {
             }
         };
         let Whole { kind, materialized, columns, comment, rights } = whole;
-        Declaration {
-            schema,
-            kind,
-            materialized,
-            columns,
-            comment,
-            rights,
-            key_name: next.key_name,
-            notes: next.notes,
-        }
+        Declaration { schema, kind, materialized, columns, comment, rights, ..next }
     }
 }
 

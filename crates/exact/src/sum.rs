@@ -145,6 +145,13 @@ impl Sum {
         if self.rest.is_none() { self.high + self.low } else { self.mean(1) }
     }
 
+    /// The same, unless the values are finite and their sum is out of range.
+    #[inline]
+    pub fn checked_value(&self) -> Option<f64> {
+        let is_of_special = || self.rest.as_ref().is_some_and(|rest| rest.special != 0.0);
+        Some(self.value()).filter(|it| it.is_finite() || is_of_special())
+    }
+
     /// The double nearest to the exact sum divided by `count`, which is not zero.
     #[inline]
     pub fn mean(&self, count: u64) -> f64 {

@@ -5,7 +5,7 @@
 //! client sees, another type is [stored](SqlType::stored) as an integer or as its text, and a column that is
 //! renamed or dropped stays as it was. A view is a table that stores nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
@@ -13,7 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::table::MAX_WINDOW;
 use crate::{
-    Column, ColumnType, DateOrder, ErrorKind, Result, Table, TableDefinition, cut_name, find_named,
+    Column, ColumnType, DateOrder, ErrorKind, OnDuplicate, Result, Table, TableDefinition,
+    cut_name, find_named,
 };
 
 /// The schema of a connection's temporary tables.
@@ -43,13 +44,19 @@ pub struct Declaration {
     pub key_name: Option<String>,
     /// What the catalog has noted. No snapshot's answer depends on it.
     pub notes: ColumnNotes,
+    /// What a plain write does to a stored reading.
+    #[serde(default)]
+    pub on_duplicate: OnDuplicate,
+    /// The `numeric` columns that `CREATE TABLE AS` has made of quotients or the like, whose last digits nobody chose.
+    #[serde(default)]
+    pub rounded: BTreeSet<usize>,
 }
 
 /// What the rest of a declaration cannot tell of columns.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ColumnNotes {
     /// Hidden columns that were dropped. Any other may be one that an open transaction has added.
-    pub dropped: std::collections::BTreeSet<usize>,
+    pub dropped: BTreeSet<usize>,
     /// Only format 17 goes by this: for a continuous aggregate, the name and the type that each column which it uses last had, by its position in the raw table.
     pub read: BTreeMap<usize, (String, SqlType)>,
 }
@@ -160,9 +167,10 @@ impl SqlType {
         }
     }
 
-    /// Whether it is just a type that replicas know.
+    /// Whether its values are just those of a type that replicas know.
     pub fn is(&self, stored: ColumnType) -> bool {
-        self.modifiers.is_empty() && self.name == stored.short_name()
+        let name = if self.name == "varchar" { "text" } else { &self.name };
+        self.modifiers.is_empty() && name == stored.short_name()
     }
 }
 
@@ -230,9 +238,14 @@ impl TableDefinition {
             self.declaration.declare(at, Some(stored), column);
         }
         if time.is_some() {
+            // Whoever sets an option of such tables has read what they are.
+            let usual = if self.has_options() { OnDuplicate::Replace } else { OnDuplicate::Match };
+            self.declaration.on_duplicate = self.on_duplicate.unwrap_or(usual);
             return Ok(self);
         }
-        if self.time_window.or(self.retention).or(self.max_ahead).is_some() {
+        if self.time_window.or(self.retention).or(self.max_ahead).is_some()
+            || self.on_duplicate.is_some()
+        {
             return Err(needs_a_time());
         }
         let is_own = |name: &str| name == ROW || name == WRITER && self.primary_key.is_empty();
@@ -247,6 +260,13 @@ impl TableDefinition {
         }
         self.hide_in_key(ROW, ColumnType::Timestamp);
         Ok(Self { time_window: Some(MAX_WINDOW), ..self })
+    }
+
+    fn has_options(&self) -> bool {
+        let lengths = [self.time_window, self.retention, self.trash_retention, self.max_ahead];
+        let lists =
+            [self.layouts.len(), self.grains.len(), self.shard_by.len(), self.split_by.len()];
+        self.shards.is_some() || lengths != [None; 4] || lists != [0; 4]
     }
 
     /// Makes it the definition of a view.
@@ -271,8 +291,9 @@ fn cannot_be_in_a_key(Declared { name, ty, .. }: &Declared) -> crate::Error {
 }
 
 pub(crate) fn needs_a_time() -> crate::Error {
-    ErrorKind::InvalidTableDefinition
-        .error("time_window, retention and max_ahead need a timestamptz in the primary key")
+    ErrorKind::InvalidTableDefinition.error(
+        "time_window, retention, max_ahead and on_duplicate need a timestamptz in the primary key",
+    )
 }
 
 impl Declaration {
@@ -399,9 +420,12 @@ impl Table {
 
     /// Whether rows are stored just as clients write them, under the same names.
     pub fn is_plain(&self) -> bool {
-        self.declaration.columns.iter().all(|(&at, column)| {
-            let bare = column.clone().map(|it| Declared { comment: None, ..it });
-            bare == self.columns.get(at).map(Declared::as_stored)
+        self.declaration.columns.iter().all(|(&at, column)| match (column, self.columns.get(at)) {
+            (Some(it), Some(stored)) => {
+                let has_rule = it.not_null || it.default.is_some();
+                it.name == stored.name && it.ty.is(stored.ty) && !has_rule
+            }
+            (column, stored) => column.is_none() && stored.is_none(),
         })
     }
 
@@ -446,8 +470,16 @@ mod tests {
     }
 
     #[test]
-    fn a_table_of_native_types_declares_nothing() {
+    fn a_table_of_native_types_declares_no_column() {
         let table = table(&["timestamptz", "text", "float8"], &[0, 1]).unwrap();
-        assert_eq!(*table.declaration, Declaration::default());
+        let expected = Declaration { on_duplicate: OnDuplicate::Match, ..Default::default() };
+        assert_eq!(*table.declaration, expected);
+    }
+
+    #[test]
+    fn a_varchar_without_a_length_is_written_as_a_text_is() {
+        let table = table(&["timestamptz", "varchar", "varchar"], &[0, 1]).unwrap();
+        assert!(table.is_plain() && table.converted(1).is_none());
+        assert_eq!(table.declared_at(2).unwrap().ty.name, "varchar");
     }
 }

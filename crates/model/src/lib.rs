@@ -8,6 +8,7 @@ mod conventions;
 mod cost;
 mod declaration;
 mod deletion;
+mod duplicates;
 mod edit;
 mod error;
 mod filter;
@@ -40,6 +41,7 @@ pub use declaration::{
     Declaration, Declared, SqlType, TEMPORARY, TableKind, View, ViewSource, full_name, stored_name,
 };
 pub use deletion::{Deletion, Fit};
+pub use duplicates::OnDuplicate;
 pub use edit::{ColumnEdit, Edit};
 pub use error::{Error, ErrorKind, Result};
 pub use filter::{Filter, TagRange, TagSet, TimeRange, ValueRange};

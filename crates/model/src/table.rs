@@ -7,12 +7,12 @@ use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
 use serde::{Deserialize, Serialize};
 
 use crate::format::named::nested;
-use crate::format::since_15;
+use crate::format::{since_15, since_18};
 use crate::layout::{layouts, with_grains};
 use crate::stamp::micros;
 use crate::{
-    ColumnSet, Declaration, Error, ErrorKind, Layout, NamedLayout, Result, ShardKey, TableKind,
-    Tag, TimeRange, check_name, find_named,
+    ColumnSet, Declaration, Error, ErrorKind, Layout, NamedLayout, OnDuplicate, Result, ShardKey,
+    TableKind, Tag, TimeRange, check_name, find_named,
 };
 
 /// The most columns that a table has.
@@ -130,6 +130,8 @@ pub struct TableDefinition {
     pub trash_retention: Option<Duration>,
     /// How far ahead of the present a row may be; an hour by default.
     pub max_ahead: Option<Duration>,
+    /// What a plain write does to a stored reading. By default it replaces it only if another option is set.
+    pub on_duplicate: Option<OnDuplicate>,
     /// What SQL says of it besides.
     pub declaration: Declaration,
 }
@@ -161,6 +163,9 @@ pub struct TableChanges {
     /// The time that each new window covers, or that this is the default.
     #[serde(default, serialize_with = "nested::serialize", deserialize_with = "nested::since_15")]
     pub time_window: Option<Option<Duration>>,
+    /// What a plain write does to a stored reading.
+    #[serde(default, deserialize_with = "since_18")]
+    pub on_duplicate: Option<OnDuplicate>,
 }
 
 /// A checked table definition. Columns are referred to by their position in `columns`.
@@ -282,9 +287,13 @@ impl Table {
         changes.added_columns.iter().try_for_each(|column| wider.add_column(column))?;
         wider.check_declared_names()?;
         let is_of_time = changes.retention.or(changes.max_ahead).flatten().is_some()
-            || changes.time_window.is_some();
+            || changes.time_window.is_some()
+            || changes.on_duplicate.is_some();
         if is_of_time && self.declaration.kind != TableKind::Readings {
             return Err(crate::declaration::needs_a_time());
+        }
+        if let Some(rule) = changes.on_duplicate {
+            Arc::make_mut(&mut wider.declaration).on_duplicate = rule;
         }
         let layouts = self.layouts_after(changes)?;
         let has_changed_layouts = self.has_changed_layouts() || layouts != self.layouts;

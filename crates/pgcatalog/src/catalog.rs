@@ -218,6 +218,12 @@ impl Relation {
             Some(format!("time_window={}", duration(table.time_window))),
             table.retention.map(|retention| format!("retention={}", duration(retention))),
             table.max_ahead.map(|lead| format!("max_ahead={}", duration(lead))),
+            // With any other option, a table replaces unless it is told otherwise.
+            Some(table.declaration.on_duplicate)
+                .filter(|&it| {
+                    it != trefoil_model::OnDuplicate::Replace && table.materialized().is_none()
+                })
+                .map(|it| format!("on_duplicate={}", it.name())),
         ];
         Some(options.into_iter().flatten().collect())
     }

@@ -99,6 +99,8 @@ pub struct Loose {
     pub times: Vec<(String, String)>,
     /// A name without a schema that means a `system` table, although an earlier schema on a view's path has it too.
     pub system_table: Option<String>,
+    /// The outputs whose Arrow types hide their types in PostgreSQL, by position, as a double hides the `numeric` of a mean.
+    pub types: Vec<(usize, String)>,
 }
 
 /// Plans one query, at one snapshot or at none.

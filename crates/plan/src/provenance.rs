@@ -7,8 +7,8 @@ use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, NullEquality, ScalarValue};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
 use trefoil_dialect::called;
-use trefoil_model::SqlType;
-use trefoil_scalar::Type;
+use trefoil_model::{ColumnType, SqlType, TableId};
+use trefoil_scalar::{Numeric, Type};
 
 use crate::table::UserTable;
 
@@ -16,6 +16,7 @@ use crate::table::UserTable;
 pub(crate) const CHANGED: &str = "#changed";
 const MODIFIERS: &str = "trefoil.modifiers";
 const ROUNDED: &str = "trefoil.rounded";
+const ORIGIN: &str = "trefoil.origin";
 const OF_THE_CLOCK: &str = "trefoil.of_the_clock";
 
 /// The functions whose numerics have only as many digits as they choose.
@@ -49,6 +50,12 @@ pub fn is_rounded(field: &Field) -> bool {
     field.metadata().contains_key(ROUNDED)
 }
 
+/// The table and the position of the stored column whose values a [described] column has, if it only passes those on.
+pub fn origin(field: &Field) -> Option<(TableId, usize)> {
+    let (table, column) = field.metadata().get(ORIGIN)?.split_once(',')?;
+    Some((TableId(table.parse().ok()?), column.parse().ok()?))
+}
+
 /// Whether a [described] column is computed from `now()` or the like.
 pub fn is_of_the_clock(field: &Field) -> bool {
     field.metadata().contains_key(OF_THE_CLOCK)
@@ -62,6 +69,9 @@ pub fn described(schema: &Schema, plan: &LogicalPlan) -> Schema {
         if let Some(numbers) = definitions.modifiers(&column) {
             let numbers = Vec::from_iter(numbers.iter().map(i32::to_string));
             metadata.insert(MODIFIERS.into(), numbers.join(","));
+        }
+        if let Some((table, at)) = definitions.origin(&column) {
+            metadata.insert(ORIGIN.into(), format!("{},{at}", table.0));
         }
         let ty = Type::of(field.data_type()).map(|it| it.element().unwrap_or(it));
         if ty == Some(Type::Numeric) && definitions.is_rounded(&column) {
@@ -95,7 +105,11 @@ struct Definitions {
     compared: HashMap<Expr, Vec<Expr>>,
     /// The stored columns that have another type in SQL.
     stored: HashMap<Column, SqlType>,
-    /// Those of materialized views, which may hold quotients.
+    /// The table and the position of each stored column.
+    origins: HashMap<Column, (TableId, usize)>,
+    /// The stored columns that can hold a number which no double does.
+    long: HashSet<Column>,
+    /// The stored columns that may hold quotients, as those of materialized views do.
     derived: HashSet<Column>,
     /// The casts of floats to numerics, which round them.
     of_floats: HashSet<Expr>,
@@ -129,8 +143,18 @@ impl Definitions {
         let _ = node.apply_expressions(|it| it.apply(&mut note_cast));
         let columns = node.schema().columns();
         if let Some(source) = table_of(node) {
-            if source.entry.table.materialized().is_some() {
-                self.derived.extend(columns.iter().cloned());
+            let table = &source.entry.table;
+            for (at, column) in columns.iter().enumerate() {
+                self.origins.insert(column.clone(), (source.entry.id, at));
+                let is_short = match table.converted(at) {
+                    Some(ty) => matches!((&*ty.name, &ty.modifiers[..]), ("numeric", [..=15, _])),
+                    None => !matches!(table.columns[at].ty, ColumnType::Int64 | ColumnType::Text),
+                };
+                if table.materialized().is_some() || table.declaration.rounded.contains(&at) {
+                    self.derived.insert(column.clone());
+                } else if !is_short {
+                    self.long.insert(column.clone());
+                }
             }
             let declared = |(at, column)| Some((column, source.entry.table.converted(at)?.clone()));
             return self.stored.extend(columns.into_iter().enumerate().filter_map(declared));
@@ -212,16 +236,49 @@ impl Definitions {
         found.filter(|it| !it.is_empty())
     }
 
+    fn origin(&self, expr: &Expr) -> Option<(TableId, usize)> {
+        let (mut left, mut seen, mut found) = (vec![expr], HashSet::new(), None);
+        while let Some(expr) = left.pop() {
+            match (expr, self.behind(expr, &mut seen)) {
+                (Expr::Alias(alias), _) => left.push(&alias.expr),
+                (_, Some(exprs)) => left.extend(exprs),
+                _ => {
+                    let own = *self.origins.get(expr.try_as_col()?)?;
+                    (*found.get_or_insert(own) == own).then_some(())?;
+                }
+            }
+        }
+        found
+    }
+
+    /// Whether it is a product of numbers that doubles hold. Any further digits come only of multiplying.
+    fn is_product_of_short_numbers(&self, expr: &Expr) -> bool {
+        let is_long = |part: &Expr| match part {
+            Expr::Column(column) => self.long.contains(column),
+            Expr::Literal(ScalarValue::LargeBinary(Some(bytes)), _) => {
+                !Numeric::decode(bytes).is_a_double()
+            }
+            Expr::Literal(value, _) => {
+                matches!(value, ScalarValue::Int64(_) | ScalarValue::List(_))
+            }
+            Expr::Placeholder(_) => true,
+            _ => false,
+        };
+        self.comes_of(expr, |it| matches!(called(it), Some(("*", _))))
+            && !self.comes_of(expr, is_long)
+    }
+
     fn is_rounded(&self, expr: &Expr) -> bool {
-        self.comes_of(expr, |part| {
-            part.try_as_col().is_some_and(|it| self.derived.contains(it))
-                || self.of_floats.contains(part)
-                || INEXACT.contains(&match part {
-                    Expr::AggregateFunction(call) => call.func.name(),
-                    Expr::WindowFunction(call) => call.fun.name(),
-                    _ => called(part).map_or("", |it| it.0),
-                })
-        })
+        self.is_product_of_short_numbers(expr)
+            || self.comes_of(expr, |part| {
+                part.try_as_col().is_some_and(|it| self.derived.contains(it))
+                    || self.of_floats.contains(part)
+                    || INEXACT.contains(&match part {
+                        Expr::AggregateFunction(call) => call.func.name(),
+                        Expr::WindowFunction(call) => call.fun.name(),
+                        _ => called(part).map_or("", |it| it.0),
+                    })
+            })
     }
 
     /// Whether any part of what an expression is computed from passes a test.

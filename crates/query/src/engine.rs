@@ -74,6 +74,8 @@ pub struct Engine {
     pub(crate) relay: Relay,
     workers: Arc<Pool>,
     pools: Arc<ScanPools>,
+    /// Where statements keep their temporary files.
+    pub spill_dir: Arc<std::path::Path>,
 }
 
 impl Engine {
@@ -114,6 +116,7 @@ impl Engine {
         let (admission, plans) =
             (Arc::new(Admission::new(states.threads, &dispatcher)), PlanCache::new());
         Ok(Arc::new(Self {
+            spill_dir: options.spill_dir.as_path().into(),
             cluster,
             states,
             admission,

@@ -9,7 +9,7 @@ mod execution;
 mod host;
 mod monitor;
 mod prepared;
-mod row_hashes;
+pub mod row_hashes;
 mod sent;
 mod sockets;
 mod stages;

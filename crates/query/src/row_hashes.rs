@@ -20,7 +20,7 @@ const STEP_ROWS: usize = 256;
 const STEP_BYTES: usize = 1 << 20;
 
 /// Equal rows have equal hashes, however their columns are coded and their batches cut.
-pub(crate) fn of(batch: &RecordBatch) -> Result<Vec<u128>> {
+pub fn of(batch: &RecordBatch) -> Result<Vec<u128>> {
     let mut hashes = vec![0u128; batch.num_rows()];
     // Tags that seldom change are added together, at the end. Each change is a row, and what is added from there on.
     let mut changes = vec![(batch.num_rows(), 0)];

@@ -1,9 +1,11 @@
 //! A table's definition, as a client can learn it from any release.
 
+use std::collections::HashMap;
+
 use anyhow::{Context, Result, bail};
 use serde::Deserialize;
 use tokio_postgres::types::Type;
-use trefoil_model::{ColumnType, cut_name};
+use trefoil_model::{ColumnType, OnDuplicate, cut_name};
 
 use crate::client::{Client, explain, quoted_list, quoted_name, quoted_text, typed};
 use crate::table_name::TableName;
@@ -38,6 +40,7 @@ pub struct Listed {
     grains: Option<String>,
     #[serde(default)]
     adapts_windows: bool,
+    on_duplicate: Option<String>,
 }
 
 impl Definition {
@@ -90,8 +93,13 @@ impl Definition {
         *column == self.time || self.tags.contains(column)
     }
 
-    /// The statement that makes such a table, unless there is one of its name.
-    pub fn create_statement(&self) -> Result<String> {
+    /// What a plain write does to a stored reading. A release that does not say replaces it.
+    pub fn on_duplicate(&self) -> Result<OnDuplicate> {
+        Ok(self.options.on_duplicate.as_deref().map_or(Ok(OnDuplicate::Replace), str::parse)?)
+    }
+
+    /// The statement that makes such a table, unless there is one of its name. `full_types` has its columns' lengths and precisions.
+    pub fn create_statement(&self, full_types: &HashMap<String, String>) -> Result<String> {
         let names = |list: &str| {
             let names = names_in(list, &self.columns);
             names.map(|it| quoted_list(&it)).with_context(|| format!("cannot read {list:?}"))
@@ -108,11 +116,14 @@ impl Definition {
             ("retention", listed.retention_seconds.map(seconds)),
             ("trash_retention", listed.trash_retention_seconds.map(seconds)),
             ("max_ahead", listed.max_ahead_seconds.map(seconds)),
+            ("on_duplicate", Some(self.on_duplicate()?.name().into())),
         ];
         let option =
             |(name, value): (_, Option<String>)| Some(format!("{name} = {}", quoted_text(&value?)));
         let columns = self.columns.iter().zip(&self.types);
-        let columns = columns.map(|(name, ty)| format!("{} {}", quoted_name(name), ty.sql_name()));
+        let columns = columns.map(|(name, ty)| {
+            format!("{} {}", quoted_name(name), full_types.get(name).map_or(ty.sql_name(), |it| it))
+        });
         Ok(format!(
             "CREATE TABLE IF NOT EXISTS {} ({}, PRIMARY KEY ({})) WITH ({})",
             self.name.quoted(),

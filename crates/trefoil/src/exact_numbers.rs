@@ -35,6 +35,27 @@ pub fn exactly(texts: &StringArray, ty: &DataType) -> Option<ArrayRef> {
     })
 }
 
+/// The key under which a file's footer has the fewest decimal places of a `numeric` column's values. Its type of
+/// Parquet has either no scale or a wider one.
+pub fn scale_key(column: &str) -> String {
+    format!("trefoil.scale.{column}")
+}
+
+/// The fewest decimal places that the texts of a `numeric` have, unless none is a finite number.
+pub fn least_scale(texts: &StringArray) -> Option<usize> {
+    let numbers = texts.iter().flatten().filter(|it| it.ends_with(|it: char| it.is_ascii_digit()));
+    numbers.map(|it| it.split_once('.').map_or(0, |(_, fraction)| fraction.len())).min()
+}
+
+/// A `numeric`'s text with this many decimal places, or with as many more as its value needs.
+pub fn with_scale(text: &str, scale: usize) -> String {
+    match parts(text) {
+        _ if text.ends_with(char::is_alphabetic) => text.into(),
+        (whole, "") if scale == 0 => whole.into(),
+        (whole, fraction) => format!("{whole}.{fraction:0<scale$}"),
+    }
+}
+
 fn parts(text: &str) -> (&str, &str) {
     text.split_once('.')
         .map_or((text, ""), |(whole, fraction)| (whole, fraction.trim_end_matches('0')))

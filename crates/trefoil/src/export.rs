@@ -2,7 +2,7 @@
 //!
 //! The rows come as Arrow, and are spelt here. The file gets its name only when it is whole.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fs::File;
 use std::io::{BufWriter, Seek, Write};
 use std::path::{Path, PathBuf};
@@ -21,6 +21,7 @@ use indicatif::{ProgressBar, ProgressFinish};
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_writer::ArrowWriterOptions;
 use parquet::basic::Compression;
+use parquet::file::metadata::KeyValue;
 use parquet::file::properties::WriterProperties;
 use serde_json::json;
 use tokio_postgres::Column;
@@ -30,7 +31,7 @@ use trefoil_gateway::{csv_head, csv_rows};
 use crate::client::{self, Client, explain};
 use crate::csv::with_spaces_quoted;
 use crate::display::{self, count};
-use crate::exact_numbers::{exactly, wider};
+use crate::exact_numbers::{exactly, least_scale, scale_key, wider};
 use crate::file_format::{Format, arrow_type, is_gzip, is_standard_stream};
 use crate::table_name::TableName;
 
@@ -223,7 +224,7 @@ async fn write_parquet(
         .with_properties(properties.build())
         .with_skip_arrow_metadata(true);
     let mut writer = ArrowWriter::try_new_with_options(out, schema.clone(), options)?;
-    let (mut waiting, mut waiting_bytes) = (Vec::new(), 0);
+    let (mut waiting, mut waiting_bytes, mut scales) = (Vec::new(), 0, BTreeMap::new());
     let write = |batch: RecordBatch, bytes| {
         let names = [batch.schema_ref(), &schema].map(|it| it.fields().iter().map(|it| it.name()));
         let [sent, expected] = names;
@@ -237,6 +238,9 @@ async fn write_parquet(
                     .with_context(|| format!("column \"{name}\""));
             }
             let texts = arrow::compute::cast(array, &DataType::Utf8)?;
+            if let Some(scale) = least_scale(texts.as_string()) {
+                scales.entry(at).and_modify(|least| *least = scale.min(*least)).or_insert(scale);
+            }
             exactly(texts.as_string(), ty).with_context(|| {
                 widened.insert(at, wider(ty));
                 format!("column \"{name}\" needs a wider type")
@@ -261,6 +265,10 @@ async fn write_parquet(
     };
     let (_, rows) = read(client, query, write).await?;
     writer.write(&concat_batches(&schema, &waiting)?)?;
+    for (at, scale) in scales.into_iter().filter(|it| !schema.field(it.0).data_type().is_string()) {
+        let key = scale_key(schema.field(at).name());
+        writer.append_key_value_metadata(KeyValue::new(key, scale.to_string()));
+    }
     writer.into_inner()?.flush()?;
     Ok(rows)
 }

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use futures::SinkExt;
 use tokio_postgres::types::Type;
 use trefoil_auth::Login;
-use trefoil_model::Attempt;
+use trefoil_model::{Attempt, OnDuplicate};
 
 use crate::client::{Client, explain, quoted_list};
 use crate::file_format::{COPY_HEADER, COPY_TRAILER};
@@ -41,6 +41,8 @@ pub struct Shape<'a> {
     pub table: &'a str,
     pub columns: &'a [String],
     pub types: &'a [Type],
+    /// What they do to stored readings, unless that is as the table says.
+    pub on_duplicate: Option<OnDuplicate>,
 }
 
 /// How one `COPY` has failed.
@@ -167,8 +169,10 @@ async fn copy(
         None => second.insert(client.another().await.map_err(unreached)?),
     };
     let columns = quoted_list(columns);
+    let rule =
+        shape.on_duplicate.map_or(String::new(), |it| format!(", ON_DUPLICATE '{}'", it.name()));
     let statement =
-        format!("COPY {table} ({columns}) FROM STDIN (FORMAT binary, ATTEMPT '{attempt}')");
+        format!("COPY {table} ({columns}) FROM STDIN (FORMAT binary, ATTEMPT '{attempt}'{rule})");
     let mut sink =
         pin!(client.driver().copy_in(&statement).await.map_err(Failure::before_any_row)?);
     check_types(second, shape).await?;

@@ -16,7 +16,7 @@ class Table:
 
     def create(self, columns="kw float8, starts int", key=""):
         columns = f"time timestamptz, turbine text, {columns}, PRIMARY KEY (time, turbine{key})"
-        self.cluster.sql(f"CREATE TABLE {self.name} ({columns})")
+        self.cluster.sql(f"CREATE TABLE {self.name} ({columns}) WITH (shards = 1)")
         return self
 
     def load(self, content, flags=""):

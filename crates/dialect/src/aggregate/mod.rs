@@ -99,6 +99,7 @@ pub fn is_walk(name: &str) -> bool {
 pub fn all() -> Vec<Arc<AggregateUDF>> {
     [
         Arc::clone(&SUM),
+        function(&["sum_or_infinity"], Total::SumOrInfinity),
         Arc::clone(&PART_OF_SUM),
         Arc::clone(&SUM_OF_PARTS),
         Arc::clone(&MEAN_OF_PARTS),

@@ -58,7 +58,7 @@ impl Fold for Numerics {
     fn finish(&self, states: &mut [Self::State]) -> Result<ArrayRef> {
         let result = |(count, Sum(sum)): &Self::State| match (count, sum, self.0) {
             (0, ..) => Ok(Value::Null),
-            (_, Some(sum), Total::Sum) => Ok(sum.clone().into()),
+            (_, Some(sum), Total::Sum | Total::SumOrInfinity) => Ok(sum.clone().into()),
             (_, Some(sum), Total::Mean) => sum.over(&(*count).into()).map(Value::from),
             (_, None, _) => {
                 Err(ErrorKind::NumberOutOfRange.error("value overflows numeric format"))

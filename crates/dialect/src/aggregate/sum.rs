@@ -16,6 +16,8 @@ use datafusion::common::Result;
 use datafusion::logical_expr::function::AccumulatorArgs;
 use serde::{Deserialize, Serialize};
 use trefoil_exact::{Sum, quotient};
+use trefoil_model::ErrorKind;
+use trefoil_sql::failure::into_datafusion;
 
 use super::fold::{Accumulators, Fold};
 use super::function::Definition;
@@ -26,6 +28,8 @@ const MEAN_DIGITS: i8 = 4;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Total {
     Sum,
+    /// The same, but a sum of doubles that is out of range is infinite, and no error.
+    SumOrInfinity,
     Mean,
 }
 
@@ -102,12 +106,15 @@ impl Fold for Doubles {
     }
 
     fn finish(&self, states: &mut [Self::State]) -> Result<ArrayRef> {
+        let overflow =
+            || into_datafusion(ErrorKind::NumberOutOfRange.error("value out of range: overflow"));
         let results = states.iter().map(|(count, sum)| match (count, self.0) {
-            (0, _) => None,
-            (_, Total::Sum) => Some(sum.value()),
-            (_, Total::Mean) => Some(sum.mean(*count)),
+            (0, _) => Ok(None),
+            (_, Total::Sum) => sum.checked_value().map(Some).ok_or_else(overflow),
+            (_, Total::SumOrInfinity) => Ok(Some(sum.value())),
+            (_, Total::Mean) => Ok(Some(sum.mean(*count))),
         });
-        Ok(Arc::new(results.collect::<Float64Array>()))
+        Ok(Arc::new(results.collect::<Result<Float64Array>>()?))
     }
 
     #[inline]

@@ -52,6 +52,7 @@ const AGGREGATES: &[&str] = &[
     "stddev",
     "stddev_",
     "sum",
+    "sum_or_infinity",
     "trefoil_mean_of_parts",
     "trefoil_part_of_sum",
     "trefoil_sum_of_parts",

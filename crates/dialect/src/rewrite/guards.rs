@@ -1,10 +1,10 @@
 //! Keeps DataFusion's optimiser from undoing exactness, or bringing ties back.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{DFSchema, FunctionalDependencies};
+use datafusion::common::{DFSchema, FunctionalDependencies, ScalarValue};
 use datafusion::logical_expr::{Expr, LogicalPlan, Projection};
 use datafusion::optimizer::OptimizerRule;
 use datafusion::optimizer::common_subexpr_eliminate::CommonSubexprEliminate;
@@ -29,12 +29,14 @@ pub fn guard(rules: &mut [Arc<dyn OptimizerRule + Send + Sync>]) {
         Rule::around(SimplifyExpressions::new(), simplify_with_nulls),
         guarded(PushDownLimit::new(), counts_within_a_bigint),
         guarded(CommonSubexprEliminate::new(), |plan| {
-            has_no_window(plan) && repeats_no_placeholder(plan)
+            has_no_window(plan) && repeats_no_placeholder(plan) && has_no_twin_times(plan)
         }),
         guarded(SingleDistinctToGroupBy::new(), |plan| {
             has_no_plain_sum(plan) && shows_no_spelling(plan)
         }),
-        guarded(EliminateDuplicatedExpr::new(), is_not_a_sort),
+        guarded(EliminateDuplicatedExpr::new(), |plan| {
+            is_not_a_sort(plan) && has_no_twin_times(plan)
+        }),
     ]
     .map(Arc::new);
     for rule in rules {
@@ -87,6 +89,20 @@ fn repeats_no_placeholder(plan: &LogicalPlan) -> bool {
             && node.expressions().iter().any(|it| it.exists(&mut is_repeat).unwrap_or(true)))
     };
     matches!(plan.exists(repeats), Ok(false))
+}
+
+/// The rules take a `timestamp` constant for the `timestamptz` of the same microseconds, and so `max` of the one for
+/// `max` of the other.
+fn has_no_twin_times(plan: &LogicalPlan) -> bool {
+    let mut zoned = HashMap::new();
+    let mut is_twin = |expr: &Expr| match expr.as_literal() {
+        Some(ScalarValue::TimestampMicrosecond(time, zone)) => {
+            Ok(*zoned.entry(*time).or_insert(zone.is_some()) != zone.is_some())
+        }
+        _ => Ok(false),
+    };
+    !matches!(plan, LogicalPlan::Aggregate(_))
+        || !plan.expressions().iter().any(|it| it.exists(&mut is_twin).unwrap_or(true))
 }
 
 /// The rule computes what adjacent windows share below all of them, even if that is the result of

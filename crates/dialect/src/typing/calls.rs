@@ -13,7 +13,7 @@ use trefoil_scalar::{Type, Value};
 use trefoil_sql::failure::into_datafusion;
 use trefoil_sql::statement::{ASSIGN, ASSIGN_TO_COLUMN};
 
-use super::conditions::first_of;
+use super::conditions::{first_of, of_type};
 use super::type_names::Target;
 use super::{Label, Names, Padding, Typed, Typer, error, folded, refusal};
 
@@ -286,10 +286,8 @@ impl Typer<'_> {
         }
         let Typed { expr: last, ty, .. } = arguments.remove(arguments.len() - 1);
         let branch = |it: Typed| Ok((self.copy(&it)?.expr.is_not_null(), it.expr));
-        Ok(Typed::new(
-            first_of(arguments.into_iter().map(branch).collect::<Result<Vec<_>>>()?, last),
-            ty,
-        ))
+        let branches = arguments.into_iter().map(branch).collect::<Result<Vec<_>>>()?;
+        Ok(Typed::new(of_type(first_of(branches, last), ty), ty))
     }
 
     /// The result has the type that the first argument has as an operand of `=`. PostgreSQL has that
@@ -308,6 +306,7 @@ impl Typer<'_> {
         let ty = if keeps_type { value.ty } else { call.arguments[0] };
         let is_equal = self.compare(self.copy(&value)?, Operator::Eq, other)?;
         let null = lit(ScalarValue::try_from(self.arrow(ty))?);
-        Ok(Typed::new(first_of([(is_equal, null)], self.cast(value, ty)?.expr), ty))
+        let case = first_of([(is_equal, null)], self.cast(value, ty)?.expr);
+        Ok(Typed::new(of_type(case, ty), ty))
     }
 }

@@ -57,6 +57,23 @@ fn case_of(operand: Option<Expr>, branches: Vec<(Expr, Expr)>, otherwise: Expr) 
     Expr::Case(Case::new(operand.map(Box::new), branches, (!is_null).then(|| otherwise.into())))
 }
 
+/// A `CASE` of this type that equals none of another type.
+///
+/// DataFusion takes a `timestamp` constant for the `timestamptz` of the same microseconds, and would compute just one
+/// of two `CASE`s that differ only so. A `CASE` of `timestamp`s therefore chooses among their microseconds.
+pub(super) fn of_type(case: Expr, ty: Type) -> Expr {
+    match case {
+        Expr::Case(mut case) if ty == Type::Timestamp => {
+            let results = case.when_then_expr.iter_mut().map(|it| &mut it.1);
+            for result in results.chain(&mut case.else_expr) {
+                **result = cast(std::mem::take(&mut **result), DataType::Int64);
+            }
+            cast(Expr::Case(case), ty.arrow(&"".into()))
+        }
+        other => other,
+    }
+}
+
 /// A `CASE` whose tests all equate one value such as `random()` with another. It is drawn only once.
 fn drawing_once(branches: impl Iterator<Item = (Expr, Expr)>, otherwise: Expr) -> Result<Expr> {
     let (mut operand, mut values) = (None, Vec::new());
@@ -310,7 +327,7 @@ impl Typer<'_> {
         let value = operands.swap_remove(0);
         // Arrow ignores case by other rules: `İ` is no `i` to it, and `µ` is a `μ`.
         if operator.ends_with('*') {
-            return self.apply(call.function, vec![value, pattern]);
+            return self.apply(call.function, &call.arguments, vec![value, pattern]);
         }
         let is_negated = operator.starts_with('!');
         Ok(Expr::Like(Like::new(is_negated, value.into(), pattern.into(), None, false)))
@@ -402,7 +419,8 @@ impl Typer<'_> {
             _ => cast(it.expr, self.arrow(ty)),
         };
         let branches = tests.into_iter().zip(results.into_iter().map(result));
-        let typed = |case| self.marked(Typed { padding, ..Typed::new(case, ty) }, label);
+        let typed =
+            |case| self.marked(Typed { padding, ..Typed::new(of_type(case, ty), ty) }, label);
         if let Some([operand]) = operand.as_deref()
             && operand.expr.is_volatile()
         {

@@ -326,7 +326,8 @@ impl<'a> Typer<'a> {
                 let is_zoned = from.element().unwrap_or(from) == Type::Timestamptz;
                 let is_foreign = is_zoned && value.held_as.is_some_and(|it| it != own);
                 let expr = if is_foreign { cast(expr, own) } else { expr };
-                self.apply(trefoil_scalar::cast(from, to, self.conventions.date_order), vec![expr])?
+                let function = trefoil_scalar::cast(from, to, self.conventions.date_order);
+                self.apply(function, &[from], vec![expr])?
             }
         };
         Ok(Typed::new(expr, to))
@@ -421,10 +422,11 @@ impl<'a> Typer<'a> {
             "ln" | "log" | "log10" | "sqrt" | "power" | "pow" | "^" | "asin" | "acos" => true,
             _ => matches!(name, "to_date" | "to_number" | "make_date" | "width_bucket"),
         });
-        Ok(Typed::new(self.apply(call.function, arguments)?, call.result))
+        Ok(Typed::new(self.apply(call.function, &call.arguments, arguments)?, call.result))
     }
 
-    fn apply(&self, function: &Function, mut arguments: Vec<Expr>) -> Result<Expr> {
+    /// A call of a function with arguments of these types.
+    fn apply(&self, function: &Function, types: &[Type], mut arguments: Vec<Expr>) -> Result<Expr> {
         self.mind_collation(function, &mut arguments)?;
         let name = function.name.trim_end_matches("_array");
         if function.takes_decimal() && ["round", "int2", "int4", "int8"].contains(&name) {
@@ -433,8 +435,7 @@ impl<'a> Typer<'a> {
         let varies = arguments.iter().any(|it| it.any_column_refs() || it.contains_outer());
         self.calls.set(self.calls.get() + usize::from(varies));
         let installed = self.installed(&builtin::name_in_plans(function))?;
-        let is_local =
-            function.parameters.contains(&trefoil_scalar::Parameter::Exactly(Type::Timestamp));
+        let is_local = types.contains(&Type::Timestamp);
         Ok(if is_local { builtin::for_local_time(installed) } else { installed }.call(arguments))
     }
 

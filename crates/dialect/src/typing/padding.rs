@@ -49,6 +49,11 @@ impl Typed {
 }
 
 impl Typer<'_> {
+    /// A text without its trailing spaces.
+    pub fn trimmed(&self, text: Typed) -> Result<Typed> {
+        if text.ty.is_string() { self.call("rtrim", vec![text]) } else { Ok(text) }
+    }
+
     /// A value as it is compared with one that has the `other` padding.
     pub(super) fn unpadded(&self, value: Typed, other: Padding) -> Result<Typed> {
         if value.ty == Type::Unknown && other == Padding::Padded {
@@ -59,6 +64,6 @@ impl Typer<'_> {
             Padding::Varchar => other == Padding::Padded,
             Padding::Padded => !value.is_padded_parameter(),
         };
-        if is_trimmed && value.ty.is_string() { self.call("rtrim", vec![value]) } else { Ok(value) }
+        if is_trimmed { self.trimmed(value) } else { Ok(value) }
     }
 }

@@ -10,7 +10,7 @@ use prost::Message;
 use trefoil_model::{DateOrder, Error, ErrorKind, Result};
 use trefoil_plan::provenance;
 use trefoil_scalar::text::excerpt;
-use trefoil_scalar::{Numeric, Type, Value, convert, numerics_as_doubles};
+use trefoil_scalar::{Type, Value, convert, numerics_as_doubles};
 
 /// What was known of a column when its statement was described.
 #[derive(Clone, Message)]
@@ -66,9 +66,7 @@ impl Form {
 fn check_is_a_double(value: &Value) -> Result<()> {
     match value {
         Value::Array(items) => items.iter().try_for_each(check_is_a_double),
-        Value::Numeric(it) if Numeric::of_float(it.to_float(), None).compare(it).is_ne() => {
-            Err(unfit(&excerpt(&it.to_string()), "double"))
-        }
+        Value::Numeric(it) if !it.is_a_double() => Err(unfit(&excerpt(&it.to_string()), "double")),
         _ => Ok(()),
     }
 }

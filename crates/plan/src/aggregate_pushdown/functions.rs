@@ -70,8 +70,8 @@ fn as_count(request: &mut Request, call: &AggregateFunction) -> Option<Expr> {
     let [some, all] =
         [Measure { only, ..Measure::ROWS }, Measure::ROWS].map(|it| request.measure(it));
     let result = match name {
-        "sum" => cast(some, ty),
-        _ => cast(some, ty.clone()) / cast(all.clone(), ty),
+        "avg" => cast(some, ty.clone()) / cast(all.clone(), ty),
+        _ => cast(some, ty),
     };
     when(all.gt(lit(0i64)), result).end().ok()
 }
@@ -79,7 +79,8 @@ fn as_count(request: &mut Request, call: &AggregateFunction) -> Option<Expr> {
 /// The condition and the value of `sum(CASE WHEN condition THEN value ELSE 0 END)`, or of the same `avg`.
 fn else_zero<'e>(request: &Request, call: &'e AggregateFunction) -> Option<(&'e Expr, &'e Expr)> {
     let (params, name) = (&call.params, call.func.name());
-    let is_plain = !params.distinct && params.filter.is_none() && ["sum", "avg"].contains(&name);
+    let is_total = ["sum", "sum_or_infinity", "avg"].contains(&name);
+    let is_plain = !params.distinct && params.filter.is_none() && is_total;
     let argument = unwidened(request, params.args.first().filter(|_| is_plain)?);
     let Expr::Case(Case { expr: None, when_then_expr, else_expr: Some(other) }) = argument else {
         return None;
@@ -190,7 +191,7 @@ fn own_measure(request: &mut Request, call: &AggregateFunction) -> Option<(Funct
             }
             (Function::Count, it)
         }
-        ("sum", [it]) => (Function::Sum, unwidened(request, it)),
+        ("sum" | "sum_or_infinity", [it]) => (Function::Sum, unwidened(request, it)),
         ("trefoil_part_of_sum", [it]) => (Function::PartOfSum, unwidened(request, it)),
         ("avg", [it]) => (Function::Mean, unwidened(request, it)),
         ("min", [time]) if is_time(time) => (Function::First, time),

@@ -70,7 +70,22 @@ impl Binder<'_> {
             return Err(refusal(what, "Call it in the outer query, in a subquery in FROM."));
         }
         let column = self.gather(call)?;
-        Ok(result.into_iter().fold(column, cast))
+        self.with_result_type(column, result)
+    }
+
+    /// An aggregate's column as the [type of its result](Bound::result).
+    pub(super) fn with_result_type(&self, column: Expr, result: Option<DataType>) -> Result<Expr> {
+        match result {
+            // Arrow's cast gives an infinity for a number that is too large.
+            Some(ty @ DataType::Float32) if !self.keeps_overflows() => self.convert(column, &ty),
+            _ => Ok(result.into_iter().fold(column, cast)),
+        }
+    }
+
+    /// Whether a sum of floats that is out of range is infinite, and no error. It is in a continuous aggregate, where
+    /// one such bucket would fail all its refreshes, and so keep its table's windows from expiring.
+    fn keeps_overflows(&self) -> bool {
+        self.views.last().is_some_and(|it| it.continuous().is_some())
     }
 
     /// The column that will hold a call's results.
@@ -230,6 +245,9 @@ impl Binder<'_> {
         }
         let filter =
             syntax.filter.map(|condition| self.condition(condition)).transpose()?.map(Box::new);
+        let is_of_floats = self.type_of(&arguments[0])?.is_floating();
+        let keeps_overflows = name == "sum" && is_of_floats && self.keeps_overflows();
+        let name = if keeps_overflows { "sum_or_infinity" } else { name };
         let (function, nulls) = (
             self.aggregate_named(name)?,
             syntax.ignores_nulls.then_some(NullTreatment::IgnoreNulls),

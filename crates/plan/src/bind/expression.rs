@@ -331,12 +331,9 @@ impl Binder<'_> {
             {
                 let arguments =
                     [call.arguments, &[ast::FunctionArg::Unnamed(index.clone().into())]].concat();
-                self.aggregate_call(&Call {
-                    name: "nth_value".into(),
-                    arguments: &arguments,
-                    ..call
-                })
-                .map(Some)
+                let nth = Call { name: "nth_value".into(), arguments: &arguments, ..call };
+                let element = self.aggregate_call(&nth)?;
+                self.check_is_no_array(&element).map(|()| Some(element))
             }
             _ => Ok(None),
         }

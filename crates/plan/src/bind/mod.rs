@@ -79,6 +79,9 @@ pub(super) fn bind(
     binder.uses.note_in(&mut planner.named.borrow_mut().sources);
     let times = binder.typer.time_literals.take().into_iter();
     planner.named.borrow_mut().loose.times = times.map(|(it, ty)| (it, ty.to_string())).collect();
+    let outputs = relation.columns.iter().enumerate();
+    let types = outputs.filter_map(|(at, it)| Some((at, binder.hidden_type(&it.expr)?.into())));
+    planner.named.borrow_mut().loose.types = types.collect();
     let oid = |column: &Named| binder.label_of(&column.expr).map(Label::oid);
     let names = names::marked(relation.columns.iter().map(|it| (it.name.as_str(), oid(it))));
     let columns = relation.columns.iter().zip(names).map(|(it, name)| it.expr.clone().alias(name));

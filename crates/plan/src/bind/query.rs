@@ -211,7 +211,12 @@ impl Binder<'_> {
         let (types, labels) = self.common_columns(&rows)?;
         let left = self.conform(left, &types, &labels)?;
         self.inherit_paddings(&left.columns, &rows);
-        let right = self.conform(right, &types, &labels)?;
+        let mut right = self.conform(right, &types, &labels)?;
+        let values = values_of(&right);
+        self.unpad(&left.columns, &mut right.columns)?;
+        if right.columns.iter().zip(&values).any(|(column, value)| column.expr != *value) {
+            right = self.conform(right, &types, &labels)?;
+        }
         let distinct = |plan| {
             if keeps_copies { plan } else { LogicalPlan::Distinct(Distinct::All(Arc::new(plan))) }
         };

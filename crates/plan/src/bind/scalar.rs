@@ -9,6 +9,7 @@ use trefoil_dialect::typing::{Label, Padding, Typed};
 use trefoil_scalar::Type;
 use trefoil_sql::failure::into_datafusion;
 
+use super::scope::Named;
 use super::{Binder, refusal};
 
 /// What an identifier that stands for a bound expression starts with. No query's text can hold it.
@@ -66,6 +67,10 @@ impl Binder<'_> {
             Expr::Column(_) | Expr::OuterReferenceColumn(..) | Expr::ScalarSubquery(_)
         );
         if ty.element().unwrap_or(ty) == Type::Float8 && is_named && self.is_decimal(&expr) {
+            return Ok(cast(expr, self.typer.arrow(ty)));
+        }
+        // As a bare constant it would equal the `timestamptz` of the same microseconds, as a key or an argument.
+        if ty == Type::Timestamp && expr.as_literal().is_some() {
             return Ok(cast(expr, self.typer.arrow(ty)));
         }
         self.note_type(&expr, ty);
@@ -234,10 +239,41 @@ impl Binder<'_> {
 
     /// Fails unless there are arrays of an expression's type. Tools gather the catalog's names.
     pub(super) fn check_can_be_element(&self, expr: &Expr) -> Result<()> {
+        self.check_is_no_array(expr)?;
         let is_gathered = |label: &Label| *label == Label::Name && self.planner.reads_catalog.get();
         self.label_of(expr)
             .filter(|it| !is_gathered(it))
             .map_or(Ok(()), |label| Err(label.in_an_array()))
+    }
+
+    /// Fails for an array that is to be another's element, since arrays have one dimension.
+    pub(super) fn check_is_no_array(&self, element: &Expr) -> Result<()> {
+        if !self.type_of(element)?.is_nested() {
+            return Ok(());
+        }
+        let instead = "Gather the elements with unnest, or cast each array to text.";
+        Err(refusal("an array of arrays", instead))
+    }
+
+    /// The name of an output's type in PostgreSQL, if its Arrow type stands for another.
+    pub(super) fn hidden_type(&self, column: &Expr) -> Option<&'static str> {
+        let is_array = self.type_of(column).ok()?.is_nested();
+        match (self.is_decimal(column), self.padding_of(column), is_array) {
+            (true, _, false) => Some("numeric"),
+            (true, _, true) => Some("numeric[]"),
+            (_, (Padding::Varchar, true), false) => Some("varchar"),
+            _ => None,
+        }
+    }
+
+    /// Has a set operation compare without trailing spaces those columns whose left side is a `character(n)`.
+    pub(super) fn unpad(&self, left: &[Named], right: &mut [Named]) -> Result<()> {
+        for (left, right) in left.iter().zip(right) {
+            if self.padding_of(&left.expr) == (Padding::Padded, true) {
+                right.expr = self.typer.trimmed(self.typed(right.expr.clone())?)?.expr;
+            }
+        }
+        Ok(())
     }
 
     /// An expression as a value of another type.

@@ -140,7 +140,7 @@ impl Binder<'_> {
         for (at, name) in shown {
             let mut column = stored[at].clone();
             self.has_modifiers |= table.converted(at).is_some_and(|it| !it.modifiers.is_empty());
-            if table.converted(at).is_some_and(|it| it.name == "varchar") {
+            if table.declared_at(at).is_some_and(|it| it.ty.name == "varchar") {
                 self.note_padding(&column.clone().into(), Padding::Varchar);
             }
             is_renamed |= name != column.name;

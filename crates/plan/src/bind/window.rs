@@ -112,7 +112,7 @@ impl Binder<'_> {
             (params.args, params.filter, params.distinct) =
                 (call.params.args, call.params.filter, call.params.distinct);
             let column = self.window_column(WindowFunction { fun: call.func.into(), params })?;
-            return Ok(result.into_iter().fold(column, cast));
+            return self.with_result_type(column, result);
         }
         if syntax.is_distinct || syntax.filter.is_some() {
             return Err(invalid(format!(

@@ -286,4 +286,10 @@ pub(super) fn table_columns(columns: &mut Columns<'_, TableRow>) {
         Some(entry.table.max_ahead?.as_secs())
     });
     columns.boolean("adapts_windows", |row| Some(row.entry.table.adapts_windows));
+    columns.text("on_duplicate", |row| {
+        let declaration = &row.entry.table.declaration;
+        let has_rule = declaration.kind == trefoil_model::TableKind::Readings
+            && declaration.materialized.is_none();
+        has_rule.then(|| declaration.on_duplicate.name().to_owned())
+    });
 }

@@ -425,6 +425,7 @@ impl TestCluster {
         let orders = ["time site", "region turbine time", "sensor time"].map(names);
         let table = Table::new(TableDefinition {
             max_ahead: None,
+            on_duplicate: None,
             declaration: Default::default(),
             split_by: Vec::new(),
             grains: Vec::new(),

@@ -173,15 +173,14 @@ impl Session {
         };
         let settings = self.at_held_snapshot(Cow::Borrowed(&self.variables.settings)).into_owned();
         let types = Vec::from_iter(parameters.iter().map(|it| Some(it.data_type())));
-        let answer = self.engine.prepare(query, &types, &settings).await?.schema;
-        let stored = TableDefinition { name: str::to_owned(&name), ..*options.clone() };
-        let mut columns = columns_of(&answer, columns)?;
-        for (Declared { ty, .. }, field) in columns.iter_mut().zip(answer.fields()) {
-            ty.modifiers = provenance::modifiers(field);
-            if ty.name == "text" && !ty.modifiers.is_empty() {
-                ty.name = "varchar".into();
-            }
-        }
+        let uncached = Settings { plan_cache: false, ..settings.clone() };
+        let prepared = self.engine.prepare(query, &types, &uncached).await?;
+        let mut stored = TableDefinition { name: str::to_owned(&name), ..*options.clone() };
+        let fields = prepared.schema.fields().iter().enumerate();
+        let quotients = fields.filter(|it| provenance::is_rounded(it.1)).map(|it| it.0);
+        let means = prepared.loose.types.iter().filter(|it| it.1.starts_with("numeric"));
+        stored.declaration.rounded = quotients.chain(means.map(|it| it.0)).collect();
+        let columns = stored_columns(&prepared, columns)?;
         let table = Table::new(stored.with_declared(columns)?)?;
         let created = self.create_unseen(&table.moved(schema_of(&name), &name)).await?;
         if !with_data {
@@ -316,6 +315,22 @@ pub(super) fn columns_of(answer: &Schema, names: &[String]) -> Result<Vec<Declar
             Some(ty.name()).filter(|it| !["unknown", "varchar"].contains(it)).unwrap_or("text");
         let brackets = if ty.element().is_some() { "[]" } else { "" };
         columns.push(Declared::new(name, SqlType::named([base, brackets].concat())));
+    }
+    Ok(columns)
+}
+
+/// The columns of a table that holds a query's answer, with the types that PostgreSQL would give them.
+fn stored_columns(query: &PreparedQuery, names: &[String]) -> Result<Vec<Declared>> {
+    let mut columns = columns_of(&query.schema, names)?;
+    for (Declared { ty, .. }, field) in columns.iter_mut().zip(query.schema.fields()) {
+        ty.modifiers = provenance::modifiers(field);
+        let is_varchar = Type::of(field.data_type()) == Some(Type::Varchar);
+        if is_varchar || ty.name == "text" && !ty.modifiers.is_empty() {
+            ty.name = "varchar".into();
+        }
+    }
+    for (at, name) in &query.loose.types {
+        columns[*at].ty.name.clone_from(name);
     }
     Ok(columns)
 }

@@ -11,11 +11,18 @@ use trefoil_model::{Error, ErrorKind, Rows};
 #[derive(Clone, Copy)]
 pub(super) struct Trace {
     /// Its time, and a hash of its tags.
-    key: (i64, u64),
+    pub key: (i64, u64),
     /// Its place in its write.
     number: u32,
     /// What was rounded off its time.
-    nanoseconds: i16,
+    nanoseconds: i32,
+}
+
+impl Trace {
+    /// The same with a mark that no other point has.
+    pub fn apart(self) -> Self {
+        Self { nanoseconds: self.number as i32, ..self }
+    }
 }
 
 /// Makes the trace of one of `rows`, given also its number and its nanoseconds.
@@ -32,7 +39,11 @@ pub(super) fn tracer(rows: &Rows) -> impl Fn(usize, usize, i16) -> Trace {
         for (tag, hashes) in hashes.iter().enumerate() {
             series.write_u64(hashes[rows.keys.code(tag, (burst, row)) as usize]);
         }
-        Trace { key: (rows.keys.times[burst], series.finish()), number: number as u32, nanoseconds }
+        Trace {
+            key: (rows.keys.times[burst], series.finish()),
+            number: number as u32,
+            nanoseconds: nanoseconds.into(),
+        }
     }
 }
 

@@ -3,10 +3,10 @@
 //! A short line may make a wide row, so the rows are handed on whenever they are enough for a part.
 
 use encoding_rs::DecoderResult;
-use trefoil_model::{Attempt, Error, ErrorKind, PART_BYTES, Result};
+use trefoil_model::{Error, ErrorKind, PART_BYTES, Result};
 use trefoil_sql::literal::Charset;
 use trefoil_sql::off_the_reactor;
-use trefoil_sql::statement::CopyFormat;
+use trefoil_sql::statement::{CopyFormat, CopyOptions};
 
 use super::binary::BinaryReader;
 use super::builder::RowsBuilder;
@@ -120,8 +120,9 @@ impl CopyIn {
         mut load: Load,
         names: &[String],
         format: &CopyFormat,
-        attempt: Option<Attempt>,
+        CopyOptions { attempt, on_duplicate }: CopyOptions,
     ) -> Result<Self> {
+        load.duplicates.rule = on_duplicate.unwrap_or(load.duplicates.rule);
         let columns = copied_columns(&load.table, names)?;
         load.attempt = attempt.map(|it| load.own_attempt(it));
         load.assign(&columns);

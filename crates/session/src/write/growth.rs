@@ -185,7 +185,7 @@ impl Wanted {
         let tags =
             columns.iter().filter(|it| it.1.ty.is_none()).map(|it| format!(", {}", quoted(it.0)));
         format!(
-            "CREATE TABLE IF NOT EXISTS public.{} (time timestamptz, {}PRIMARY KEY (time{}))",
+            "CREATE TABLE IF NOT EXISTS public.{} (time timestamptz, {}PRIMARY KEY (time{})) WITH (on_duplicate = 'replace')",
             quoted(table),
             String::from_iter(defined.map(|it| it + ", ")),
             String::from_iter(tags)

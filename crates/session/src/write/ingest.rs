@@ -257,6 +257,7 @@ impl Ingest {
             self.check(&slice).await?;
         }
         (self.load.rounded_off, self.load.traces, self.load.oldest) = Default::default();
+        self.load.duplicates.forget()?;
         (self.batch_bytes, self.sent_bytes) = (0, 0);
         self.load.memory.release();
         Ok(())

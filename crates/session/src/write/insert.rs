@@ -17,12 +17,13 @@ use trefoil_dialect::bounded::expanded_bytes;
 use trefoil_model::{ErrorKind, Result, Table};
 use trefoil_query::Engine;
 use trefoil_scalar::Type;
-use trefoil_sql::lexer::{Lexer, Token};
+use trefoil_sql::lexer::{Lexer, Token, mentions};
 use trefoil_sql::statement::{Cell, Plain, Target, Values};
 use trefoil_sql::{Query, off_the_reactor};
 
 use super::builder::{Field, RowsBuilder, in_column};
 use super::ingest::{Ingest, batch_bytes};
+use super::numerics::{is_numeric, with_exact_numerics};
 use super::rounding::nanoseconds_in;
 use super::{BATCH_BYTES, Load, find_table, target_columns};
 use crate::coerce;
@@ -63,6 +64,8 @@ struct Expressions<'a> {
     distinct: Vec<&'a str>,
     /// For each such cell in turn, its place in `distinct`.
     uses: Vec<usize>,
+    /// The places of those that may be a mean or an `extract`, and go to a `numeric` column.
+    numerics: Vec<usize>,
 }
 
 impl<'a> Expressions<'a> {
@@ -89,6 +92,11 @@ impl<'a> Expressions<'a> {
                 found.distinct.push(cell.text);
             }
             found.uses.push(place);
+            if is_numeric(table, columns[cell.position])
+                && ["extract", "select"].iter().any(|it| mentions(cell.text, it))
+            {
+                found.numerics.push(place);
+            }
             Ok(())
         })?;
         found.ctes = values.ctes();
@@ -185,8 +193,12 @@ pub(super) async fn build(
     let (mut results, mut expansion) = (Vec::new(), Expansion { bytes: 0, reserved });
     for query in expressions.queries() {
         let settings = at_snapshot_of(load, settings);
-        let answer =
-            Box::pin(engine.run(&query, coerce(parameters, types, &settings)?, &settings)).await?;
+        let parameters = coerce(parameters, types, &settings)?;
+        let numerics = expressions.numerics.iter().filter_map(|it| it.checked_sub(results.len()));
+        let numerics = Vec::from_iter(numerics);
+        let query =
+            with_exact_numerics((engine, &settings), (&query, &parameters), &numerics).await?;
+        let answer = Box::pin(engine.run(&query, parameters, &settings)).await?;
         let batches: Vec<_> = answer.batches.try_collect().await?;
         let mut filled = batches.iter().filter(|batch| batch.num_rows() > 0);
         match (filled.next(), filled.next()) {
@@ -352,9 +364,12 @@ pub(crate) async fn query(
         let types = Vec::from_iter(parameters.iter().map(|it| Some(it.data_type())));
         described = Some(Box::pin(engine.prepare(query, &types, &settings)).await?.schema);
     }
-    let answer = engine.run(query, parameters.clone(), &settings).await?;
+    let exact =
+        &load.with_exact_numerics((engine, &settings), (query, &parameters), target).await?;
+    let answer = engine.run(exact, parameters.clone(), &settings).await?;
     let mut ingest = Ingest::new(load, &target.columns, answer.schema.fields().len())?;
     ingest.load.obey(target)?;
+    ingest.load.takes_answer_of(query, target);
     if let Some(schema) = described {
         ingest.load.staging.note_answer(&schema, &ingest.columns);
         if ingest.load.may_be_dated() {
@@ -363,8 +378,9 @@ pub(crate) async fn query(
     }
     ingest.load.copies_to(target);
     ingest.keeps_whole = !ingest.load.is_unseen;
-    Box::pin(ingest.load.inherit_feeds(engine, query, &settings)).await?;
-    let again = || engine.run(query, parameters.clone(), &settings);
+    Box::pin(ingest.load.inherit_feeds(engine, (query, &parameters), &ingest.columns, &settings))
+        .await?;
+    let again = || engine.run(exact, parameters.clone(), &settings);
     let rows = save(ingest, answer, noted.as_deref_mut(), || Box::pin(again())).await?;
     if let Some(copy) = copy {
         *copy = noted;

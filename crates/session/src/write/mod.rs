@@ -21,14 +21,17 @@ mod dating;
 mod declared;
 mod deferred;
 mod delimited;
+mod duplicates;
 mod first_writes;
 mod growth;
 mod guard;
 mod ingest;
 pub(super) mod insert;
+mod key_values;
 mod keyless;
 mod line_protocol;
 mod memory;
+mod numerics;
 mod passed_over;
 mod points;
 mod refusals;
@@ -68,8 +71,8 @@ use trefoil_cluster::turnstile::{DRAIN_PATIENCE, Pass};
 use trefoil_cluster::{Cluster, Recency, Settings, Snapshot, require_on};
 use trefoil_model::{
     Attempt, Client, Collisions, Error, ErrorKind, Expectation, Gathered, MAX_PART_BYTES,
-    OnConflict, PART_BYTES, Privilege, Result, Rows, Saved, Scope, SearchPath, Sender, Stamp,
-    Table, TableId, TableKind,
+    OnConflict, OnDuplicate, PART_BYTES, Privilege, Result, Rows, Saved, Scope, SearchPath, Sender,
+    Stamp, Table, TableId, TableKind,
 };
 use trefoil_scalar::TimeStyle;
 use trefoil_sql::off_the_reactor;
@@ -216,6 +219,9 @@ pub(super) struct Load {
     former_attempt: Option<Attempt>,
     /// What its rows do to those that exist.
     on_conflict: OnConflict,
+    duplicates: duplicates::Duplicates,
+    /// Whose points its rows count as, if it copies points and changes their keys.
+    copied_bucket: Option<Option<trefoil_model::ShardKey>>,
     first_writes: Option<Arc<FirstWrites>>,
     guard: Option<Arc<Guard>>,
     dating: Option<dating::Dating>,
@@ -281,6 +287,8 @@ impl Load {
             id,
             rules: Rules::of(&table, session.time_style()).map(Arc::new),
             columns: shown_columns(&table).collect(),
+            duplicates: duplicates::Duplicates::new(session, &table),
+            copied_bucket: None,
             staging,
             table,
             style: session.time_style(),
@@ -410,6 +418,11 @@ impl Load {
         self.columns = columns.into();
         self.on_conflict = match self.table.declaration.kind {
             TableKind::Keyed if self.attempt.is_none() => OnConflict::Fail,
+            TableKind::Readings
+                if self.duplicates.rule == OnDuplicate::Error && self.attempt.is_none() =>
+            {
+                OnConflict::Fail
+            }
             TableKind::Keyless if self.may_only_append() => OnConflict::Nothing,
             _ => OnConflict::set(&self.table, columns),
         };
@@ -452,6 +465,7 @@ impl Load {
     fn obey(&mut self, target: &Target) -> Result<()> {
         if let Some(clause) = &target.conflict {
             self.on_conflict = conflict::rule(&self.table, clause)?;
+            self.duplicates.rule = OnDuplicate::Replace;
         }
         Ok(())
     }
@@ -569,12 +583,16 @@ impl Load {
         if self.collisions.is_none() {
             let first = self.held.rows();
             self.spare_stored_values(rows, |row| (first + row + 1) as u32);
+            self.note_values(rows)?;
+        }
+        if let Some(bucket) = self.copied_bucket {
+            Box::pin(self.note_copied(rows, bucket)).await?;
         }
         self.erase_dropped_texts(rows);
         if self.on_conflict == OnConflict::Fail {
             off_the_reactor(rows.len(), || self.check_unique(rows))?;
         }
-        let keys = self.keys.capacity() * size_of::<[u64; 2]>();
+        let keys = self.keys.capacity() * size_of::<[u64; 2]>() + self.duplicates.bytes();
         let own = self.held_bytes() + size_of_val(&self.traces[..]) + keys;
         self.memory.grow_to(own + bytes.min(MAX_PART_BYTES)).await?;
         self.keep_fresh().await?;
@@ -687,6 +705,7 @@ impl Load {
             self.check_times(&[time], row)?;
         }
         self.check_collisions()?;
+        self.check_values()?;
         self.keys = Default::default();
         if let Some(stamp) = self.read_at() {
             // A forced recovery since then may have lost what was read.
@@ -788,6 +807,7 @@ impl Load {
 
     /// Saves the last batch, and returns the number of rows in all of them that were not passed over.
     async fn finish(mut self, rows: Rows) -> Result<usize> {
+        self.duplicates.is_ending = true;
         self.save(rows).await?;
         self.end_dating();
         let mut progress = self.progress.lock();

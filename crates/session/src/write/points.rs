@@ -447,6 +447,17 @@ impl Target {
                 );
             }
         }
+        if self.load.must_match() {
+            self.load.duplicates.has_rounded = origins.iter().any(|it| it.nanoseconds != 0);
+            let trace = collisions::tracer(&rows);
+            let traces = good_rows(&origins).map(|row| trace(row, row, 0).apart()).collect();
+            collisions::find_changes(traces, &rows, |row, other| {
+                origins[row].is_refused = true;
+                let (line, other) = (origins[row].line as usize, origins[other].line);
+                refusals
+                    .add(line, || at_line(self.load.mismatch_with(&format!("line {other}")), line));
+            });
+        }
         for row in self.load.outside(&rows, &self.load.scopes()?) {
             let line = origins[row].line as usize;
             if !std::mem::replace(&mut origins[row].is_refused, true) {

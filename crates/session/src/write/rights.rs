@@ -30,6 +30,9 @@ impl Load {
 
     /// The readings that its rows may change, unless those are all.
     pub(super) fn changeable(&self) -> Option<Scope> {
+        if self.must_match() {
+            return Some(Scope::default());
+        }
         let overwrites = matches!(self.on_conflict, OnConflict::Replace | OnConflict::Update(_));
         (overwrites && self.table.declaration.kind == TableKind::Readings).then_some(())?;
         let catalog = &self.snapshot.catalog;
@@ -50,6 +53,10 @@ impl Load {
     /// Why the replicas have refused a row that would change a stored value.
     pub(super) fn collision(&self) -> Error {
         match self.changeable() {
+            _ if self.must_match() && self.duplicates.has_rounded => {
+                collisions::collision_with_stored()
+            }
+            _ if self.must_match() => self.mismatch_with("a stored row"),
             None => collisions::collision_with_stored(),
             Some(_) => ErrorKind::Forbidden
                 .error("permission denied: it would change a value of the stored row with its key")

@@ -1,6 +1,8 @@
 //! The parts of an `ALTER TABLE` or an `ALTER VIEW`.
 
-use trefoil_model::{ColumnEdit, Declared, Error, ErrorKind, Result, TableChanges, cut_name};
+use trefoil_model::{
+    ColumnEdit, Declared, Error, ErrorKind, OnDuplicate, Result, TableChanges, cut_name,
+};
 
 use super::definition::{self, grains, layouts, list_in, shards};
 use super::objects::{cascade, unsupported};
@@ -86,6 +88,10 @@ fn options(lexer: &mut Lexer, is_set: bool) -> Result<TableChanges> {
             "retention" => changes.retention = Some(duration()?),
             "trash_retention" => changes.trash_retention = Some(duration()?),
             "max_ahead" => changes.max_ahead = Some(duration()?),
+            "on_duplicate" => {
+                changes.on_duplicate =
+                    Some(value.as_deref().map_or(Ok(OnDuplicate::Match), str::parse)?);
+            }
             _ => return Err(only_these()),
         }
         Ok(())
@@ -96,6 +102,6 @@ fn options(lexer: &mut Lexer, is_set: bool) -> Result<TableChanges> {
 fn only_these() -> Error {
     ErrorKind::Unsupported.error("this form of ALTER is not supported").with_hint(
         "It can rename a table, add, rename or drop a column, set a default, and set layouts, \
-         grains, shards, split_by, time_window, retention, trash_retention and max_ahead.",
+         grains, shards, split_by, time_window, retention, trash_retention, max_ahead and on_duplicate.",
     )
 }

@@ -74,7 +74,9 @@ pub(super) fn column_type(lexer: &mut Lexer, column: &str) -> Result<SqlType> {
         (_, None) | ("timestamp" | "time", Some("without time zone")) => {}
         _ => return Err(unsupported()),
     }
+    let is_array = { *lexer }.keywords("array") || lexer.peek()? == Token::Symbol(b'[');
     let (name, modifiers) = match (name, &modifiers[..]) {
+        ("varchar", []) if !is_array => (name, modifiers),
         (name, []) => (without_modifiers(name), modifiers),
         ("float", [1..=24]) => ("float4", Vec::new()),
         ("float", [25..=53]) => ("float8", Vec::new()),
@@ -89,8 +91,8 @@ pub(super) fn column_type(lexer: &mut Lexer, column: &str) -> Result<SqlType> {
         }
     };
     let has_fields = lexer.any_of(&["year", "month", "day", "hour", "minute", "second"]).is_some();
-    let (has_word, has_brackets) = (lexer.keywords("array"), lexer.symbol(b'['));
-    let is_array = has_word || has_brackets;
+    lexer.keywords("array");
+    let has_brackets = lexer.symbol(b'[');
     if has_fields || is_array && !modifiers.is_empty() || has_brackets && !lexer.symbol(b']') {
         return Err(unsupported());
     }

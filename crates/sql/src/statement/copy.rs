@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use trefoil_model::{Attempt, Error, ErrorKind, Result};
+use trefoil_model::{Attempt, Error, ErrorKind, OnDuplicate, Result};
 
 use super::query::Allowance;
 use super::{Command, table_name, target, touches_files};
@@ -24,6 +24,15 @@ pub enum CopyFormat {
 impl CopyFormat {
     /// What binary data begins with.
     pub const SIGNATURE: &[u8] = b"PGCOPY\n\xff\r\n\0";
+}
+
+/// The options of a `COPY FROM` that PostgreSQL lacks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CopyOptions {
+    /// From `ATTEMPT`.
+    pub attempt: Option<Attempt>,
+    /// From `ON_DUPLICATE`, which takes the place of the table's option.
+    pub on_duplicate: Option<OnDuplicate>,
 }
 
 /// The options of the two formats that have a line for each row.
@@ -75,6 +84,8 @@ pub(super) fn parse(lexer: &mut Lexer, allowance: &mut Allowance) -> Result<Comm
             || invalid("ATTEMPT is 16 random hexadecimal digits, a slash and a number".into());
         Attempt::parse(&text).ok_or_else(wrong)
     });
+    let on_duplicate = from.then(|| one(&mut options, "on_duplicate")).flatten();
+    let on_duplicate = on_duplicate.map(|it| it.parse()).transpose()?;
     if !from && options.keys().any(|name| matches!(&**name, "force_null" | "force_not_null")) {
         return Err(invalid("FORCE_NULL and FORCE_NOT_NULL are only for COPY FROM".into()));
     }
@@ -93,7 +104,8 @@ pub(super) fn parse(lexer: &mut Lexer, allowance: &mut Allowance) -> Result<Comm
         let mut lexer = start;
         let target = target(table_name(&mut lexer)?, &mut lexer)?;
         lexer.expect_keywords("from")?;
-        return Ok(Command::CopyIn(target, format, attempt.transpose()?));
+        let options = CopyOptions { attempt: attempt.transpose()?, on_duplicate };
+        return Ok(Command::CopyIn(target, format, options));
     }
     let query = match subject.split_once('(') {
         Some((table, _)) if table.trim().is_empty() => {

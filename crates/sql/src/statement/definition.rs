@@ -160,10 +160,11 @@ fn option(definition: &mut TableDefinition, name: &str, value: &str) -> Result<(
         "time_window" => definition.time_window = Some(literal::duration(value, "s")?),
         "retention" => definition.retention = Some(literal::duration(value, "s")?),
         "max_ahead" => definition.max_ahead = Some(literal::duration(value, "s")?),
+        "on_duplicate" => definition.on_duplicate = Some(value.parse()?),
         "trash_retention" => definition.trash_retention = Some(literal::duration(value, "s")?),
         _ => {
             return Err(ErrorKind::InvalidParameter.error("there is no such option").with_hint(
-                "The options are layouts, grains, shard_by, split_by, shards, time_window, retention, trash_retention and max_ahead.",
+                "The options are layouts, grains, shard_by, split_by, shards, time_window, retention, trash_retention, max_ahead and on_duplicate.",
             ));
         }
     }

@@ -28,7 +28,7 @@ use std::sync::Arc;
 
 pub use alteration::Alteration;
 pub use conflict::{Arbiter, Conflict};
-pub use copy::{CopyFormat, Delimited, Quoting};
+pub use copy::{CopyFormat, CopyOptions, Delimited, Quoting};
 pub use long_names::{long_names, with_cut_names};
 pub use materialized::{Materialization, NewMaterializedView};
 pub use named::{ASSIGN, ASSIGN_TO_COLUMN, Arguments, Declaration, Direction, Named};
@@ -70,7 +70,7 @@ pub enum Command {
     Define(Box<Definition>),
     InsertValues(Target, Values),
     InsertQuery(Target, Query),
-    CopyIn(Target, CopyFormat, Option<trefoil_model::Attempt>),
+    CopyIn(Target, CopyFormat, CopyOptions),
     CopyOut(Query, CopyFormat),
     Set {
         name: String,

@@ -231,7 +231,13 @@ fn finish(
             let part = |&at: &usize| postcard::to_stdvec(&(count(at), &sums[at])).ok();
             Arc::new(cells.iter().map(part).collect::<arrow::array::LargeBinaryArray>())
         }
-        (_, Some(Column::Sums(sums))) => floats(&|at| sums[at].value()),
+        (_, Some(Column::Sums(sums))) => {
+            // Only the query knows whether an overflow is an error or an infinity.
+            let value =
+                |at: usize| sums[at].checked_value().ok_or_else(|| declined("a sum overflows"));
+            let values = present.map(|cell| cell.map(value).transpose());
+            Arc::new(values.collect::<Result<Float64Array>>()?)
+        }
         (_, Some(Column::IntegerSums(sums))) if ty == ColumnType::Int64 => {
             let sums = present.map(|cell| cell.map(|at| sums[at]));
             Arc::new(sums.collect::<Decimal128Array>().with_data_type(trefoil_model::WHOLE_NUMBER))

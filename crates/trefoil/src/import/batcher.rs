@@ -27,6 +27,8 @@ pub struct Batch {
     /// The number of that for each row, from 1.
     pub places: Vec<u64>,
     pub ends_file: bool,
+    /// See [`Source::lacking`].
+    pub lacking: Vec<String>,
 }
 
 pub struct Batcher {
@@ -43,6 +45,7 @@ struct OpenFile {
     unit: &'static str,
     /// Whether it leaves the key's time to a default, which each batch works out anew.
     lacks_time: bool,
+    lacking: Vec<String>,
     /// The keys that it has had with a time that comes twice.
     seen_once: HashSet<u128>,
     rows: Vec<u8>,
@@ -59,7 +62,8 @@ impl Batcher {
         let (table, columns) = (&self.table, encoder.columns());
         self.repeats.begin(columns.iter().filter(|it| !table.is_key(it)).cloned().collect());
         let lacks_time = !table.time.is_empty() && !columns.contains(&table.time);
-        self.file = OpenFile { columns, unit: source.unit, lacks_time, ..OpenFile::default() };
+        let (unit, lacking) = (source.unit, source.lacking.clone());
+        self.file = OpenFile { columns, unit, lacks_time, lacking, ..OpenFile::default() };
 
         let threads = std::thread::available_parallelism().map_or(1, usize::from).min(MOST_THREADS);
         let (runtime, encoder, mut jobs) = (Handle::current(), Arc::new(encoder), VecDeque::new());
@@ -106,9 +110,16 @@ impl Batcher {
     }
 
     fn send(&mut self, ends_file: bool) -> Result<()> {
-        let OpenFile { columns, unit, rows, places, .. } = &mut self.file;
+        let OpenFile { columns, unit, rows, places, lacking, .. } = &mut self.file;
         let (rows, places) = (std::mem::take(rows).into(), std::mem::take(places));
-        let batch = Batch { columns: columns.clone(), rows, unit, places, ends_file };
+        let batch = Batch {
+            columns: columns.clone(),
+            rows,
+            unit,
+            places,
+            ends_file,
+            lacking: lacking.clone(),
+        };
         self.batches.blocking_send(batch).context("nothing more is wanted")
     }
 

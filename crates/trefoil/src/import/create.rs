@@ -7,7 +7,7 @@ use std::collections::HashSet;
 use anyhow::{Context, Result, bail, ensure};
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::{DataType, Float64Type, Int64Type};
-use trefoil_model::ColumnType;
+use trefoil_model::{ColumnType, OnDuplicate};
 
 use super::columns::{Column, ColumnOptions, Fate, plain_name};
 use super::encoder::Conventions;
@@ -30,7 +30,7 @@ pub struct CreateOptions {
     pub create: bool,
 
     /// Its key: the time, and the columns that tell series apart [default: the first time, the texts before the
-    /// first number, and those of --set]. For a table whose key was guessed, it confirms that key
+    /// first number, and those of --set and of folders such as turbine=T1]. For a table whose key was guessed, it confirms that key
     #[arg(long, value_name = "COLUMNS", value_delimiter = ',')]
     key: Vec<String>,
 }
@@ -41,24 +41,13 @@ struct Draft {
     /// Its values in the sample: none if it comes from a flag, and two lots if it is a date and a clock.
     sample: Vec<ArrayRef>,
     ty: ColumnType,
+    /// Whether an export has made it of a `numeric`.
+    has_scale: bool,
 }
 
 impl Draft {
-    /// Whether it has one text or whole number, and no other.
-    fn may_name_a_series(&self, conventions: &Conventions) -> bool {
-        let [sample] = &self.sample[..] else { return false };
-        let Ok(texts) = plain(sample, ColumnType::Text) else { return false };
-        let mut rest = texts.as_string_view().iter().flatten().map(str::trim);
-        let is_whole = |all: ArrayRef| {
-            all.as_primitive::<Float64Type>().iter().flatten().all(|it| it.fract() == 0.0)
-        };
-        rest.next().is_some_and(|first| rest.all(|it| it == first))
-            && (self.ty == ColumnType::Text
-                || conventions.numbers.convert(&texts, ColumnType::Float64).is_ok_and(is_whole))
-    }
-
     fn sql_type(&self) -> &str {
-        let is_decimal = self.sample.iter().any(|it| it.data_type().is_decimal());
+        let is_decimal = self.has_scale || self.sample.iter().any(|it| it.data_type().is_decimal());
         if is_decimal && self.ty == ColumnType::Float64 { "numeric" } else { self.ty.sql_name() }
     }
 }
@@ -69,14 +58,14 @@ impl CreateOptions {
         self.key.iter().map(|it| plain_name(flags.name_of(it, names).unwrap_or(it))).collect()
     }
 
-    /// The statement that makes the table, and the columns that a guessed key may lack. It leaves the `source` as it was.
+    /// The statement that makes the table. It leaves the `source` as it was.
     pub fn statement(
         &self,
         table: &TableName,
         source: &mut Source,
         flags: &ColumnOptions,
         conventions: &Conventions,
-    ) -> Result<(String, Vec<String>)> {
+    ) -> Result<String> {
         let sample = sample(source, flags)?;
         let mut drafts = Vec::<Draft>::new();
         for (name, values) in source.names.iter().zip(sample) {
@@ -92,7 +81,8 @@ impl CreateOptions {
                     first.sample.push(values);
                 }
                 None if !plain.is_empty() => {
-                    drafts.push(Draft { name: plain, sample: vec![values], ty })
+                    let has_scale = source.scales.contains_key(name);
+                    drafts.push(Draft { name: plain, sample: vec![values], ty, has_scale })
                 }
                 _ if flags.unpivot.is_some() => {}
                 _ => bail!("column \"{name}\" needs another name; give --rename \"{name}=COLUMN\""),
@@ -100,12 +90,17 @@ impl CreateOptions {
         }
 
         let mut key = self.key(flags, &source.names);
+        let of_folders = source.names[source.names.len() - source.from_path..].iter();
+        let of_folders = Vec::from_iter(
+            of_folders.filter_map(|it| flags.name_of(it, &source.names).map(plain_name)),
+        );
         // As texts they would sort wrongly, and might be taken for tags.
         for draft in drafts.iter().filter(|it| it.ty == ColumnType::Text && !key.contains(&it.name))
         {
             if let [texts] = &draft.sample[..]
                 && !source.has_types
                 && draft.name != "time"
+                && !of_folders.contains(&draft.name)
                 && let Err((_, error)) = conventions.numbers.convert(texts, ColumnType::Float64)
                 && lack_a_flag(texts.as_string_view().iter().flatten().map(str::trim))
             {
@@ -129,11 +124,14 @@ impl CreateOptions {
                 !is_time(it) && it.sample.iter().any(|it| it.logical_null_count() < it.len())
             });
             key.extend([time].into_iter().chain(tags).map(|it| it.name.clone()));
+            for name in &of_folders {
+                key.extend((!key.contains(name)).then(|| name.clone()));
+            }
         }
         let given = flags.set.iter().map(|it| &it.0).chain(flags.unpivot.iter().map(|it| &it.0));
         for name in given.map(|it| plain_name(it)) {
             key.extend((!key.contains(&name)).then(|| name.clone()));
-            drafts.push(Draft { name, sample: Vec::new(), ty: ColumnType::Text });
+            drafts.push(Draft { name, sample: Vec::new(), ty: ColumnType::Text, has_scale: false });
         }
         if let Some(name) = key.iter().find(|&name| !drafts.iter().any(|it| it.name == *name)) {
             bail!("--key: the file has no column \"{name}\".{}", source.not_a_header);
@@ -144,6 +142,7 @@ impl CreateOptions {
                 name: plain_name(value),
                 sample: Vec::new(),
                 ty: ColumnType::Float64,
+                has_scale: false,
             });
         }
         for draft in &mut drafts {
@@ -175,15 +174,17 @@ impl CreateOptions {
         let columns =
             drafts.iter().map(|it| format!("{} {}", quoted_name(&it.name), it.sql_type()));
         let columns = Vec::from_iter(columns).join(", ");
-        let statement = format!(
-            "CREATE TABLE IF NOT EXISTS {} ({columns}, PRIMARY KEY ({}))",
+        let rule = if self.key.is_empty() {
+            OnDuplicate::ReplaceExceptImport
+        } else {
+            OnDuplicate::Replace
+        };
+        Ok(format!(
+            "CREATE TABLE IF NOT EXISTS {} ({columns}, PRIMARY KEY ({})) WITH (on_duplicate = '{}')",
             table.quoted(),
-            quoted_list(&key)
-        );
-        drafts.retain(|it| {
-            self.key.is_empty() && !key.contains(&it.name) && it.may_name_a_series(conventions)
-        });
-        Ok((statement, drafts.into_iter().map(|it| it.name).collect()))
+            quoted_list(&key),
+            rule.name()
+        ))
     }
 }
 

@@ -155,7 +155,16 @@ pub fn open(
             .then(|| Box::new(move |columns: &_| lines.parse(&options, columns)) as Chunk))
     };
     let chunks = Box::new(std::iter::from_fn(move || next().transpose()));
-    Ok(Source { names, unit: "line", has_types: false, not_a_header, chunks })
+    Ok(Source {
+        names,
+        unit: "line",
+        has_types: false,
+        scales: Default::default(),
+        from_path: 0,
+        lacking: Vec::new(),
+        not_a_header,
+        chunks,
+    })
 }
 
 fn rows_of(

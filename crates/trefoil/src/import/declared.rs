@@ -12,10 +12,12 @@ use trefoil_sql::literal::write_numeric;
 
 use super::encoder::Conventions;
 use super::values::{Converted, plain};
+use crate::exact_numbers::with_scale;
 use crate::file_format::since_2000;
 
+/// The `scale` is what the file says of an [exported](super::source::Source::scales) `numeric`.
 pub fn convert(
-    array: &ArrayRef,
+    (array, scale): (&ArrayRef, Option<u16>),
     ty: &Type,
     Conventions { times, numbers }: &Conventions,
 ) -> Converted<ArrayRef> {
@@ -34,16 +36,18 @@ pub fn convert(
         Type::DATE => Arc::new(Int32Array::from_iter(clocks()?.map(|it| it.map(day)))),
         Type::NUMERIC => {
             let (texts, numbers) = (plain(array, ColumnType::Text)?, numbers.unless_typed(array));
+            // A float has no scale, although Arrow writes 100 as 100.0.
+            let scale = scale.or(array.data_type().is_floating().then_some(0));
             let binary = |text: &str| {
                 let mut bytes = BytesMut::new();
                 let respelt = numbers.respelt(text.trim(), false);
                 let number = Numeric::parse(respelt.as_deref().unwrap_or("?"));
-                write_numeric(
-                    &number
-                        .map_err(|it| super::numbers::explained(it, text, "numeric"))?
-                        .to_string(),
-                    &mut bytes,
-                );
+                let number = number.map_err(|it| super::numbers::explained(it, text, "numeric"))?;
+                let mut number = number.to_string();
+                if let Some(scale) = scale {
+                    number = with_scale(&number, scale.into());
+                }
+                write_numeric(&number, &mut bytes);
                 Ok(bytes)
             };
             let texts = texts.as_string_view().iter().enumerate();

@@ -2,6 +2,7 @@
 //!
 //! A row begins with its key, in the table's order, whatever order the file has.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use anyhow::{Result, anyhow};
@@ -13,7 +14,7 @@ use xxhash_rust::xxh3::{xxh3_128, xxh3_128_with_seed};
 use super::columns::{Fate, Mapping};
 use super::declared;
 use super::numbers::NumberOptions;
-use super::source::{Chunk, Values};
+use super::source::{Chunk, Source, Values};
 use super::times::{Instants, Times};
 use super::values::{Converted, plain};
 use crate::definition::Definition;
@@ -31,6 +32,7 @@ pub struct Encoder {
     conventions: Arc<Conventions>,
     mapping: Mapping,
     unit: &'static str,
+    scales: HashMap<String, u16>,
     /// The table's columns that its rows have.
     sent: Vec<usize>,
 }
@@ -82,14 +84,14 @@ impl Encoder {
         table: Arc<Definition>,
         conventions: Arc<Conventions>,
         mapping: Mapping,
-        unit: &'static str,
+        source: &Source,
     ) -> Self {
         let is_given = |&at: &usize| mapping.sources(at).count() + mapping.flags_for(at) > 0;
         let mut sent = Vec::from_iter((0..table.columns.len()).filter(is_given));
         sent.sort_by_key(|&at| {
             (!table.is_key(&table.columns[at]), table.columns[at] != table.time)
         });
-        Self { table, conventions, mapping, unit, sent }
+        Self { table, conventions, mapping, unit: source.unit, scales: source.scales.clone(), sent }
     }
 
     /// The names of the columns that its rows have.
@@ -186,7 +188,7 @@ impl Encoder {
     fn column(&self, column: usize, values: &Values, names: &[&str]) -> Result<(Typed, Pick)> {
         let of_flag = |flag: &str, texts: &[&str]| {
             let texts: ArrayRef = Arc::new(StringViewArray::from_iter_values(texts));
-            let typed = self.typed(&texts, column);
+            let typed = self.typed((&texts, None), column);
             typed.map_err(|(_, error)| fault(flag, &self.table.columns[column], &error))
         };
         let constant = self.mapping.constants.iter().find(|it| it.0 == column);
@@ -221,13 +223,14 @@ impl Encoder {
             (&Fate::Saved(column), _) | (_, Some([_, column])) => column,
             _ => unreachable!("no other column is read"),
         };
-        self.located(values, at, self.typed(array, column))
+        let scale = self.scales.get(&self.mapping.columns[at].name).copied();
+        self.located(values, at, self.typed((array, scale), column))
     }
 
-    fn typed(&self, array: &ArrayRef, column: usize) -> Converted<Typed> {
+    fn typed(&self, (array, scale): (&ArrayRef, Option<u16>), column: usize) -> Converted<Typed> {
         let Conventions { times, numbers } = &*self.conventions;
         if let Some(ty) = &self.table.declared[column] {
-            return declared::convert(array, ty, &self.conventions).map(Typed::Other);
+            return declared::convert((array, scale), ty, &self.conventions).map(Typed::Other);
         }
         match self.table.types[column] {
             ColumnType::Timestamp => {

@@ -9,6 +9,7 @@ mod csv_file;
 mod declared;
 mod encoder;
 mod guessed_key;
+mod lake;
 mod numbers;
 mod parquet_file;
 mod repeats;
@@ -28,7 +29,7 @@ use tokio::sync::mpsc;
 
 use self::batcher::{Batch, Batcher};
 use self::encoder::{Conventions, Encoder};
-use self::guessed_key::Guard;
+use self::guessed_key::Key;
 use self::times::Times;
 use crate::client;
 use crate::definition::Definition;
@@ -42,8 +43,8 @@ pub struct Options {
     /// The table
     table: String,
 
-    /// Files whose columns are named like the table's: NAME.csv, NAME.csv.gz, NAME.parquet, or - for
-    /// CSV on the standard input
+    /// Files whose columns are named like the table's: NAME.csv, NAME.csv.gz, NAME.parquet, a folder of
+    /// those, or - for CSV on the standard input
     #[arg(required = true)]
     files: Vec<PathBuf>,
 
@@ -73,6 +74,7 @@ pub struct Options {
 pub async fn run(options: Options) -> Result<()> {
     let Options { table, files, format, client, csv, columns, numbers, times, create } = options;
     numbers.check()?;
+    let files = lake::files_in(files)?;
     let formats = files.iter().map(|file| Format::of(file, format)).collect::<Result<Vec<_>>>()?;
     let size = |file: &PathBuf| match is_standard_stream(file) {
         true => Ok(0),
@@ -88,20 +90,22 @@ pub async fn run(options: Options) -> Result<()> {
     let conventions = Arc::new(Conventions { times, numbers });
     let name = &TableName::meant_by(&table, &loader.client).await?;
     let (paths, progress) = (files.clone(), bar.clone());
-    let open = move |at: usize, table: Option<&Definition>, columns: &_| match formats[at] {
-        Format::Csv => csv_file::open(&paths[at], &csv, (table, columns), &progress),
-        Format::Parquet => parquet_file::open(&paths[at], &progress),
+    let open = move |at: usize, table: Option<&Definition>, columns: &_| {
+        let mut source = match formats[at] {
+            Format::Csv => csv_file::open(&paths[at], &csv, (table, columns), &progress),
+            Format::Parquet => parquet_file::open(&paths[at], &progress),
+        }?;
+        lake::add_partitions(&mut source, &paths[at], table, columns).map(|()| source)
     };
     let (definition, mut first) = match Definition::read_any(&loader.client, name).await {
         Err(error) if format!("{error:#}").contains("42P01") => {
             anyhow::ensure!(create.create, "{error:#}\nTo make it from the file, give --create.");
             let in_file = |error| anyhow!("{}: {error:#}", files[0].display());
             let mut source = open(0, None, &columns).map_err(in_file)?;
-            let (statement, doubtful) =
+            let statement =
                 create.statement(name, &mut source, &columns, &conventions).map_err(in_file)?;
             loader.client.run(&statement).await?;
             bar.suspend(|| eprintln!("{statement}"));
-            guessed_key::mark(&loader.client, name, &doubtful).await?;
             (Definition::read_any(&loader.client, name).await?, Some(source))
         }
         definition => (definition?, None),
@@ -116,14 +120,13 @@ pub async fn run(options: Options) -> Result<()> {
         (Arc::new(definition), mpsc::channel(1), files.len());
     let (into, encoded_for) = (name.quoted(), definition.clone());
     let key = create.key(&columns, &[]);
-    let mut guard = Guard::new(&encoded_for, (&key, create.create), &loader.client, &login).await?;
+    let key = Key::of(&encoded_for, &key, create.create, &loader.client).await?;
     let reading = tokio::task::spawn_blocking(move || {
         let mut batcher = Batcher::new(definition.clone(), batches);
         for at in 0..count_of_files {
             let source = first.take().map_or_else(|| open(at, Some(&definition), &columns), Ok)?;
             let mapping = columns.map(&definition, &source.names, &source.not_a_header)?;
-            let encoder =
-                Encoder::new(definition.clone(), conventions.clone(), mapping, source.unit);
+            let encoder = Encoder::new(definition.clone(), conventions.clone(), mapping, &source);
             batcher.add_file(source, encoder)?;
         }
         batcher.finish()
@@ -134,10 +137,12 @@ pub async fn run(options: Options) -> Result<()> {
             if loader.key.iter().any(|it| !batch.columns.contains(it)) {
                 advice = "A default fills the key, so importing them again may duplicate them.";
             }
-            guard.check(&batch).await?;
             let (columns, types) = (&batch.columns, &encoded_for.sql_types_of(&batch.columns));
-            let sent = loader.send(&Shape { table: &into, columns, types }, &batch.rows).await;
-            saved += sent.map_err(|error| locate(error, &batch))?;
+            let shape =
+                Shape { table: &into, columns, types, on_duplicate: key.rule(&batch.lacking) };
+            let sent = loader.send(&shape, &batch.rows).await;
+            saved +=
+                sent.map_err(|error| key.explain(locate(error, &batch), &batch, &encoded_for))?;
             files_saved += usize::from(batch.ends_file);
         }
         reading.await?
@@ -171,10 +176,12 @@ pub async fn run(options: Options) -> Result<()> {
 fn locate(error: anyhow::Error, batch: &Batch) -> anyhow::Error {
     let located = BadRow::of(&error).and_then(|BadRow { row, fault }| {
         let place = |row: usize| Some(format!("{} {}", batch.unit, batch.places.get(row)?));
-        let other = fault.split_once("the tags of line ").and_then(|(before, rest)| {
-            let (line, after) = rest.split_once(',')?;
+        // The fault may name an earlier row with the same key.
+        let other = ["the tags of ", "primary key: "].iter().find_map(|words| {
+            let (before, rest) = fault.split_once(&format!("{words}line "))?;
+            let (line, after) = rest.split_at(rest.find([',', ' '])?);
             let other = place(line.parse::<usize>().ok()?.checked_sub(1)?)?;
-            Some(format!("{before}the tags of {other},{after}"))
+            Some(format!("{before}{words}{other}{after}"))
         });
         Some(anyhow!("{}{}", place(row)?, other.unwrap_or(fault)))
     });

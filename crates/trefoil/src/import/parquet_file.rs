@@ -8,13 +8,15 @@ use anyhow::{Context, Result, ensure};
 use arrow::array::AsArray;
 use arrow::datatypes::{DataType, Schema, TimeUnit, TimestampMicrosecondType};
 use indicatif::ProgressBar;
-use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
 };
+use parquet::arrow::{ARROW_SCHEMA_META_KEY, ProjectionMask};
+use parquet::file::metadata::ParquetMetaData;
 
 use super::columns::Column;
 use super::source::{Chunk, Source, Values};
+use crate::exact_numbers::scale_key;
 
 /// How many values are converted at a time.
 const CHUNK_VALUES: usize = 64 << 10;
@@ -32,6 +34,10 @@ pub fn open(file: &Path, bar: &ProgressBar) -> Result<Source> {
         "its footer counts {total} rows, and its row groups {in_groups}; write it anew with another program"
     );
     let names = Vec::from_iter(reader.schema().fields().iter().map(|it| it.name().clone()));
+    let scale = |name: &String| {
+        Some((name.clone(), note(reader.metadata(), &scale_key(name))?.parse().ok()?))
+    };
+    let scales = names.iter().filter_map(scale).collect();
     let batches =
         reader.with_batch_size((CHUNK_VALUES / names.len().max(1)).clamp(1, 8192)).build()?;
     let mut read = 0;
@@ -49,40 +55,53 @@ pub fn open(file: &Path, bar: &ProgressBar) -> Result<Source> {
         names,
         unit: "row",
         has_types: true,
+        scales,
+        from_path: 0,
+        lacking: Vec::new(),
         not_a_header: String::new(),
         chunks: Box::new(chunks),
     })
 }
 
-/// Times in the old type INT96 are read as nanoseconds, in which those after 2262 would wrap around. So they
-/// are first read as microseconds, and stay so in a column that has such a time.
+/// Times in the old type INT96 are instants, as Spark writes them, unless the file's Arrow schema gives them no zone.
+///
+/// They are read as nanoseconds, in which those after 2262 would wrap around. So they are first read as
+/// microseconds, and stay so in a column that has such a time.
 fn reader(file: File) -> Result<ParquetRecordBatchReaderBuilder<File>> {
     let metadata = ArrowReaderMetadata::load(&file, ArrowReaderOptions::new())?;
-    let in_microseconds = |columns: &[usize]| -> Result<_> {
+    let has_arrow_schema = note(metadata.metadata(), ARROW_SCHEMA_META_KEY).is_some();
+    let in_units = |units: &[(usize, TimeUnit)]| -> Result<_> {
         let (mut fields, mut metadata) = (metadata.schema().fields().to_vec(), metadata.clone());
-        for &at in columns {
-            Arc::make_mut(&mut fields[at])
-                .set_data_type(DataType::Timestamp(TimeUnit::Microsecond, None));
+        for &(at, unit) in units {
+            let has_no_zone = matches!(fields[at].data_type(), DataType::Timestamp(_, None));
+            let zone = (!(has_arrow_schema && has_no_zone)).then(|| "+00:00".into());
+            Arc::make_mut(&mut fields[at]).set_data_type(DataType::Timestamp(unit, zone));
         }
-        if !columns.is_empty() {
+        if !units.is_empty() {
             let options = ArrowReaderOptions::new().with_schema(Schema::new(fields).into());
             metadata = ArrowReaderMetadata::try_new(metadata.metadata().clone(), options)?;
         }
         Ok(ParquetRecordBatchReaderBuilder::new_with_metadata(file.try_clone()?, metadata))
     };
-    let mut far = Vec::new();
-    for (at, stored) in metadata.parquet_schema().root_schema().get_fields().iter().enumerate() {
-        if stored.is_primitive() && stored.get_physical_type() == parquet::basic::Type::INT96 {
-            let only = ProjectionMask::roots(metadata.parquet_schema(), [at]);
-            for batch in in_microseconds(&[at])?.with_projection(only).build()? {
-                let times = batch?.column(0).as_primitive::<TimestampMicrosecondType>().clone();
-                if times.iter().flatten().any(|time| time.unsigned_abs() >= i64::MAX as u64 / 1000)
-                {
-                    far.push(at);
-                    break;
-                }
+    let unit_of = |at: usize| -> Result<_> {
+        let only = ProjectionMask::roots(metadata.parquet_schema(), [at]);
+        for batch in in_units(&[(at, TimeUnit::Microsecond)])?.with_projection(only).build()? {
+            let times = batch?.column(0).as_primitive::<TimestampMicrosecondType>().clone();
+            if times.iter().flatten().any(|time| time.unsigned_abs() >= i64::MAX as u64 / 1000) {
+                return Ok((at, TimeUnit::Microsecond));
             }
         }
-    }
-    in_microseconds(&far)
+        Ok((at, TimeUnit::Nanosecond))
+    };
+    let stored = metadata.parquet_schema().root_schema().get_fields().iter().enumerate();
+    let old = stored.filter(|(_, it)| {
+        it.is_primitive() && it.get_physical_type() == parquet::basic::Type::INT96
+    });
+    in_units(&old.map(|(at, _)| unit_of(at)).collect::<Result<Vec<_>>>()?)
+}
+
+/// What the file's footer says under a key.
+fn note<'a>(metadata: &'a ParquetMetaData, key: &str) -> Option<&'a str> {
+    let notes = metadata.file_metadata().key_value_metadata()?;
+    notes.iter().find(|it| it.key == key)?.value.as_deref()
 }

@@ -1,5 +1,7 @@
 //! A file of any format, as chunks of rows that can be converted side by side.
 
+use std::collections::HashMap;
+
 use anyhow::Result;
 use arrow::array::ArrayRef;
 
@@ -12,6 +14,12 @@ pub struct Source {
     pub unit: &'static str,
     /// Whether its columns have types of their own, so that a text of digits is still a text.
     pub has_types: bool,
+    /// The columns that an export has made of `numeric`s, each with the fewest decimal places that a value had.
+    pub scales: HashMap<String, u16>,
+    /// How many of its last columns come from the names of its [folders](super::lake).
+    pub from_path: usize,
+    /// The columns of its folders that the table lacks. They are left out, although they may tell series apart.
+    pub lacking: Vec<String>,
     /// What to try if the names make no sense.
     pub not_a_header: String,
     pub chunks: Box<dyn Iterator<Item = Result<Chunk>> + Send>,

@@ -252,7 +252,13 @@ impl Copier {
         Outcome { already_there, failures: refusals, .. }: &mut Outcome,
     ) -> Result<(Digest, u64)> {
         let Transfer { table, columns, types, .. } = transfer;
-        let shape = Shape { table, columns, types };
+        // A later run brings the rows that the source has changed since.
+        let shape = Shape {
+            table,
+            columns,
+            types,
+            on_duplicate: Some(trefoil_model::OnDuplicate::Replace),
+        };
         let mut answer = pin!(rows_of(&self.source, query).await?);
         let (mut sent, mut spared, mut has_ended) = (Digest::default(), 0, false);
         while !has_ended {

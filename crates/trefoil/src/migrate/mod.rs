@@ -9,6 +9,7 @@ mod slices;
 mod trefoil;
 
 use std::cell::RefCell;
+use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -22,6 +23,7 @@ use self::copier::{Copier, Outcome, Transfer};
 use self::slices::Slice;
 use crate::client::{self, Client, insist};
 use crate::display::{self, count, counted, harmless};
+use crate::table_name::TableName;
 
 /// How often progress is printed where no bar can be drawn.
 const REPORT_EVERY: Duration = Duration::from_secs(10);
@@ -260,4 +262,24 @@ impl Progress {
             self.reported = Instant::now();
         }
     }
+}
+
+/// The types of a table's columns as SQL declares them, with any length or precision. The first release has no catalog.
+async fn full_types(client: &Client, table: &TableName) -> Result<HashMap<String, String>> {
+    let query = format!(
+        "SELECT attname, format_type(atttypid, atttypmod) FROM pg_catalog.pg_attribute
+        JOIN pg_catalog.pg_class c ON c.oid = attrelid JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
+        WHERE nspname = {} AND relname = {} AND attnum > 0",
+        client::quoted_text(&table.schema),
+        client::quoted_text(&table.own)
+    );
+    let rows = match client.run(&query).await {
+        Err(error) if is_missing(&error) => Vec::new(),
+        answer => answer?.rows,
+    };
+    Ok(rows
+        .into_iter()
+        .filter_map(|mut row| row.pop()?.zip(row.pop()?))
+        .map(|(ty, name)| (name, ty))
+        .collect())
 }

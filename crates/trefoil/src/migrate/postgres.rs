@@ -6,8 +6,8 @@ use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
 use super::copier::Transfer;
-use super::keep_closed;
 use super::slices::{self, Slice};
+use super::{full_types, keep_closed};
 use crate::binary_rows::FRESH_AND_PATIENT;
 use crate::client::{Client, explain, quoted_list, quoted_name, quoted_text, typed};
 use crate::definition::Definition;
@@ -89,6 +89,13 @@ impl Column {
     }
 }
 
+/// Whether a type has a length, a precision or fields that make it round or refuse a value. Times keep six places anyway.
+fn has_limit(full_type: &str) -> bool {
+    let is_time = full_type.starts_with("time") || full_type.starts_with("interval(");
+    (full_type.contains('(') || full_type.starts_with("interval "))
+        && !(is_time && full_type.contains("(6)"))
+}
+
 pub async fn tables(source: &Client) -> Result<Vec<Table>> {
     let query = format!(
         "SELECT oid::bigint, schema, own_name, name, relrowsecurity FROM ({RELATIONS}) c
@@ -161,10 +168,15 @@ impl Table {
         let names = Vec::from_iter(columns.iter().map(|it| it.name.clone()));
         let query = format!("SELECT {} FROM {}", quoted_list(&names), self.quoted());
         let there = target.driver().prepare(&query).await.map_err(explain).context("the target")?;
-        let mut selected = Vec::new();
+        let (mut selected, declared) = (Vec::new(), full_types(target, &self.table_name()).await?);
         for (column, there) in columns.iter().zip(there.columns()) {
             let (Column { name: own, full_type, .. }, new) = (column, there.type_().name());
             if new != column.short_type && new != column.short_type.replace("varchar", "text") {
+                left_behind
+                    .push(format!("the type {full_type} of {own} in {name}, which is {new} here"));
+            } else if let Some(new) =
+                declared.get(own).filter(|it| *it != full_type && has_limit(full_type))
+            {
                 left_behind
                     .push(format!("the type {full_type} of {own} in {name}, which is {new} here"));
             }
@@ -304,7 +316,9 @@ impl Table {
             );
             return Ok(match number(ahead).await? {
                 0 => clause,
-                days => format!("{clause} WITH (max_ahead = '{days} days')"),
+                days => {
+                    format!("{clause} WITH (max_ahead = '{days} days', on_duplicate = 'match')")
+                }
             });
         }
         let count =

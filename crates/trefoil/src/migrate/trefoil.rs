@@ -8,7 +8,7 @@ use trefoil_model::{FIRST_USER, cut_name};
 
 use super::copier::Transfer;
 use super::slices::{self, Slice};
-use super::{is_missing, keep_closed};
+use super::{full_types, is_missing, keep_closed};
 use crate::client::{self, Client};
 use crate::definition::Definition;
 use crate::table_name::TableName;
@@ -88,7 +88,7 @@ pub async fn prepare(
     let made = match Definition::read(target, public).await {
         Ok(made) => made,
         Err(_) => {
-            target.run(&table.create_statement()?).await?;
+            target.run(&table.create_statement(&full_types(source, public).await?)?).await?;
             Definition::read(target, public).await?
         }
     };
@@ -133,14 +133,17 @@ async fn rules_of(client: &Client, table: &Definition) -> Result<Vec<String>> {
         Err(error) if is_missing(&error) => Vec::new(),
         columns => columns?,
     };
-    let mut rules = Vec::new();
+    let (mut rules, types) = (Vec::new(), full_types(client, &table.name).await?);
     for column in &columns {
         let name = column["column_name"].as_str().unwrap_or_default().to_owned();
         let is_required = column["is_nullable"] == "NO" && !table.is_key(&name);
         let each = [
             is_required.then(|| "NOT NULL".to_owned()),
             column["column_default"].as_str().map(|it| format!("DEFAULT {it}")),
-            column["character_maximum_length"].as_u64().map(|it| format!("varchar({it})")),
+            types
+                .get(&name)
+                .filter(|it| it.contains('('))
+                .map(|it| it.replace("character varying", "varchar")),
         ];
         rules.extend(each.into_iter().flatten().map(|rule| format!("{rule} of the column {name}")));
     }

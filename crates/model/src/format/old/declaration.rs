@@ -48,7 +48,17 @@ impl From<StoredDeclaration> for Declaration {
             Kind::ReadingsWithKeyName(name) => (TableKind::Readings, Some(name)),
             Kind::KeyedWithKeyName(name) => (TableKind::Keyed, Some(name)),
         };
-        Self { schema, kind, materialized, columns, comment, rights, key_name, notes }
+        Self {
+            schema,
+            kind,
+            materialized,
+            columns,
+            comment,
+            rights,
+            key_name,
+            notes,
+            ..Self::default()
+        }
     }
 }
 

@@ -3,14 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use trefoil_catalog::{Change, Feed, Feeds};
-use trefoil_cluster::Settings;
-use trefoil_model::{ErrorKind, NAME_BYTES, Result, Rows, ShardKey, TableKind, Tag, cut_name};
+use datafusion::common::ScalarValue;
+use trefoil_catalog::{Change, Feed, Feeds, TableEntry};
+use trefoil_cluster::{Settings, Snapshot};
+use trefoil_model::{
+    ErrorKind, Keys, NAME_BYTES, Result, Rows, ShardKey, TableId, TableKind, Tag, cut_name,
+};
+use trefoil_plan::provenance;
 use trefoil_query::Engine;
 use trefoil_sql::{Query, off_the_reactor};
 
 use super::Load;
-use crate::replacements::{named_in, read_by};
+use crate::replacements::{behind, named_in};
 
 pub(super) fn hash(words: &[&str]) -> ShardKey {
     ShardKey::of(&Vec::from_iter(words.iter().map(|&it| Tag::from(it))))
@@ -26,36 +30,89 @@ pub(super) fn long_name(column: Option<usize>, name: &str) -> (ShardKey, ShardKe
     (hash(&[&column.map_or(String::new(), |at| at.to_string()), cut_name(name)]), hash(&[name]))
 }
 
+/// The hashes of each tag's dictionary.
+fn tag_hashes(keys: &Keys) -> Vec<Vec<ShardKey>> {
+    keys.tags
+        .iter()
+        .map(|tag| tag.dictionary.iter().map(|it| ShardKey::of([it])).collect())
+        .collect()
+}
+
+/// Those of the `hashes` that some row has. A dictionary also has the values of refused lines.
+fn used_values(keys: &Keys, hashes: &[Vec<ShardKey>]) -> Vec<BTreeSet<ShardKey>> {
+    let used = |(tag, all): (usize, &Vec<ShardKey>)| {
+        let mut is_used = vec![false; all.len()];
+        keys.rows().for_each(|row| is_used[keys.code(tag, row) as usize] = true);
+        BTreeSet::from_iter(all.iter().zip(is_used).filter(|it| it.1).map(|it| *it.0))
+    };
+    hashes.iter().enumerate().map(used).collect()
+}
+
 impl Load {
-    /// Notes the buckets of the points that a query is about to copy to the table.
+    /// Notes the buckets of the points that a query is about to copy to these columns of the table.
+    ///
+    /// Points that keep their keys keep their buckets. Any others are [noted](Self::note_copied) as they come.
     pub(crate) async fn inherit_feeds(
-        &self,
+        &mut self,
         engine: &Arc<Engine>,
-        query: &Query,
+        (query, parameters): (&Query, &[ScalarValue]),
+        columns: &[usize],
         settings: &Settings,
     ) -> Result<()> {
-        let snapshot = &self.snapshot;
-        if self.table.declaration.kind != TableKind::Readings
-            || self.table.query().is_some()
-            || snapshot.catalog.tables.values().all(|it| it.lineage.feeds.buckets.is_empty())
+        let snapshot @ Snapshot { catalog, stamp } = &self.snapshot.clone();
+        let is_fed = |entry: &&Arc<TableEntry>| !entry.lineage.feeds.buckets.is_empty();
+        let fed = |sources: BTreeSet<(TableId, Option<usize>)>| {
+            let tables = sources.into_iter().filter(|it| it.1.is_none());
+            Vec::from_iter(tables.filter_map(|it| catalog.tables.get(&it.0)).filter(is_fed))
+        };
+        if self.table.query().is_some()
+            || !catalog.tables.values().any(|it| is_fed(&it))
+            || fed(named_in(&query.text, snapshot)).is_empty()
         {
             return Ok(());
         }
-        let changes =
-            |sources: BTreeSet<(_, Option<usize>)>| {
-                let tables = sources.into_iter().filter(|it| it.1.is_none());
-                Vec::from_iter(tables.filter_map(|it| {
-                    snapshot.catalog.passing_on_feeds(it.0, self.id, snapshot.stamp)
-                }))
-            };
-        let by_names = changes(named_in(&query.text, snapshot));
-        if by_names.is_empty() {
-            return Ok(());
+        let types = Vec::from_iter(parameters.iter().map(|it| Some(it.data_type())));
+        let settings = Settings { plan_cache: false, ..settings.clone() };
+        let described = engine.prepare(query, &types, &settings).await?;
+        let origin = |column: &usize| {
+            provenance::origin(described.schema.field(columns.iter().position(|it| it == column)?))
+        };
+        let mut buckets = BTreeSet::new();
+        for source in fed(behind(&described.sources, snapshot)) {
+            let of_source = |column| origin(column).filter(|it| it.0 == source.id).map(|it| it.1);
+            let tag =
+                |column| source.table.tags.iter().position(|&it| Some(it) == of_source(column));
+            match self.table.tags.iter().map(tag).collect::<Option<Vec<_>>>() {
+                Some(tags) if of_source(&self.table.time) == Some(source.table.time) => {
+                    if let Some(change) =
+                        catalog.passing_on_feeds(source.id, self.id, &tags, *stamp)
+                    {
+                        self.cluster.change(change).await?;
+                    }
+                }
+                _ => buckets.extend(source.lineage.feeds.buckets.iter().map(Feed::bucket)),
+            }
         }
-        for change in read_by(engine, query, settings, snapshot).await.map_or(by_names, changes) {
-            self.cluster.change(change).await?;
-        }
+        self.copied_bucket = buckets.first().map(|only| only.filter(|_| buckets.len() == 1));
         Ok(())
+    }
+
+    /// Notes copied rows as points of this bucket. With none, they may be any bucket's, and so no line changes them.
+    pub(crate) async fn note_copied(
+        &mut self,
+        rows: &Rows,
+        bucket: Option<ShardKey>,
+    ) -> Result<()> {
+        // An ordinary table only passes the bucket on to copies of its own.
+        let has_points = self.table.declaration.kind == TableKind::Readings;
+        let last_time = rows.keys.times.iter().copied().max().unwrap_or(i64::MIN);
+        let values = off_the_reactor(rows.len(), || {
+            if has_points { used_values(&rows.keys, &tag_hashes(&rows.keys)) } else { Vec::new() }
+        });
+        let until = if has_points && bucket.is_none() { last_time } else { i64::MAX };
+        let buckets = vec![Feed::of_copies(bucket, values.into_iter(), until)];
+        let new = Arc::new(Feeds { buckets, ..Feeds::default() });
+        self.noted(&new, if has_points { last_time } else { i64::MIN }).await.map(drop)
     }
 
     /// Saves the rows of these lines. Returns the lines that could change no value, because of another bucket.
@@ -107,18 +164,8 @@ impl Load {
         }
         let keys = &rows.keys;
         let (hashes, feed) = off_the_reactor(rows.len(), || {
-            let hashes = Vec::from_iter(
-                keys.tags
-                    .iter()
-                    .map(|tag| Vec::from_iter(tag.dictionary.iter().map(|it| ShardKey::of([it])))),
-            );
-            // A dictionary also has the values of refused lines.
-            let used = |(tag, all): (usize, &Vec<ShardKey>)| {
-                let mut is_used = vec![false; all.len()];
-                keys.rows().for_each(|row| is_used[keys.code(tag, row) as usize] = true);
-                BTreeSet::from_iter(all.iter().zip(is_used).filter(|it| it.1).map(|it| *it.0))
-            };
-            let feed = bucket.map(|it| Feed::new(it, hashes.iter().enumerate().map(used)));
+            let hashes = tag_hashes(keys);
+            let feed = bucket.map(|it| Feed::new(it, used_values(keys, &hashes).into_iter()));
             (hashes, feed)
         });
         let new = Arc::new(Feeds { buckets: feed.into_iter().collect(), names });
