@@ -96,6 +96,8 @@ Why things are as they are, with what was tried and what failed.
 - [Drivers' batches, and large answers](batches-and-large-answers.md)
 - [The ways in and out](ways-in-and-out.md)
 - [Bad lines in line protocol](refused-lines.md)
+- [Replacing a reading only where somebody has asked for it](duplicate-keys.md)
+- [Keeping the nanoseconds](nanoseconds.md)
 - [Imports that guess nothing, and migrating](imports-that-guess-nothing.md)
 - [Passwords, roles, TLS and the audit log](security.md)
 - [Where grants and row policies are enforced](rights.md)

@@ -52,36 +52,37 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 ## Clients and protocols
 
 - [A binary array parameter lost its lower bound](clients/binary-array-lost-its-bounds.md)
+- [A cancel request over TLS ended in an error](clients/cancel-over-tls.md)
+- [An upgrade hid a table called pg_stat_activity](clients/catalog-hid-a-table.md)
+- [The console ran a statement twice, cancelled the wrong query, and showed wrong numbers and dates](clients/console-misled.md)
+- [A node that was cut off served cursors to dropped users](clients/cursor-at-a-cut-off-node.md)
 - [A cursor kept its zone after SET TimeZone](clients/cursor-kept-its-zone.md)
+- [A cursor WITH HOLD failed once its temporary table was dropped](clients/cursor-lost-its-temporary-table.md)
 - [A failed answer passed for a whole one in HTTP/1.0](clients/cut-answer-in-http-1-0.md)
+- [The catalog listed no operator, cast or aggregate, and lost a key's name](clients/empty-catalog-relations.md)
+- [A prepared INSERT by Flight SQL outlasted its time-out](clients/flight-insert-time-out.md)
+- [Flight SQL's JDBC driver rounds a long decimal unseen](clients/flight-jdbc-long-decimals.md)
+- [JDBC by Flight SQL stored other numbers than were set](clients/flight-jdbc-numbers.md)
+- [Flight SQL rounded exact numerics](clients/flight-numerics.md)
+- [Flight SQL called a batch of booleans malformed](clients/flight-refused-booleans.md)
+- [Flight SQL refused ordinary numerics](clients/flight-refused-ordinary-numerics.md)
 - [A write by HTTP could be saved although its client had hung up](clients/http-write-outran-its-hang-up.md)
+- [An idle cursor kept an emptied node from being rebuilt](clients/idle-cursor-stops-packets.md)
+- [JDBC stored a time of day a thousand times too small](clients/jdbc-time-of-day.md)
 - [Numbers in JSON were saved as other numbers](clients/json-numbers.md)
 - [Two kinds of list panicked as parameters](clients/malformed-lists-panicked-as-parameters.md)
 - [A `timestamptz` parameter was cast in UTC](clients/parameter-cast-in-utc.md)
 - [A range of one parameter and an interval was refused](clients/parameter-in-a-sum-of-times.md)
 - [Parameters were converted by Arrow's casts](clients/parameters-cast-by-arrow.md)
 - [A parameter of a type that we lack was read as another value](clients/parameters-of-types-that-we-lack.md)
-- [The shell changed a script, or skipped the rest of it](clients/shell-changed-or-skipped-statements.md)
-- [`--url 'host=db sslmode=require'` connected without TLS](clients/sslmode-in-keywords.md)
-- [A prepared INSERT by Flight SQL outlasted its time-out](clients/flight-insert-time-out.md)
-- [JDBC by Flight SQL stored other numbers than were set](clients/flight-jdbc-numbers.md)
-- [Flight SQL rounded exact numerics](clients/flight-numerics.md)
-- [An idle cursor kept an emptied node from being rebuilt](clients/idle-cursor-stops-packets.md)
-- [JDBC stored a time of day a thousand times too small](clients/jdbc-time-of-day.md)
+- [A bound portal was refused after SET TIME ZONE](clients/portal-in-another-zone.md)
 - [A portal read the snapshot of its first fetch](clients/portal-snapshot.md)
 - [A script's statements were sent together](clients/script-boundaries.md)
-- [A parameter without a value got XX000](clients/unbound-parameter.md)
-- [A cancel request over TLS ended in an error](clients/cancel-over-tls.md)
-- [A node that was cut off served cursors to dropped users](clients/cursor-at-a-cut-off-node.md)
-- [The catalog listed no operator, cast or aggregate, and lost a key's name](clients/empty-catalog-relations.md)
-- [Flight SQL refused ordinary numerics](clients/flight-refused-ordinary-numerics.md)
-- [A bound portal was refused after SET TIME ZONE](clients/portal-in-another-zone.md)
-- [A bucket's zone could not be a parameter without a type](clients/zone-as-a-parameter.md)
-- [An upgrade hid a table called pg_stat_activity](clients/catalog-hid-a-table.md)
-- [Flight SQL's JDBC driver rounds a long decimal unseen](clients/flight-jdbc-long-decimals.md)
-- [Flight SQL called a batch of booleans malformed](clients/flight-refused-booleans.md)
-- [A cursor WITH HOLD failed once its temporary table was dropped](clients/cursor-lost-its-temporary-table.md)
+- [The shell changed a script, or skipped the rest of it](clients/shell-changed-or-skipped-statements.md)
 - [`trefoil sql --json` repeated a key](clients/shell-repeated-json-keys.md)
+- [`--url 'host=db sslmode=require'` connected without TLS](clients/sslmode-in-keywords.md)
+- [A parameter without a value got XX000](clients/unbound-parameter.md)
+- [A bucket's zone could not be a parameter without a type](clients/zone-as-a-parameter.md)
 
 ## Failing disks and damaged files
 
@@ -112,27 +113,29 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 
 ## Imports and exports
 
-- [A batch that an import gave up on could replace a later one](files/import-batch-lands-after-a-later-one.md)
-- [An import changed values, or skipped a file](files/import-changed-or-skipped-values.md)
-- [A file whose lines end in CR was skipped as its own header](files/rows-skipped-as-a-header.md)
 - [`--create` fell back to a type that lost something](files/create-fallback-types.md)
+- [`import --create` took `12,345` for a date](files/create-took-a-number-for-a-date.md)
+- [`import --create` refused versions, and took readings for tags](files/create-versions-and-readings.md)
 - [An empty cell moved a reading by an hour](files/empty-cell-repeated-hour.md)
 - [Exports did not come back the same](files/export-round-trips.md)
 - [Milliseconds after a comma were nanoseconds](files/fraction-as-nanoseconds.md)
+- [A batch that an import gave up on could replace a later one](files/import-batch-lands-after-a-later-one.md)
+- [An import changed values, or skipped a file](files/import-changed-or-skipped-values.md)
 - [An import gave a date or a timestamp UTC's clock](files/import-clocks.md)
+- [An import read latin1 otherwise than COPY](files/import-latin1.md)
 - [An import waited for ever for a paused node](files/import-paused-node.md)
 - [An import's retry duplicated rows](files/import-retry-duplicated.md)
 - [Rows that a default gave one key were not counted](files/import-uncounted-repeats.md)
 - [An import saved integers' bits as doubles](files/import-wrong-type.md)
 - [A null parameter as the offset of lag counted as 1](files/null-offset.md)
+- [A Parquet export to the standard output refused a quotient](files/parquet-quotient-to-stdout.md)
 - [`--create` made a number of a Parquet text](files/parquet-text-as-number.md)
 - [A damaged or miscounted Parquet file was imported](files/parquet-unchecked.md)
+- [A file whose lines end in CR was skipped as its own header](files/rows-skipped-as-a-header.md)
+- [Parquet and `migrate` dropped a scale or a precision](files/scales-and-precisions-were-dropped.md)
 - [`--skip-footer` dropped a reading](files/skipped-empty-rows.md)
+- [Spark's times shifted, and a partitioned lake lost rows](files/spark-lakes.md)
 - [Fixes of imports and migrations broke other files](files/what-the-fixes-of-imports-broke.md)
-- [`import --create` refused versions, and took readings for tags](files/create-versions-and-readings.md)
-- [An import read latin1 otherwise than COPY](files/import-latin1.md)
-- [A Parquet export to the standard output refused a quotient](files/parquet-quotient-to-stdout.md)
-- [`import --create` took `12,345` for a date](files/create-took-a-number-for-a-date.md)
 
 ## Leaders, replicas and clocks
 
@@ -303,8 +306,23 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 
 ## Queries
 
+- [A restored aggregate computed an outdated bucket from a part of its rows](queries/a-bucket-in-the-trash-was-computed-from-a-part.md)
+- [A drop beside a late writer emptied a stored bucket](queries/a-job-emptied-its-buckets.md)
+- [A parted aggregate counted updated rows twice](queries/a-job-kept-groups-that-had-gone.md)
+- [An aggregate converted times by its reader's zone](queries/aggregate-at-local.md)
+- [An aggregate from a backup went by old names of columns](queries/aggregate-forgot-renames.md)
+- [A restored aggregate ignored a table with the same name and columns](queries/aggregate-ignores-new-table.md)
+- [A restored aggregate summed another column](queries/aggregate-took-exchanged-names.md)
+- [One aggregate could stop all expiry](queries/aggregates-hold-up-expiry.md)
 - [Aggregates changed or misordered numerics, intervals and arrays](queries/aggregates-of-equal-values.md)
+- [An array of arrays arrived as a text](queries/array-of-arrays-as-text.md)
+- [ASOF JOIN took a tag for the time](queries/asof-join-by-a-tag.md)
+- [An expression with a bpchar parameter missed a padded literal](queries/bpchar-expression-missed-a-literal.md)
+- [A `bpchar` parameter missed a `varchar` that ends in spaces](queries/bpchar-missed-a-varchar.md)
+- [The bucket of a date was a timestamp beside a parameter](queries/bucket-of-a-date-with-a-parameter.md)
 - [date_bin failed on a null time if its origin was infinite](queries/bucket-of-a-null.md)
+- [Buckets of under a second were wrong](queries/buckets-of-under-a-second.md)
+- [Points of two InfluxDB buckets replaced one another](queries/buckets-replaced-one-another.md)
 - [A cached plan took the position in an ORDER BY for a constant](queries/cached-plan-lost-a-position.md)
 - [A cached plan failed where a full plan did not](queries/cached-plan-met-a-needless-error.md)
 - [CASE did not protect a correlated subquery](queries/case-around-a-correlated-subquery.md)
@@ -312,85 +330,72 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [Casts to `"char"` and `name` kept the whole text](queries/casts-to-char-and-name.md)
 - [A run was given the clock of another page's vector](queries/clock-of-another-page.md)
 - [A column named `user` could not follow its table's name](queries/column-named-user.md)
+- [A comment in a regular expression was called malformed](queries/comment-in-a-pattern.md)
+- [A computed LIMIT of 0 panicked](queries/computed-limit-of-zero.md)
 - [Conditions on one column were merged wrongly](queries/conditions-merged-wrongly.md)
 - [`current_user` was `trefoil` for everyone](queries/current-user.md)
 - [Decimals stopped rounding as a `numeric`](queries/decimals-lose-their-rounding.md)
 - [DISTINCT was dropped above a grouped join](queries/distinct-dropped.md)
+- [Final buckets were wiped out, or stayed final for good](queries/final-buckets.md)
+- [A window that was opened just after a power cut waited for a lost node](queries/first-window-after-a-power-cut.md)
+- [A sum of floats that overflows is infinite](queries/float-sum-overflows.md)
+- [GROUP BY ALL took a label for a key](queries/group-by-all-label.md)
 - [A join of two sorted subqueries was taken for sorted](queries/join-taken-for-sorted.md)
 - [A DELETE took a stray keyword for an alias](queries/keyword-taken-for-an-alias.md)
 - [Limits in stages were cut to 32 bits](queries/limits-cut-to-32-bits.md)
 - [Two IN lists were joined as if their operand could not be null](queries/lists-joined-without-nulls.md)
+- [An aggregate could not store a key of over 4 KiB](queries/long-key-of-an-aggregate.md)
+- [A mean of integers rounds as a double after CREATE TABLE AS](queries/mean-after-create-table-as.md)
 - [Minutes were cut in UTC](queries/minutes-in-utc.md)
 - [Some literals were misread](queries/misread-literals.md)
+- [A table that is made from `EXCEPT` rounds later values](queries/modifiers-of-except.md)
 - [A join without an equality lost rows when memory was short](queries/nested-loop-join-loses-rows.md)
 - [An OFFSET in a subquery skipped rows in no order](queries/offset-loses-its-sort.md)
+- [One view made every backup impossible to restore](queries/one-view-blocked-every-restore.md)
+- [Outdated buckets went wrong when their table was made anew](queries/outdated-buckets-and-a-new-table.md)
+- [Buckets that waited to be stored again were lost](queries/outdated-buckets.md)
 - [A panic in a stage passed for the end of its rows](queries/panic-in-a-stage.md)
+- [Patterns did not narrow the scan of a granted view](queries/patterns-held-at-a-barrier.md)
+- [The percentiles of no values were an array of nulls](queries/percentiles-of-no-values.md)
 - [DataFusion rejected its own plan for several lanes](queries/plan-rejected-for-many-lanes.md)
+- [A prepared query gave values under the wrong names](queries/prepared-column-names.md)
 - [A condition with random() was moved below groups, windows and joins](queries/random-condition-moved.md)
 - [One call of random() was drawn several times](queries/random-drawn-twice.md)
 - [Draws of random() that should be apart were one](queries/random-draws-were-shared.md)
 - [A RANGE frame whose end overflowed took in the nulls](queries/range-frame-overflows.md)
+- [Some rare forms failed needlessly](queries/rare-forms.md)
 - [Sort keys that became equal gave a wrong first_value, or a panic](queries/repeated-sort-keys.md)
+- [A view's respelt text can fail](queries/respelt-view-text-fails.md)
+- [An aggregate and its table did not know each other after a restore](queries/restored-aggregates.md)
 - [A rolling restart failed long answers on the other nodes](queries/rolling-restart-failed-long-answers.md)
+- [One row of a final bucket tore a statement](queries/row-of-a-final-bucket.md)
+- [TABLESAMPLE always drew the same rows](queries/same-sample.md)
 - [A scan left out rows after it had passed 4 MiB of replaced or deleted text](queries/scan-ended-at-hidden-text.md)
 - [EXCEPT and INTERSECT changed intervals and numerics, and a recursive UNION kept equal ones](queries/set-operations-respell-values.md)
+- [pg_settings was empty in a view](queries/settings-in-views.md)
+- [Two shortcuts changed answers](queries/shortcuts-that-changed-answers.md)
 - [Small differences in scalar functions](queries/small-scalar-differences.md)
 - [A stage that was too deep to send failed its query](queries/stage-too-deep-to-send.md)
+- [A mean of integers rounded otherwise once it was stored](queries/stored-mean-rounded-otherwise.md)
 - [A stray END cut a query or a DELETE short](queries/stray-end.md)
+- [Subqueries found nothing for filled buckets](queries/subqueries-of-filled-buckets.md)
+- [A subquery failed for keys that no row asked for](queries/subquery-fails-for-other-keys.md)
 - [A correlated subquery was run for another form of its outer value](queries/subquery-sees-another-spelling.md)
 - [Several forms of syntax were read otherwise than in PostgreSQL](queries/syntax-read-otherwise.md)
 - [The rules of time zones were out of date](queries/time-zone-rules.md)
+- [Expressions of a timestamp and of a timestamptz were taken for one](queries/times-of-two-types-merged.md)
 - [Two rare numbers are spelled otherwise than in PostgreSQL](queries/two-numbers-spelled-otherwise.md)
-- [Five forms of valid query failed with an error other than 0A000](queries/valid-queries-failed.md)
-- [An abbreviation meant another zone than the connection's](queries/zone-abbreviations.md)
-- [A restored aggregate ignored a table with the same name and columns](queries/aggregate-ignores-new-table.md)
-- [One aggregate could stop all expiry](queries/aggregates-hold-up-expiry.md)
-- [A computed LIMIT of 0 panicked](queries/computed-limit-of-zero.md)
-- [Final buckets were wiped out, or stayed final for good](queries/final-buckets.md)
-- [A window that was opened just after a power cut waited for a lost node](queries/first-window-after-a-power-cut.md)
-- [Buckets that waited to be stored again were lost](queries/outdated-buckets.md)
-- [The percentiles of no values were an array of nulls](queries/percentiles-of-no-values.md)
-- [A prepared query gave values under the wrong names](queries/prepared-column-names.md)
-- [An aggregate and its table did not know each other after a restore](queries/restored-aggregates.md)
-- [One row of a final bucket tore a statement](queries/row-of-a-final-bucket.md)
-- [TABLESAMPLE always drew the same rows](queries/same-sample.md)
-- [pg_settings was empty in a view](queries/settings-in-views.md)
-- [Two shortcuts changed answers](queries/shortcuts-that-changed-answers.md)
-- [Subqueries found nothing for filled buckets](queries/subqueries-of-filled-buckets.md)
 - [The spellings of `time_bucket` disagreed](queries/two-time-buckets.md)
 - [unnest in a select list lost the order of its array](queries/unnest-order.md)
-- [DROP COLUMN took views that did not use the column](queries/view-used-columns.md)
-- [An aggregate from a backup went by old names of columns](queries/aggregate-forgot-renames.md)
-- [The bucket of a date was a timestamp beside a parameter](queries/bucket-of-a-date-with-a-parameter.md)
-- [Outdated buckets went wrong when their table was made anew](queries/outdated-buckets-and-a-new-table.md)
 - [`FINISH UPGRADE` changed the buckets of views and pins](queries/upgrade-changed-buckets.md)
+- [Five forms of valid query failed with an error other than 0A000](queries/valid-queries-failed.md)
 - [A restored view followed another table's renamed columns](queries/view-followed-a-strangers-renames.md)
-- [An open bucket lost rows while its aggregate was in the trash](queries/windows-expired-behind-an-aggregate.md)
-- [A restored aggregate summed another column](queries/aggregate-took-exchanged-names.md)
-- [Points of two InfluxDB buckets replaced one another](queries/buckets-replaced-one-another.md)
-- [An aggregate could not store a key of over 4 KiB](queries/long-key-of-an-aggregate.md)
-- [One view made every backup impossible to restore](queries/one-view-blocked-every-restore.md)
-- [A subquery failed for keys that no row asked for](queries/subquery-fails-for-other-keys.md)
-- [A new window took a dead node before one that was just cut off](queries/window-on-a-dead-node.md)
-- [An aggregate converted times by its reader's zone](queries/aggregate-at-local.md)
-- [An expression with a bpchar parameter missed a padded literal](queries/bpchar-expression-missed-a-literal.md)
-- [A mean of integers rounds as a double after CREATE TABLE AS](queries/mean-after-create-table-as.md)
-- [A view's respelt text can fail](queries/respelt-view-text-fails.md)
-- [A mean of integers rounded otherwise once it was stored](queries/stored-mean-rounded-otherwise.md)
-- [Expressions of a timestamp and of a timestamptz were taken for one](queries/times-of-two-types-merged.md)
 - [The catalog showed a view's text with the names from before a rename](queries/view-text-after-a-rename.md)
-- [A restored aggregate computed an outdated bucket from a part of its rows](queries/a-bucket-in-the-trash-was-computed-from-a-part.md)
-- [A drop beside a late writer emptied a stored bucket](queries/a-job-emptied-its-buckets.md)
-- [A parted aggregate counted updated rows twice](queries/a-job-kept-groups-that-had-gone.md)
-- [A table that is made from `EXCEPT` rounds later values](queries/modifiers-of-except.md)
+- [DROP COLUMN took views that did not use the column](queries/view-used-columns.md)
+- [A new window took a dead node before one that was just cut off](queries/window-on-a-dead-node.md)
+- [An open bucket lost rows while its aggregate was in the trash](queries/windows-expired-behind-an-aggregate.md)
 - [A restored aggregate left windows that it needed in the trash](queries/windows-that-an-aggregate-needed-stayed-in-the-trash.md)
-- [A sum of floats that overflows is infinite](queries/float-sum-overflows.md)
-- [Some rare forms failed needlessly](queries/rare-forms.md)
-- [ASOF JOIN took a tag for the time](queries/asof-join-by-a-tag.md)
-- [A `bpchar` parameter missed a `varchar` that ends in spaces](queries/bpchar-missed-a-varchar.md)
-- [A comment in a regular expression was called malformed](queries/comment-in-a-pattern.md)
-- [GROUP BY ALL took a label for a key](queries/group-by-all-label.md)
-- [Patterns did not narrow the scan of a granted view](queries/patterns-held-at-a-barrier.md)
+- [An abbreviation meant another zone than the connection's](queries/zone-abbreviations.md)
 
 ## Security
 

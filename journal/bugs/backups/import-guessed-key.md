@@ -12,6 +12,6 @@ An independent test showed that a wrong `--key` was ignored, and that a batch wa
 
 **Cost.** A query for each batch into such a table, which needs the right to read it. A correction of such a column needs `--key`.
 
-**What stays.** A column with several names in the first file looks like any status or count, and guarding all those would refuse ordinary corrections. Two imports at once can both pass the check.
+**Second fix.** That missed a column with several names in the first file, and two imports at once. Now the table says that its key was guessed, and [its replicas refuse](../../duplicate-keys.md) any import that would change a value. The query for each batch is gone.
 
 **Test.** tests/files/test_guessed_keys.py.

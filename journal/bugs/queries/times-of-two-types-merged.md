@@ -6,6 +6,6 @@
 
 **Cause.** DataFusion compares constants without their zones, and computes equal expressions once.
 
-**Fix, in part.** A function that takes a `timestamp` differs from its twin. `CASE` and functions of any type have no such signature, and stay open. A second test showed that for `concat`, `format`, `lag` and a window's `max`. A mark on the constant would be lost when it is folded.
+**Fix.** A mark on the constant would be lost when it is folded, so what takes the constant differs instead. A call with a `timestamp` argument differs from its twin, also if the function takes any type, and a `CASE` of `timestamp`s chooses among their microseconds. In the binder a bare constant has a cast around it. The optimiser shares no calls of an aggregate that has such twins.
 
-**Test.** `test_times_with_and_without_a_zone_are_computed_apart`, whose last cases are expected to fail.
+**Test.** `test_times_with_and_without_a_zone_are_computed_apart`, and its neighbour for groups.

@@ -10,6 +10,6 @@
 
 **Cost.** The note stays if the statement then fails, and counts a table that was only joined.
 
-**What stays.** At first a new tag could have any value. An independent test showed that it then never parted two buckets, whose corrections were all refused. So such a copy notes nothing. Nor does one through an ordinary table, and changed values go unnoticed.
+**Second fix.** A new tag that could have any value never parted two buckets, so such a copy noted nothing. Now a copy that changes a key notes the tags that it really writes: as the source's bucket if it has one, or else as foreign to all, up to the last copied time. The binder says which outputs only pass a stored column on, since names cannot tell `site` from `upper(site)`. An ordinary table keeps the note for its own copies.
 
 **Test.** `test_a_copy_of_a_table_knows_its_buckets`.
