@@ -62,6 +62,8 @@ const OTHER_FAULT_RUNS: &[&str] = &[
     "--seed 7 --duration 1s --faults resume",
     "--seed 8 --duration 1s --nodes 6 --faults lose-zone",
     "--seed 4 --duration 1s --nodes 4 --faults restore,recover,readdress",
+    "--seed 12 --duration 1s \
+     --faults silent-names,slow-names,blocked-output,slow-reads,dead-connections",
 ];
 
 /// The faults before and after an upgrade from the previous release.

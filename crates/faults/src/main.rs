@@ -24,7 +24,7 @@ use anyhow::{Context, Result, ensure};
 use clap::{Parser, ValueEnum};
 
 use crate::history::Event;
-use crate::nemesis::{Cluster, Kind, Loss, Nemesis, Plan, Ports, build_fsync_library};
+use crate::nemesis::{Cluster, Kind, Loss, Nemesis, Plan, Ports, build_library};
 use crate::workload::Workload;
 
 const DEFAULT_FAULTS: &str =
@@ -153,6 +153,7 @@ async fn run(options: &Options) -> Result<bool> {
     eprintln!("seed {}, recording in {}", options.seed, history.display());
 
     if options.url.is_empty() {
+        let hangs_calls = options.stalls.is_some() || options.faults.iter().any(Kind::hangs_calls);
         let plan = Plan {
             binary: options.binary.clone(),
             previous: options.upgrade_from.clone(),
@@ -162,7 +163,8 @@ async fn run(options: &Options) -> Result<bool> {
             small_disks,
             zones: options.zones || options.faults.iter().any(Kind::needs_zones),
             faketime: options.faults.iter().any(Kind::sets_clocks).then(faketime).transpose()?,
-            fsyncs: options.stalls.map(|_| build_fsync_library(&dir)).transpose()?,
+            hangs: hangs_calls.then(|| build_library(&dir)).transpose()?,
+            names: options.faults.iter().any(Kind::needs_names),
         };
         let urls = (1..=options.nodes.into()).map(|id| plan.url(id)).collect();
         let workload = Workload::new(urls, &history, options.seed, options.bulk_rows)?;

@@ -42,8 +42,10 @@ pub struct Plan {
     pub zones: bool,
     /// The libfaketime to load into each node.
     pub faketime: Option<PathBuf>,
-    /// The library that can hold up fsyncs, to load instead.
-    pub fsyncs: Option<PathBuf>,
+    /// The library that can [hold up calls](super::hangs), to load too.
+    pub hangs: Option<PathBuf>,
+    /// Whether the nodes know one another by host names, which that library answers.
+    pub names: bool,
 }
 
 impl Plan {
@@ -110,6 +112,7 @@ impl Cluster {
 
     async fn configure(&self, node: usize, seeds: &[usize]) -> Result<()> {
         let (id, address) = (self.id(node), self.network.advertised());
+        let address = format!("{address}{}", if self.plan.names { ".test" } else { "" });
         let port = self.plan.port(id);
         let peer = |&seed: &usize| format!("{address}:{}", self.plan.port(self.ids[seed - 1]) + 3);
         let join: Vec<_> = seeds.iter().map(peer).collect();
@@ -188,13 +191,17 @@ impl Cluster {
         command.args(["node", "--tethered", "--config"]).arg(self.path(node, "config.toml"));
         command.stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log).kill_on_drop(true);
         command.env("TREFOIL_MARK_DIR", self.mark(node));
-        if let Some(library) = &self.plan.faketime {
-            command.env("LD_PRELOAD", library);
+        let libraries = Vec::from_iter(self.plan.hangs.iter().chain(&self.plan.faketime));
+        if !libraries.is_empty() {
+            command.env("LD_PRELOAD", std::env::join_paths(libraries)?);
+        }
+        if self.plan.faketime.is_some() {
             command.env("FAKETIME_TIMESTAMP_FILE", self.path(node, "clock"));
             command.envs([("FAKETIME_CACHE_DURATION", "1"), ("FAKETIME_DONT_FAKE_MONOTONIC", "1")]);
         }
-        if let Some(library) = &self.plan.fsyncs {
-            command.env("LD_PRELOAD", library).env("FSYNC_RULES", self.path(node, ""));
+        if self.plan.hangs.is_some() {
+            command.env("FSYNC_RULES", self.path(node, ""));
+            command.env("SLOW_NAMES", self.path(node, super::hangs::LOOKUP_TIME));
         }
         let binary = self.binary().display();
         let child = command.spawn().with_context(|| format!("cannot run {binary}"))?;

@@ -5,7 +5,6 @@ use std::io::{ErrorKind, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rand::Rng;
@@ -133,25 +132,4 @@ pub fn nearly_fill(disk: &Path) -> Result<()> {
         }
         None => Ok(filler.set_len(length)?),
     }
-}
-
-/// Builds the library that lets the fsyncs of a node be held up, and returns its path.
-pub fn build_fsync_library(dir: &Path) -> Result<PathBuf> {
-    let (source, library) = (dir.join("fsync.c"), dir.join("fsync.so"));
-    fs::write(&source, include_str!("../../../../tests/harness/fsync.c"))?;
-    let mut compiler = Command::new("cc");
-    compiler.args(["-shared", "-fPIC", "-o"]).args([&library, &source]).arg("-ldl");
-    ensure!(compiler.status().context("slow disks need `cc`")?.success(), "cc failed");
-    Ok(library)
-}
-
-/// Holds up every fsync of the node whose disk this is for a time, and then lets those that wait go.
-pub async fn hang_fsyncs(disk: &Path, time: Duration) -> Result<()> {
-    let rule = disk.with_file_name("hang");
-    std::os::unix::fs::symlink("*", &rule)?;
-    tokio::time::sleep(time).await;
-    fs::remove_file(rule)?;
-    // They look every 20 ms.
-    tokio::time::sleep(Duration::from_millis(25)).await;
-    Ok(())
 }

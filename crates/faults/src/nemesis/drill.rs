@@ -8,12 +8,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use clap::ValueEnum;
+use futures::FutureExt;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rustix::process::Signal;
 
 use super::network::Condition;
-use super::{Nemesis, both_ways, disk, links};
+use super::{Nemesis, both_ways, hangs, links};
 use crate::health;
 use crate::history::{Event, Fault, seconds};
 use crate::workload::persist;
@@ -97,7 +98,7 @@ impl Nemesis<'_> {
             Loss::Flapping | Loss::SlowDisk | Loss::HungDisk => {}
             _ => self.cluster.network.set(&cut, Condition::Cut),
         }
-        let (began, folder) = (Instant::now(), self.cluster.path(node, "disk"));
+        let (began, folder) = (Instant::now(), self.cluster.path(node, ""));
         while began.elapsed() < Duration::from_millis(AWAY) {
             match loss {
                 Loss::Flapping => {
@@ -108,7 +109,8 @@ impl Nemesis<'_> {
                 }
                 Loss::SlowDisk | Loss::HungDisk => {
                     let time = if matches!(loss, Loss::SlowDisk) { 500 } else { AWAY };
-                    disk::hang_fsyncs(&folder, Duration::from_millis(time)).await?;
+                    let wait = tokio::time::sleep(Duration::from_millis(time)).map(Ok);
+                    hangs::hang(&folder, ("fsync", "*"), wait).await?;
                 }
                 _ => self.wait(AWAY..AWAY + 1).await,
             }

@@ -12,6 +12,7 @@ mod clocks;
 mod cluster;
 mod disk;
 mod drill;
+mod hangs;
 mod maintenance;
 mod network;
 mod ports;
@@ -34,8 +35,9 @@ use tokio::time::sleep;
 
 pub use self::cluster::{Cluster, Plan};
 use self::disk::FileKind;
-pub use self::disk::{build_fsync_library, remove};
+pub use self::disk::remove;
 pub use self::drill::Loss;
+pub use self::hangs::build_library;
 use self::network::{Condition, Link};
 pub use self::ports::Ports;
 use crate::health;
@@ -125,6 +127,16 @@ pub enum Kind {
     LoseZone,
     /// The same, while the other zones' disks are 72% full (needs `unshare`, and user namespaces)
     LoseZoneNearlyFull,
+    /// Let no name server answer, restart one node, and break all connections (needs `cc`, like the next three)
+    SilentNames,
+    /// The same, while lookups take over a second
+    SlowNames,
+    /// Let nobody read one node's messages, and kill -9 another
+    BlockedOutput,
+    /// Hold up one node's reads of its segments
+    SlowReads,
+    /// Silence, for good, some of the connections that one node has opened, as a firewall does that forgets them
+    DeadConnections,
 }
 
 impl Kind {
@@ -134,6 +146,14 @@ impl Kind {
 
     pub fn fills_disks(&self) -> bool {
         matches!(self, Kind::FillDisk | Kind::LoseZoneNearlyFull)
+    }
+
+    pub fn needs_names(&self) -> bool {
+        matches!(self, Kind::SilentNames | Kind::SlowNames)
+    }
+
+    pub fn hangs_calls(&self) -> bool {
+        self.needs_names() || matches!(self, Kind::BlockedOutput | Kind::SlowReads)
     }
 
     pub fn sets_clocks(&self) -> bool {
@@ -361,6 +381,15 @@ impl<'a> Nemesis<'a> {
             Kind::Readdress => detail = self.readdress(nodes).await?,
             Kind::LoseZone | Kind::LoseZoneNearlyFull => {
                 detail = self.lose_zone(kind, hit, rest).await?
+            }
+            Kind::SilentNames | Kind::SlowNames | Kind::SlowReads => {
+                detail = self.block(kind, nodes).await?;
+            }
+            // The node that is killed counts as the one that is hit.
+            Kind::BlockedOutput => detail = self.block(kind, &[rest[0], node]).await?,
+            Kind::DeadConnections => {
+                self.cluster.network.forget_connections_of(node, self.rng.random());
+                self.wait(HOLD).await;
             }
             Kind::FillDisk => self.fill(hit).await?,
             Kind::JumpClocks | Kind::RestartWithWrongClocks => {

@@ -17,6 +17,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
@@ -55,6 +57,8 @@ pub struct Network {
     links: watch::Sender<BTreeMap<Link, Condition>>,
     /// How many times all nodes have been given a new address.
     moves: AtomicU32,
+    /// The last node to have had some of its connections forgotten, and a seed that says which.
+    forgotten: watch::Sender<(usize, u64)>,
     pids: Mutex<BTreeMap<usize, u32>>,
     last_look: tokio::sync::Mutex<Look>,
 }
@@ -67,6 +71,11 @@ impl Network {
 
     pub fn heal(&self) {
         self.links.send_replace(BTreeMap::new());
+    }
+
+    /// Has about a third of the connections that a node has opened so far carry nothing more, and stay open.
+    pub fn forget_connections_of(&self, node: usize, seed: u64) {
+        self.forgotten.send_replace((node, seed));
     }
 
     /// The address that nodes advertise: 127.0.0.2 at first.
@@ -108,7 +117,19 @@ impl Network {
     ) -> Option<()> {
         let mut callee = TcpStream::connect((Ipv4Addr::LOCALHOST, port)).await.ok()?;
         // A caller that is not found is hung up on: letting it through could bypass a cut.
-        let from = self.owner(from, port).await?;
+        let (own_port, from) = (from, self.owner(from, port).await?);
+        let mut forgotten = self.forgotten.subscribe();
+        let is_forgotten = async {
+            while forgotten.changed().await.is_ok() {
+                let (node, seed) = *forgotten.borrow();
+                if node == from
+                    && SmallRng::seed_from_u64(seed ^ u64::from(own_port)).random_ratio(1, 3)
+                {
+                    return;
+                }
+            }
+            std::future::pending().await
+        };
         caller.set_nodelay(true).and(callee.set_nodelay(true)).ok()?;
         let ((from_caller, to_caller), (from_callee, to_callee)) = (caller.split(), callee.split());
         let asked_at_length = AtomicBool::new(false);
@@ -118,12 +139,13 @@ impl Network {
         };
         let reply = |_| asked_at_length.swap(false, Relaxed) && rand::random();
         tokio::select! {
-            ended = self.carry((from, to), from_caller, to_callee, request) => ended,
-            ended = self.carry((to, from), from_callee, to_caller, reply) => ended,
+            ended = self.carry((from, to), from_caller, to_callee, request) => return ended,
+            ended = self.carry((to, from), from_callee, to_caller, reply) => return ended,
+            () = is_forgotten => {}
         }
+        tokio::io::copy(&mut caller, &mut tokio::io::sink()).await.ok().map(drop)
     }
 
-    /// `is_reply_to_lose` is told the length of each read.
     /// The node that holds the socket from port `from` to port `to`.
     ///
     /// A look is dear, so all who came before it began share it. With a look each, a restart of every
@@ -146,6 +168,7 @@ impl Network {
         None
     }
 
+    /// `is_reply_to_lose` is told the length of each read.
     async fn carry(
         &self,
         link: Link,
