@@ -46,7 +46,8 @@ each time ending the large writes under way. So a node whose links are quick at 
 
 ## Slow reads
 
-Once a read has taken 100 ms, small scans and quotes go to the scans' own threads for 10 s. The first such read still holds a client's thread. Ending that needs a scheduler in which those threads never read.
+Once two reads in a row have taken 100 ms each, small scans and quotes go to the scans' own threads for 10 s. One is not enough, since a merge often loses its core for that long. A first version took the time from the gauge of reading ahead,
+which caps each read and does not see quotes, and changed nothing: 9.3 s. The first such reads still hold a client's thread. Ending that needs a scheduler in which those threads never read.
 
 ## Memory and disk that nobody added up
 

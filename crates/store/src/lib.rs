@@ -61,7 +61,7 @@ pub use options::{Options, Owner};
 pub use read::scan::{Morsel, View};
 pub use replica::{Arrangement, Replica};
 pub use segment::ahead::{Fetch, unless_it_must_read};
-pub use segment::{Price, Reads, Waits};
+pub use segment::{Price, Reads, Waits, disk_stalls};
 pub use series::{ListedValues, written_series_bytes};
 pub use transaction::branch::TransactionBranch;
 pub use transaction::judge::Judgement;

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use trefoil_model::{PartitionId, Result};
 use trefoil_router::{Quote, price};
-use trefoil_store::{Aggregate, Cache, View};
+use trefoil_store::{Aggregate, Cache, View, disk_stalls};
 
-use super::read_ahead::{ReadAhead, disk_stalls};
+use super::read_ahead::ReadAhead;
 use super::scanner::Scanner;
 use super::tag_tests;
 use crate::messages::{Estimates, Subject};

@@ -9,11 +9,11 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::sync::Semaphore;
-use trefoil_store::{Fetch, Waits, unless_it_must_read};
+use trefoil_store::{Fetch, Waits, disk_stalls, unless_it_must_read};
 
 /// The reads that one scan has under way at once, and all of a node's.
 const DEPTH: usize = 32;
@@ -26,16 +26,6 @@ const MEMORY: u64 = 256;
 /// For replicas that have no rows in memory, whose files are seldom cached, and for the others.
 static GAUGES: [Gauge; 2] = [const { Gauge::new() }; 2];
 
-/// A read that takes this long has stalled, and the disk is then distrusted for a while.
-const STALL: Duration = Duration::from_millis(100);
-const DISTRUST: Duration = Duration::from_secs(10);
-static LAST_STALL: parking_lot::RwLock<Option<Instant>> = parking_lot::RwLock::new(None);
-
-/// Whether a read has lately stalled.
-pub(crate) fn disk_stalls() -> bool {
-    LAST_STALL.read().is_some_and(|at| at.elapsed() < DISTRUST)
-}
-
 /// Of the last [`MEMORY`] reads, in 1024ths so that they fade smoothly: how many were slow, and the microseconds of those.
 struct Gauge([AtomicU64; 2]);
 
@@ -46,9 +36,6 @@ impl Gauge {
 
     /// Two threads may overwrite each other's notes, which loses only a sample.
     fn note(&self, waits: Waits) {
-        if waits.slow > 0 && waits.time.div_duration_f64(STALL) >= waits.slow as f64 {
-            *LAST_STALL.write() = Some(Instant::now());
-        }
         let weight = waits.reads.min(MEMORY / 2);
         for (sum, new) in
             self.0.iter().zip([waits.slow, waits.time.as_micros() as u64]).filter(|_| weight > 0)

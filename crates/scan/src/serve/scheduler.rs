@@ -15,9 +15,9 @@ use parking_lot::{Mutex, MutexGuard};
 use trefoil_model::{Error, ErrorKind, NodeId, Result};
 use trefoil_router::{Class, Concurrency, Load, Queue, RequestId, SMALL, Tier};
 use trefoil_sql::failure::contain;
+use trefoil_store::disk_stalls;
 
 use super::idle_cores::IdleCores;
-use super::read_ahead::disk_stalls;
 use crate::meter::{Meter, thread_time};
 use crate::pools::{self, ScanPools};
 

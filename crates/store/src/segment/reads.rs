@@ -148,8 +148,9 @@ pub(super) fn read_counted(file: &File, bytes: &mut [u8], offset: u64) -> io::Re
 pub(super) fn read_timed(file: &File, bytes: &mut [u8], offset: u64) -> io::Result<()> {
     let began = Instant::now();
     file.read_exact_at(bytes, offset)?;
-    let time = Some(began.elapsed())
-        .filter(|&time| time > QUICK + Duration::from_nanos(bytes.len() as u64));
+    let took = began.elapsed();
+    super::stalls::note_read(took);
+    let time = Some(took).filter(|&time| time > QUICK + Duration::from_nanos(bytes.len() as u64));
     let own = Waits {
         reads: 1,
         slow: time.is_some().into(),
