@@ -58,7 +58,8 @@ fn audit_since(version: &Version, horizon: Stamp) -> Result<Audit> {
             tally.rows, tally.live.0, kept.rows, kept.digest.0
         )));
     }
-    Ok(Audit { rows: tally.rows, digest: tally.live.0, history: tally.history.0 })
+    let history = tally.history + version.transactions.digest();
+    Ok(Audit { rows: tally.rows, digest: tally.live.0, history: history.0 })
 }
 
 /// Holds every byte of every file against its checksum, and decodes no row.

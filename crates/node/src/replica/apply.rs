@@ -306,6 +306,12 @@ impl Replica {
     /// Applies the next parts of a commit, all of which take so many decoded bytes. Says whether that was all.
     fn publish_parts(&self, at: LogPosition, publish: Publish, size: usize) -> Result<bool> {
         let (mut bytes, grown) = (0, self.growth());
+        let Publish { transaction, stamp, parts, .. } = publish;
+        if self.store.view().last_write() < stamp
+            && !self.store.view().has_staged(transaction, parts)
+        {
+            tracing::warn!("partition {} has lost its share of transaction {transaction}", self.id);
+        }
         while !self.store.publish_next(at, publish)? {
             bytes += size.div_ceil(publish.parts.len());
             if grown(bytes) > APPLY_BYTES {

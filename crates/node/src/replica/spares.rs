@@ -32,17 +32,23 @@ impl Call for GetContent {
     const NAME: &'static str = "content";
 }
 
-/// Stamps rise along a log. So replicas for which this is equal have applied the same writes.
+/// Stamps rise along a log. So replicas for which this is equal have applied the same writes, and
+/// hold the same staged parts.
 #[derive(PartialEq, Serialize, Deserialize)]
 struct Content {
     last_write: Stamp,
     digest: u128,
+    transactions: u128,
 }
 
 impl Content {
     fn of(view: &View) -> Option<Self> {
         let is_whole = !view.is_unwritten() && view.unfinished_write().is_none();
-        is_whole.then(|| Self { last_write: view.last_write(), digest: view.digest() })
+        is_whole.then(|| Self {
+            last_write: view.last_write(),
+            digest: view.digest(),
+            transactions: view.digest_of_transactions(),
+        })
     }
 }
 
@@ -156,7 +162,39 @@ impl Replica {
 
 #[cfg(test)]
 mod tests {
+    use trefoil_model::{
+        Column, ColumnType, Deletion, Part, PartChange, Table, TableDefinition, TransactionId,
+        WriteId,
+    };
+
     use super::*;
+
+    /// A replica that equals a peer skips to the peer's position, and would then lack the parts of a commit.
+    #[test]
+    fn a_replica_that_has_missed_only_a_staged_part_does_not_equal_its_peer() {
+        let time = Column { name: "time".into(), ty: ColumnType::Timestamp };
+        let (columns, primary_key) = (vec![time], vec!["time".into()]);
+        let definition =
+            TableDefinition { name: "t".into(), columns, primary_key, ..Default::default() };
+        let (table, dir) =
+            (Arc::new(Table::new(definition).unwrap()), tempfile::tempdir().unwrap());
+        let layout = table.layouts[0].clone();
+        let store =
+            trefoil_store::Replica::open(dir.path(), table, layout, Default::default()).unwrap();
+        let at = |index| LogPosition { index: LogIndex(index), ..LogPosition::default() };
+        let id = WriteId { writer: 1, sequence: 0, settled_below: 0 };
+        let (rows, counted) = (Deletion::default(), Default::default());
+        let delete = trefoil_store::Delete { id, rows: rows.clone(), counted };
+        store.apply_delete(at(1), Stamp(1), &delete).unwrap();
+        let before = Content::of(&store.view()).unwrap();
+
+        let transaction = TransactionId { began: Stamp(2), node: NodeId(1) };
+        let part = Part { number: 0, change: PartChange::Deletion { rows, counted }, guard: None };
+        store.stage(at(2), transaction, &[part]).unwrap();
+        assert!(Content::of(&store.view()).unwrap() != before);
+        store.discard(at(3), transaction).unwrap();
+        assert!(Content::of(&store.view()).unwrap() == before);
+    }
 
     #[test]
     fn a_replica_that_was_demoted_while_away_has_not_handed_over() {

@@ -9,6 +9,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use trefoil_exact::Digest;
 use trefoil_model::format::{self, HEADER_LEN, header};
 use trefoil_model::{
     Error, ErrorKind, Part, PartChange, PartNumbers, Result, Stamp, TableId, TransactionId,
@@ -159,6 +160,14 @@ impl Transactions {
         self.parts().map(length).sum()
     }
 
+    /// The same on all replicas at one log position, and zero if there is no part and no noted commit.
+    pub fn digest(&self) -> Digest {
+        fn of(record: impl Serialize) -> Digest {
+            Digest::of(&postcard::to_stdvec(&record).expect("plain data serialises"))
+        }
+        self.parts().map(|(id, _)| of(id)).chain(self.last_commits.iter().map(of)).sum()
+    }
+
     /// Reads every part.
     pub fn check(&self) -> Result<()> {
         self.parts().try_for_each(|(_, part)| part.read().map(drop))
@@ -261,6 +270,11 @@ impl View {
     /// The transactions that have parts here, neither published nor discarded.
     pub fn staged_transactions(&self) -> Vec<TransactionId> {
         self.0.transactions.staged.keys().copied().collect()
+    }
+
+    /// A digest of which parts are staged and which commits are noted. Neither shows in the rows' [digest](Self::digest).
+    pub fn digest_of_transactions(&self) -> u128 {
+        self.0.transactions.digest().0
     }
 
     /// Whether all of these parts are here.
