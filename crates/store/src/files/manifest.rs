@@ -23,7 +23,7 @@ use crate::series::Handle;
 use crate::tombstone::Tombstone;
 use crate::transaction::staged::{Listing, Transactions};
 use crate::version::{Progress, SeriesFile, Version};
-use crate::write::repeats::{self, Repeats};
+use crate::write::repeats::Record;
 use crate::write::writers::Writers;
 
 #[derive(Serialize, Deserialize)]
@@ -46,7 +46,7 @@ pub struct Manifest {
     #[serde(default, deserialize_with = "since_18")]
     transactions: Listing,
     #[serde(default, deserialize_with = "since_18")]
-    repeats: Option<repeats::Record>,
+    repeats: Option<Record>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -139,7 +139,7 @@ impl Manifest {
             segments: version.segments.iter().map(segment).collect(),
             rollups: version.rollups.iter().map(rollup).collect(),
             transactions: version.flushed_transactions.listing(),
-            repeats: version.repeats.until(flushed),
+            repeats: Some(version.repeats.until(flushed)),
         }
     }
 
@@ -178,7 +178,8 @@ impl Manifest {
         (version.applied, version.flushed) = (self.progress, self.progress);
         (version.owner, version.donors_horizon) = (self.owner, self.donors_horizon);
         version.midway = Arc::new(self.midway.iter().cloned().collect());
-        version.repeats = Arc::new(Repeats::from(self.repeats.clone()));
+        let unknown = || Record::unknown_until(self.progress.stamp);
+        version.repeats = Arc::new(self.repeats.clone().unwrap_or_else(unknown).into());
         version.transactions = Arc::new(self.transactions.load(|it| find(Kind::Staged, it))?);
         version.flushed_transactions = Arc::clone(&version.transactions);
         if let Some((number, series, bytes, memory)) = self.series_file {

@@ -326,7 +326,7 @@ impl Change {
     pub fn commit(self, version: &mut Version, stamp: Stamp) {
         version.changes.record(version.applied.stamp, stamp, self.touches);
         let repeats = (!self.is_emptied).then_some(self.found.repeats);
-        version.repeats.record(version.applied.stamp, stamp, repeats);
+        version.repeats.record(stamp, repeats);
         for (at, replacements) in self.found.chunk_replacements {
             version.memtable[at].replacements.add(replacements);
         }

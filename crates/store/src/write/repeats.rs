@@ -21,9 +21,8 @@ const MOST_SAVED: usize = 64;
 /// The hash of a series, and the span of its rows that one write has repeated.
 pub type Repeat = (u64, TimeRange);
 
-/// Shared by all versions of a replica. It has nothing until the next write, if the manifest had nothing.
-#[derive(Default)]
-pub struct Repeats(Mutex<Option<Record>>);
+/// Shared by all versions of a replica.
+pub struct Repeats(Mutex<Record>);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Record {
@@ -41,47 +40,50 @@ struct Since {
     by_series: HashMap<u64, Vec<TimeRange>>,
 }
 
-impl From<Option<Record>> for Repeats {
-    fn from(record: Option<Record>) -> Self {
+impl Default for Repeats {
+    fn default() -> Self {
+        Record::unknown_until(Visibility::ALWAYS).into()
+    }
+}
+
+impl From<Record> for Repeats {
+    fn from(record: Record) -> Self {
         Self(Mutex::new(record))
     }
 }
 
 impl Repeats {
     /// A short record of the writes up to `stamp`, for a manifest.
-    pub fn until(&self, stamp: Stamp) -> Option<Record> {
-        let mut record = self.0.lock().clone()?;
+    pub fn until(&self, stamp: Stamp) -> Record {
+        let mut record = self.0.lock().clone();
         record.listed.retain(|it| stamp.horizon() <= it.0 && it.0 <= stamp);
         record.shorten_to(MOST_SAVED);
         record.unknown_until = record.unknown_until.min(stamp);
-        Some(record)
+        record
     }
 
-    /// Takes note of the write at `stamp`, which follows one at `before`. `None` stands for any rows.
-    pub fn record(&self, before: Stamp, stamp: Stamp, repeats: Option<Vec<Repeat>>) {
-        let unknown = |until| Record { unknown_until: until, unlisted: None, listed: [].into() };
+    /// Takes note of the write at `stamp`. `None` stands for any rows.
+    pub fn record(&self, stamp: Stamp, repeats: Option<Vec<Repeat>>) {
         let mut record = self.0.lock();
-        let Some(repeats) = repeats else { return *record = Some(unknown(stamp)) };
-        let record = record.get_or_insert_with(|| unknown(before));
+        let Some(repeats) = repeats else { return *record = Record::unknown_until(stamp) };
         for repeat in repeats {
             record.shorten_to(MOST_LISTED - 1);
             record.listed.push_back((stamp, repeat));
         }
     }
 
-    /// Gives back its memory.
+    /// Gives back most of its memory.
     pub fn doze(&self) {
-        if let Some(record) = &mut *self.0.lock() {
-            record.shorten_to(MOST_SAVED);
-            record.listed.shrink_to_fit();
-        }
+        let mut record = self.0.lock();
+        record.shorten_to(MOST_SAVED);
+        record.listed.shrink_to_fit();
     }
 
-    fn since(&self, read: Stamp, last_write: Stamp) -> Since {
+    fn since(&self, read: Stamp) -> Since {
         let (record, mut since) = (self.0.lock(), Since::default());
-        if record.as_ref().map_or(last_write, |it| it.unknown_until) > read {
+        if record.unknown_until > read {
             since.of_any_series = Some(TimeRange::default());
-        } else if let Some(record) = &*record {
+        } else {
             since.of_any_series = record.unlisted.filter(|it| it.0 > read).map(|it| it.1);
             for &(_, (series, time)) in record.listed.iter().filter(|it| it.0 > read) {
                 since.by_series.entry(series).or_default().push(time);
@@ -92,6 +94,10 @@ impl Repeats {
 }
 
 impl Record {
+    pub fn unknown_until(stamp: Stamp) -> Self {
+        Self { unknown_until: stamp, unlisted: None, listed: VecDeque::new() }
+    }
+
     fn shorten_to(&mut self, length: usize) {
         for (stamp, (_, time)) in self.listed.drain(..self.listed.len().saturating_sub(length)) {
             let earlier = self.unlisted.filter(|it| it.0 >= stamp.horizon()).map(|it| it.1);
@@ -113,7 +119,7 @@ impl View {
     /// False only if no write since `read` has repeated a row with one of these keys.
     pub fn may_have_repeated(&self, rows: &Rows, read: Stamp) -> Result<bool> {
         let version = &self.0.awake()?;
-        let since = version.repeats.since(read, version.applied.stamp);
+        let since = version.repeats.since(read);
         let mut keys = rows.keys.rows().zip(version.dictionary.find_each(rows));
         let all = version.dictionary.read();
         Ok(keys.any(|((burst, _), id)| {
@@ -126,7 +132,7 @@ impl View {
     /// The same for the rows of a deletion.
     pub fn may_have_repeated_among(&self, rows: &Deletion, read: Stamp) -> Result<bool> {
         let version = &self.0.awake()?;
-        let since = version.repeats.since(read, version.applied.stamp);
+        let since = version.repeats.since(read);
         let series = predicate_of(version, rows, Visibility::NEVER)?.series;
         let all = version.dictionary.read();
         Ok((0..all.len() as u32)
@@ -141,14 +147,16 @@ mod tests {
 
     #[test]
     fn a_repeat_is_never_forgotten_and_blames_other_series_only_once_it_is_unlisted() {
-        let (repeats, at) = (Repeats::default(), |time| TimeRange { first: time, last: time });
-        let has = |read, series, time| {
-            repeats.since(Stamp(read), Stamp(10)).of(series).any(|it| it.contains(time))
-        };
+        let (repeats, at) = (Repeats::from(Record::unknown_until(Stamp(10))), |time| TimeRange {
+            first: time,
+            last: time,
+        });
+        let has =
+            |read, series, time| repeats.since(Stamp(read)).of(series).any(|it| it.contains(time));
         assert_eq!([has(9, 1, 5), has(10, 1, 5)], [true, false]);
-        repeats.record(Stamp(10), Stamp(20), Some(vec![(1, at(5))]));
+        repeats.record(Stamp(20), Some(vec![(1, at(5))]));
         assert!(has(9, 2, 6) && has(19, 1, 5) && !has(20, 1, 5) && !has(19, 2, 5));
-        repeats.record(Stamp(20), Stamp(30), Some(vec![(3, at(7)); MOST_LISTED]));
+        repeats.record(Stamp(30), Some(vec![(3, at(7)); MOST_LISTED]));
         assert!(has(19, 1, 5) && has(19, 2, 5) && !has(19, 1, 6) && !has(20, 1, 5));
         repeats.doze();
         assert!(has(29, 3, 7) && !has(19, 3, 8));
