@@ -1,4 +1,4 @@
-//! Measures what transactions cost one replica: publishing a large commit, and making a branch.
+//! Measures what transactions cost one replica: publishing a large commit, with and without preparing it, and making a branch.
 //!
 //! ```text
 //! cargo run --release -p trefoil-store --example commits -- [MILLIONS OF ROWS]
@@ -39,9 +39,12 @@ fn main() -> Result<()> {
     by_series.sort_unstable_by_key(|&(second, series)| (series, second));
     shuffled.shuffle(&mut StdRng::seed_from_u64(1));
     for (order, keys) in [("by time", by_time), ("by series", by_series), ("shuffled", shuffled)] {
-        let mut bench = Bench::new()?;
-        let (new, again) = (bench.commit(&keys, 0.0)?, bench.commit(&keys, 0.5)?);
-        println!("publishing, {order}: new rows {new:.2?}, changed rows {again:.2?}");
+        for prepares in [false, true] {
+            let bench = Bench::new()?;
+            let (new, again) =
+                (bench.commit(&keys, 0.0, prepares)?, bench.commit(&keys, 0.5, prepares)?);
+            println!("preparing + publishing, {order}: new rows {new}, changed rows {again}");
+        }
     }
     for series in [1_000, 10_000, 100_000, 1_000_000] {
         Bench::new()?.branches(series)?;
@@ -86,16 +89,22 @@ impl Bench {
         Ok(self.replica.stage(self.next(), TRANSACTION, &[part])?)
     }
 
-    /// How long publishing takes. As in a node, another thread flushes, and a full memtable waits for that.
-    fn commit(&mut self, keys: &[Key], offset: f64) -> Result<Duration> {
+    /// How long preparing and publishing take. As in a node, another thread flushes, and a full memtable waits for that.
+    fn commit(&self, keys: &[Key], offset: f64, prepares: bool) -> Result<String> {
         let mut parts = PartNumbers::default();
         for (number, keys) in (0..).zip(keys.chunks(ROWS_IN_A_PART)) {
             self.stage(number, &rows(keys, offset))?;
             parts.push(number);
         }
         self.replica.flush()?;
+        let began = Instant::now();
+        if prepares {
+            self.replica.prepare((TRANSACTION, &parts), self.next_stamp(), || true)?;
+        }
+        let preparing = began.elapsed();
         let (replica, is_done) = (&self.replica, AtomicBool::new(false));
-        let (at, stamp, pause) = (self.next(), self.next_stamp(), Duration::from_millis(1));
+        let (at, stamp, pause) =
+            (self.next(), Stamp(self.next_stamp().0 + SECOND), Duration::from_millis(1));
         std::thread::scope(|threads| {
             threads.spawn(|| {
                 while !is_done.load(Relaxed) {
@@ -113,7 +122,7 @@ impl Bench {
                 }
             }
             is_done.store(true, Relaxed);
-            Ok(began.elapsed())
+            Ok(format!("{preparing:.2?} + {:.2?}", began.elapsed()))
         })
     }
 

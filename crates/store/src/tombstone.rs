@@ -16,7 +16,7 @@ use crate::rowset::{RowSet, Visibility, runs};
 use crate::series::Selection;
 
 /// The rows of these series in this time were deleted at this stamp.
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Tombstone {
     pub until: Stamp,
     pub time: TimeRange,
@@ -69,8 +69,7 @@ impl FromIterator<Arc<Tombstone>> for Tombstones {
     fn from_iter<I: IntoIterator<Item = Arc<Tombstone>>>(tombstones: I) -> Self {
         let mut all = Vec::from_iter(tombstones);
         all.sort_by_key(|it| it.until);
-        // One of a branch may have the stamp of one of its replica.
-        all.dedup();
+        all.dedup_by_key(|it| it.until);
         Self((!all.is_empty()).then(|| all.into()))
     }
 }
@@ -84,6 +83,15 @@ impl Tombstones {
     #[inline]
     pub fn iter(&self) -> std::slice::Iter<'_, Arc<Tombstone>> {
         self.0.as_deref().unwrap_or_default().iter()
+    }
+
+    /// The same, with so much added to their stamps.
+    pub fn shifted(&self, shift: i64) -> Self {
+        let shifted = |it: &Arc<Tombstone>| Tombstone {
+            until: Stamp(it.until.0 + shift),
+            ..Tombstone::clone(it)
+        };
+        self.iter().map(shifted).map(Arc::new).collect()
     }
 
     /// Those that had been applied by `stamp`.

@@ -222,7 +222,10 @@ impl Replica {
             }
             let size = match &command {
                 Some(Command::Write { rows, .. }) => rows.decoded_bytes(),
-                Some(Command::Publish { transaction, parts, .. }) => {
+                // One that has been prepared needs no room in the memtable.
+                Some(Command::Publish { transaction, parts, .. })
+                    if !self.store.has_prepared(*transaction) =>
+                {
                     self.store.view().staged_bytes(*transaction, parts)
                 }
                 _ => 0,

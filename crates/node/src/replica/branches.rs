@@ -1,5 +1,5 @@
 //! What any replica tells of a transaction that has yet to commit: its [branch](TransactionBranch), whether its guards
-//! hold, and the verdict on its next rows.
+//! hold, and the verdict on its next rows. It also prepares large commits.
 //!
 //! A branch can always be made again from the staged parts. Recent ones are cached, so that a transaction's next
 //! statement applies only the parts that it has added.
@@ -84,10 +84,26 @@ impl Call for CountInBranch {
     const TIMEOUT: Duration = Count::TIMEOUT;
 }
 
+/// Has a replica [prepare](trefoil_store::Replica::prepare) a large commit. Nothing but speed depends on it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Prepare {
+    pub partition: PartitionId,
+    /// A fresh snapshot.
+    pub at: (Threshold, Stamp),
+    pub staged: Staged,
+}
+
+impl Call for Prepare {
+    type Reply = Result<()>;
+    const NAME: &'static str = "prepare-commit";
+    const TIMEOUT: Duration = Count::TIMEOUT;
+}
+
 pub(crate) fn serve(local: &Arc<LocalReplicas>, leaders: &Arc<Leaders>, handlers: &mut Handlers) {
     let both = Arc::new((local.clone(), leaders.clone()));
     handlers.serve(&both, |both, call: Check| async move { both.0.check(call, &both.1).await });
     handlers.serve(&both, |both, call: Judge| async move { both.0.judge(call, &both.1).await });
+    handlers.serve(&both, |both, call: Prepare| async move { both.0.prepare(call, &both.1).await });
     handlers.serve(&both, |both, call: CountInBranch| async move {
         both.0.count_in_branch(call, &both.1).await
     });
@@ -153,6 +169,19 @@ impl LocalReplicas {
             Ok((committed, own.content_of(&rows, own.last_write(), is_wanted)?.rows))
         };
         self.context.counts.run(count).await
+    }
+
+    async fn prepare(&self, call: Prepare, leaders: &Leaders) -> Result<()> {
+        let Prepare { partition, at: (threshold, snapshot), staged } = call;
+        let (replica, _) = self.view_with(partition, threshold, Some(&staged), leaders).await?;
+        let hung_up = CancellationToken::new();
+        let _until_dropped = hung_up.clone().drop_guard();
+        let prepare = move || {
+            let is_wanted =
+                || !hung_up.is_cancelled() && replica.progress.borrow().setback.is_none();
+            replica.store.prepare((staged.transaction, &staged.parts), snapshot, is_wanted)
+        };
+        self.context.preparing.run(prepare).await
     }
 
     /// This node's replica, once it has reached a threshold and has a transaction's parts.

@@ -85,6 +85,8 @@ pub(crate) struct ReplicaContext {
     pub(super) branches: Arc<super::branches::Branches>,
     /// Making large ones, and checking large transactions. A statement waits for that.
     pub(super) branching: Pool,
+    /// Preparing large commits, which must not keep those statements waiting.
+    pub(super) preparing: Pool,
     pub(super) apply_delay: Mutex<Duration>,
     pub spares: Spares,
     pub(super) relayout: Relayout,
@@ -130,6 +132,7 @@ impl ReplicaContext {
             counts: Pool::new(&threads.background, slots.max(2)),
             branches: Arc::default(),
             branching: Pool::new(&threads.flushing, slots.max(2)),
+            preparing: Pool::new(&threads.flushing, slots),
         }
     }
 

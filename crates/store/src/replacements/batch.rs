@@ -116,6 +116,11 @@ impl Batch {
         (size_of_val(&*self.heads) + 8 * (self.times.len() + self.words.len())) as u64
     }
 
+    pub(super) fn shift_stamps(&mut self, shift: i64) {
+        let untils = self.heads.iter_mut().map(|head| &mut head.until);
+        untils.chain(&mut self.untils).for_each(|until| until.0 += shift);
+    }
+
     pub(super) fn shrink_to_fit(&mut self) {
         self.heads.shrink_to_fit();
         self.times.shrink_to_fit();

@@ -110,6 +110,13 @@ impl Replacements {
         }
     }
 
+    /// Adds so much to the stamps of them all, and of the tombstones.
+    pub fn shift_stamps(&mut self, shift: i64) {
+        let batches = Arc::make_mut(&mut self.batches).iter_mut();
+        batches.for_each(|batch| Arc::make_mut(batch).shift_stamps(shift));
+        self.tombstones = self.tombstones.shifted(shift);
+    }
+
     /// The replacements that had been made by `stamp`, without the tombstones.
     pub fn as_of(&self, stamp: Stamp) -> Self {
         let mut earlier = Self::default();

@@ -17,11 +17,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use parking_lot::{Mutex, RwLock};
 use trefoil_model::{
     Assignment, ColumnSet, ColumnType, Content, Deletion, EncodedRows, Error, Layout, LogPosition,
-    OnConflict, ReplicaStats, Result, Rows, Stamp, Table, WriteId,
+    OnConflict, ReplicaStats, Result, Rows, Stamp, Table, TransactionId, WriteId,
 };
 
 use crate::audit::{check_all_bytes, check_rows};
@@ -37,6 +37,7 @@ use crate::files::manifest::Manifest;
 use crate::files::salvage::{Damage, Sources};
 use crate::replacements::{Gauge, WithReplacements};
 use crate::segment::Segment;
+use crate::transaction::prepared::Prepared;
 use crate::version::{SeriesFile, Version};
 use crate::write::apply::{Applier, Change, Step, check_order};
 use crate::write::delete::{Delete, Removal};
@@ -75,6 +76,8 @@ pub struct Replica {
     applier: Mutex<Applier>,
     current: RwLock<Arc<Version>>,
     arrangement: RwLock<Arc<Arrangement>>,
+    /// The commits that are prepared, and without a value those that are being prepared.
+    prepared: Mutex<HashMap<TransactionId, Option<Prepared>>>,
     /// Whether segments in another order are left to [`sort`](Self::sort), unless they are merged anyway.
     defers_sorting: AtomicBool,
     /// Whether rows have stopped coming since the last flush.
@@ -243,6 +246,7 @@ impl Replica {
             directory,
             arrangement: RwLock::new(arrangement.into()),
             defers_sorting: AtomicBool::default(),
+            prepared: Mutex::default(),
             options,
             applying: Mutex::default(),
             merging: RwLock::default(),
@@ -811,6 +815,9 @@ impl Replica {
     pub fn merge(&self) -> Result<bool> {
         self.directory.check_healthy()?;
         let _merging = self.merging.write();
+        if self.spares_segments() {
+            return Ok(false);
+        }
         if forget::is_due(&self.version(), &self.options)
             && let Some(_no_entry) = self.applying.try_lock_for(PAUSE_PATIENCE)
         {
@@ -987,6 +994,7 @@ impl Replica {
             }
         })?;
         old_alarm.set(None);
+        self.prepared.lock().clear();
         self.defer_sorting(false);
         self.has_read_all.store(true, Ordering::Relaxed);
         // What cannot be removed now is an orphan for the next open.
@@ -1087,7 +1095,16 @@ impl Replica {
         writers: Option<Writers>,
         edit: impl Fn(&mut Version, Option<&mut Applier>),
     ) -> Result<()> {
-        let mut saved = self.saved.lock();
+        self.commit_holding(&mut self.saved.lock(), writers, edit)
+    }
+
+    /// The same, for whoever holds `saved`.
+    fn commit_holding(
+        &self,
+        saved: &mut Saved,
+        writers: Option<Writers>,
+        edit: impl Fn(&mut Version, Option<&mut Applier>),
+    ) -> Result<()> {
         let before = self.version();
         let mut after = Version::clone(&before);
         edit(&mut after, None);
@@ -1095,7 +1112,7 @@ impl Replica {
         let (old, new): (HashSet<u64>, HashSet<u64>) = (numbers(&before), numbers(&after));
 
         let manifest = Manifest::of(&after, writers.as_ref().unwrap_or(&saved.writers));
-        let outcome = self.save(&mut saved, &manifest, !new.is_subset(&old));
+        let outcome = self.save(saved, &manifest, !new.is_subset(&old));
         // If it is unknown which manifest a crash would leave, the files of both must stay.
         if outcome.is_ok() || self.directory.check_healthy().is_err() {
             after.files().for_each(|file| file.set_in_manifest(true));

@@ -1,13 +1,19 @@
 //! Applying the entries of [transactions](crate::transaction).
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
-use trefoil_model::{LogPosition, Part, PartChange, Result, Stamp, TransactionId};
+use trefoil_model::{LogPosition, Part, PartChange, PartNumbers, Result, Stamp, TransactionId};
 
 use super::Replica;
+use crate::View;
+use crate::transaction::prepared::Prepared;
 use crate::transaction::staged::{Publish, StagedPart};
 use crate::version::Version;
 use crate::write::apply::{Change, Step, check_order};
+
+/// From this backlog on, merges no longer wait for prepared commits. It is half of that which slows writers.
+const MERGE_ANYWAY_FROM: u64 = 32;
 
 impl Replica {
     /// Applies an entry that stages parts. One whose number it has already is ignored.
@@ -26,7 +32,105 @@ impl Replica {
 
     /// Applies an entry that drops all of a transaction's parts.
     pub fn discard(&self, position: LogPosition, transaction: TransactionId) -> Result<()> {
-        self.finish_entry(position, |it| Arc::make_mut(&mut it.transactions).remove(transaction))
+        self.finish_entry(position, |it| Arc::make_mut(&mut it.transactions).remove(transaction))?;
+        self.take_prepared(transaction);
+        Ok(())
+    }
+
+    /// Does the work of publishing these parts [ahead](crate::transaction::prepared), for as long as that
+    /// `is_wanted`. The replica must have every write up to `snapshot`, which should be fresh. No row changes.
+    pub fn prepare(
+        &self,
+        (transaction, parts): (TransactionId, &PartNumbers),
+        snapshot: Stamp,
+        is_wanted: impl Fn() -> bool,
+    ) -> Result<()> {
+        self.prepared.lock().insert(transaction, None);
+        let prepare = || {
+            self.flush()?;
+            let work =
+                || Prepared::new((self, &self.view()), (transaction, parts), snapshot, &is_wanted);
+            let first = work()?;
+            if first.as_ref().is_some_and(Prepared::replaces_rows) {
+                // A merge that had begun already may be rewriting the segments with those rows.
+                drop(self.merging.read());
+            }
+            match first {
+                Some(it) if !it.finds_its_segments(&self.version()) => {
+                    drop(it);
+                    work()
+                }
+                first => Ok(first),
+            }
+        };
+        let outcome = prepare();
+        let mut all = self.prepared.lock();
+        match outcome {
+            // The transaction may have ended meanwhile.
+            Ok(Some(it)) if self.view().has_staged(transaction, parts) => {
+                all.insert(transaction, Some(it));
+                Ok(())
+            }
+            outcome => {
+                all.remove(&transaction);
+                outcome.map(drop)
+            }
+        }
+    }
+
+    /// Whether a transaction's commit has been [prepared](Self::prepare). That may yet prove void.
+    pub fn has_prepared(&self, transaction: TransactionId) -> bool {
+        self.prepared.lock().get(&transaction).is_some_and(Option::is_some)
+    }
+
+    fn take_prepared(&self, transaction: TransactionId) -> Option<Prepared> {
+        self.prepared.lock().remove(&transaction).flatten()
+    }
+
+    /// Whether merges should wait, since a prepared commit may replace rows in the segments as they are.
+    pub(super) fn spares_segments(&self) -> bool {
+        self.prepared.lock().values().any(|it| it.as_ref().is_none_or(Prepared::replaces_rows))
+            && self.merge_backlog() < MERGE_ANYWAY_FROM
+    }
+
+    /// Applies all the parts of a commit at once and durably, if what was prepared for it is still valid.
+    fn adopt(&self, mut prepared: Prepared, parts: &PartNumbers, last: Stamp) -> Result<()> {
+        self.directory.check_healthy()?;
+        let _applying = self.applying.lock();
+        let view = View(self.version().awake()?);
+        check_order(view.last_write(), Stamp(last.0 + 1 - parts.len() as i64))?;
+        if !prepared.is_valid(&view, parts)? {
+            return Ok(());
+        }
+        drop(view);
+        // Segments hold nothing that is newer than the last flush.
+        let _flushing = self.flushing.lock();
+        self.flush_alone()?;
+        let mut saved = self.saved.lock();
+        let before = {
+            // Waking and growing under one lock keeps the dictionary from being put away in between.
+            let mut applier = self.applier.lock();
+            let mut version = self.version();
+            self.wake(&mut version, &mut applier)?;
+            if !prepared.finds_its_segments(&version) {
+                return Ok(());
+            }
+            prepared.add_series(&version);
+            version
+        };
+        self.add_columns_of(&prepared.table);
+        let series_file = self.save_series(&before)?;
+        prepared.shift_to(last);
+        // These records only ever cause work to be done again, so they may be ahead if the commit fails.
+        prepared.record_in(&before, last);
+        self.is_at_rest.store(false, Relaxed);
+        self.replacements_made.fetch_add(prepared.replacement_bytes(), Relaxed);
+        self.commit_holding(&mut saved, None, |version, applier| {
+            prepared.apply_to(version, last);
+            version.series_file.clone_from(&series_file);
+            version.flushed = version.applied;
+            applier.into_iter().for_each(|it| it.note_last_times(&prepared.last_times));
+        })
     }
 
     /// Applies the next part of an entry that publishes a commit. Says whether the entry is now applied, and the
@@ -36,11 +140,19 @@ impl Replica {
     /// A commit that is not above the last write changes no row. Nor does one of which a part is missing.
     pub fn publish_next(&self, position: LogPosition, publish: Publish) -> Result<bool> {
         let Publish { transaction, stamp: last, parts, tables } = publish;
-        let view = self.view();
-        let (reached, first) = (view.last_write(), Stamp(last.0 + 1 - parts.len() as i64));
-        if position.index <= view.position().index {
+        if position.index <= self.applied().index {
             return Ok(true);
         }
+        let is_due = |view: View| {
+            view.last_write() < last
+                && view.unfinished_write().is_none()
+                && view.has_staged(transaction, parts)
+        };
+        if let Some(prepared) = self.take_prepared(transaction).filter(|_| is_due(self.view())) {
+            self.adopt(prepared, parts, last)?;
+        }
+        let view = self.view();
+        let (reached, first) = (view.last_write(), Stamp(last.0 + 1 - parts.len() as i64));
         let is_begun = view.unfinished_write() == Some(last);
         if reached < last && !parts.is_empty() && (is_begun || view.has_staged(transaction, parts))
         {
@@ -76,6 +188,7 @@ impl Replica {
                 Change::default().commit(version, last);
             }
         })?;
+        self.take_prepared(transaction);
         Ok(true)
     }
 

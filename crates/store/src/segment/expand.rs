@@ -163,7 +163,10 @@ impl Expander {
             return Ok((Arc::clone(page), at));
         }
         let page = if with_stamps {
-            Page::decode(&extent.read(file, path)?, true).ok_or_else(|| malformed(path))?.into()
+            let page = Page::decode(&extent.read(file, path)?, true);
+            let mut page = page.ok_or_else(|| malformed(path))?;
+            index.correct_stamps(&mut page.stamps);
+            page.into()
         } else {
             index.cached.get(path, extent, |bytes| Page::decode(bytes, false))?
         };

@@ -147,6 +147,10 @@ pub struct Index {
     pub last_replaced: Stamp,
     /// The stamp of the newest row. A scan at or above it need not read stamps.
     pub last_written: Stamp,
+    /// Is added to each stamp in the file's blocks and pages. Only the manifest's copy of an index can have one,
+    /// if the segment was written [before its commit](crate::transaction::prepared).
+    #[serde(default, deserialize_with = "trefoil_model::format::since_18")]
+    stamp_shift: i64,
     /// Above every series that has rows here.
     pub series_bound: u32,
     /// How many sets of its series differ in the tags that come before the time. Zero if that is not known.
@@ -174,6 +178,22 @@ impl Index {
             tier.periods.cover(self.time) && (1..=places.into()).contains(&pages)
         };
         self.has_sound_stripes() && self.cohorts.iter().chain([&self.series]).all(is_sound)
+    }
+
+    /// Adds so much to the stamps of all its rows, none of which may have been forgotten.
+    pub fn shift_stamps(&mut self, shift: i64) {
+        self.stamp_shift += shift;
+        self.last_written.0 += shift;
+        if self.replaced_rows > 0 {
+            self.last_replaced.0 += shift;
+        }
+    }
+
+    /// Turns stamps that have been read from the file into those of its rows.
+    fn correct_stamps<'a>(&self, stamps: impl IntoIterator<Item = &'a mut i64>) {
+        if self.stamp_shift != 0 {
+            stamps.into_iter().for_each(|stamp| *stamp = stamp.wrapping_add(self.stamp_shift));
+        }
     }
 
     /// The tags in which the series of each of its cohorts agree. A file of format 12 does not say, and has

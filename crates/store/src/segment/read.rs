@@ -258,10 +258,13 @@ impl Source {
             let Some(wanted) = of_rows else { return Some(()) };
             keys.list_runs()?;
             if wanted.visibilities && !keys.runs.is_empty() {
-                keys.decode_visibilities(visibilities)
-            } else {
-                Some(())
+                keys.decode_visibilities(visibilities)?;
+                let restamped = keys.restamped.iter_mut().map(|it| &mut it.1);
+                index.correct_stamps(
+                    keys.stamps.iter_mut().chain(restamped).chain(&mut keys.untils),
+                );
             }
+            Some(())
         };
         decode_keys().ok_or_else(|| malformed(&self.path))?;
         Ok(Some(first_part.end - bytes.0.len()..first_part.end))

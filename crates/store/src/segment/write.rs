@@ -365,6 +365,7 @@ pub(crate) fn empty_index(outline: &Outline, values: usize) -> Index {
         replaced_rows: 0,
         last_replaced: Visibility::ALWAYS,
         last_written: Visibility::ALWAYS,
+        stamp_shift: 0,
         series_bound: series.iter().max().map_or(0, |id| id + 1),
         groups: outline.ranks.groups.chunk_by(|a, b| a == b).count() as u32,
         blocks: Blocks::default(),

@@ -3,7 +3,7 @@
 use std::iter::once;
 use std::sync::Arc;
 
-use super::{Dictionary, TagValues, UNKNOWN};
+use super::{Dictionary, TILE, TagValues, UNKNOWN};
 
 impl Dictionary {
     /// One with only these series, and with the same [listing](super::listing). Peers that have forgotten
@@ -26,6 +26,32 @@ impl Dictionary {
             new.intern(&key);
         }
         dictionary
+    }
+
+    /// Whether its series are the first of a [copy](Self::copy) that was made of it when it had `shared` series.
+    pub fn may_grow_into(&self, copy: &Self, shared: usize) -> bool {
+        let (own, other) = (self.read(), copy.read());
+        let is_same =
+            |id| (0..own.tags.len()).all(|tag| own.value(id, tag) == other.value(id, tag));
+        own.len() <= other.len() && (shared as u32..own.len() as u32).all(is_same)
+    }
+
+    /// Adds the further series of such a copy, with the ids that they have there.
+    pub fn grow_into(&self, copy: &Self) {
+        let other = copy.read();
+        for first in (self.len()..other.len()).step_by(TILE) {
+            let own = &mut *self.series.write();
+            for id in first as u32..other.len().min(first + TILE) as u32 {
+                let codes = own
+                    .tags
+                    .iter_mut()
+                    .enumerate()
+                    .map(|(at, tag)| tag.intern(other.value(id, at)));
+                let key = Vec::from_iter(codes);
+                assert_eq!(own.intern(&key), id, "a copy's further series are new");
+            }
+        }
+        self.set_written(true);
     }
 }
 

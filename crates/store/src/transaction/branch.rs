@@ -1,7 +1,7 @@
 //! Branches: a replica's rows at a snapshot, with one transaction's staged parts applied to them.
 //!
 //! A branch is a copy of a [`Version`], which shares all chunks and segments with the replica. Later writes are not
-//! taken out of it. Instead, the parts are applied with stamps just *below* the snapshot's, they look up the rows that
+//! taken out of it. Instead, the parts are applied with stamps *below* all real ones, they look up the rows that
 //! were live at the snapshot, and the branch is read at the snapshot. So making one costs the same however much has
 //! been written, flushed or merged since.
 //!
@@ -12,16 +12,15 @@
 //! are written to segments once they are as large as a memtable. No manifest names those.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use trefoil_model::{
-    ErrorKind, PartChange, PartNumbers, Result, Rows, Stamp, Table, TransactionId,
+    ErrorKind, PartChange, PartNumbers, Result, Rows, Stamp, Table, TimeRange, TransactionId,
 };
 use trefoil_resources::Budget;
 
 use crate::memtable::Chunk;
 use crate::replacements::WithReplacements;
-use crate::rowset::Visibility;
+use crate::rowset::{Visibility, range_of};
 use crate::segment::Segment;
 use crate::series::Handle;
 use crate::version::Version;
@@ -29,12 +28,12 @@ use crate::write::apply::{Applier, Step};
 use crate::write::delete::Removal;
 use crate::{Replica, View};
 
-/// How far below the snapshot the stamps of the parts begin. Each part takes a microsecond.
-const STAMP_ROOM: Duration = Duration::from_secs(600);
+/// The stamp of a branch's first part. Stamps that are issued are not negative.
+pub(super) const FIRST_STAMP: Stamp = Stamp(-(1 << 40));
 /// The replacements of one branch may take this share of the node's budget.
 const REPLACEMENTS_SHARE: u64 = 8;
-/// A branch keeps no count of its rows. Its count starts here, so that no deletion takes it below zero.
-const UNCOUNTED_ROWS: u64 = u64::MAX / 2;
+/// A branch does not know how many rows its snapshot has. Its count starts here, so that it stays above zero.
+pub(super) const UNCOUNTED_ROWS: u64 = u64::MAX / 2;
 
 /// A replica's rows at a snapshot, with some of one transaction's parts applied.
 pub struct TransactionBranch {
@@ -42,13 +41,18 @@ pub struct TransactionBranch {
     /// The numbers of the parts that have been applied.
     applied: Vec<u32>,
     /// Its `present` is the snapshot, and its last stamp is that of the last part.
-    version: Version,
+    pub(super) version: Version,
     /// Its `frozen` chunks are the replica's.
     applier: Applier,
     origin: Origin,
-    has_own_dictionary: bool,
+    /// Once it has a dictionary of its own, the id of the first series that a part has added to that.
+    pub(super) first_new_series: Option<usize>,
+    /// Whether range deletions read their rows, to take them off its count and digest.
+    pub(super) counts_deletions: bool,
+    /// Covers the times of all its parts.
+    pub(super) time: TimeRange,
     /// The memory of the replacements that the parts have made.
-    replacement_bytes: u64,
+    pub(super) replacement_bytes: u64,
 }
 
 /// What a branch was made from.
@@ -63,6 +67,7 @@ impl View {
     /// A branch without any part yet. The view must have every write up to `snapshot`.
     pub fn branch(&self, transaction: TransactionId, snapshot: Stamp) -> Result<TransactionBranch> {
         self.0.check_readable(snapshot)?;
+        assert!(snapshot.0 >= 0, "a snapshot is above the stamps of a branch's parts");
         let mut version = Version {
             present: snapshot,
             buffer_bytes: 0,
@@ -74,8 +79,7 @@ impl View {
             repeats: Arc::default(),
             ..Version::clone(&*self.0.awake()?)
         };
-        (version.applied.stamp, version.applied.rows) =
-            (snapshot.minus(STAMP_ROOM), UNCOUNTED_ROWS);
+        (version.applied.stamp, version.applied.rows) = (Stamp(FIRST_STAMP.0 - 1), UNCOUNTED_ROWS);
         let (table, last_write) = (Arc::clone(&version.table), self.last_write());
         Ok(TransactionBranch {
             transaction,
@@ -83,7 +87,9 @@ impl View {
             applier: Applier::for_branch(&version, self.times().last),
             version,
             origin: Origin { changes: self.0.changes.id, table, last_write },
-            has_own_dictionary: false,
+            first_new_series: None,
+            counts_deletions: false,
+            time: range_of([]),
             replacement_bytes: 0,
         })
     }
@@ -117,12 +123,14 @@ impl TransactionBranch {
     /// Applies those of `parts` that it lacks, from a view of `replica`. After an error it must be dropped.
     pub fn extend(&mut self, replica: &Replica, view: &View, parts: &PartNumbers) -> Result<()> {
         assert!(self.leads_to(view, parts), "a branch only gains parts");
-        for number in parts.iter().skip(self.applied.len()) {
-            let staged = view.0.transactions.require((self.transaction, number))?;
-            let outcome = staged.read().and_then(|part| self.apply(replica, part.change));
-            outcome.inspect_err(|error| view.0.alarm.note(error))?;
-            self.applied.push(number);
-        }
+        parts.iter().skip(self.applied.len()).try_for_each(|it| self.apply_part(replica, view, it))
+    }
+
+    pub(super) fn apply_part(&mut self, replica: &Replica, view: &View, number: u32) -> Result<()> {
+        let staged = view.0.transactions.require((self.transaction, number))?;
+        let outcome = staged.read().and_then(|part| self.apply(replica, part.change));
+        outcome.inspect_err(|error| view.0.alarm.note(error))?;
+        self.applied.push(number);
         Ok(())
     }
 
@@ -136,7 +144,7 @@ impl TransactionBranch {
 
     /// About the memory that it does not share with the replica.
     pub fn bytes(&self) -> u64 {
-        let dictionary = if self.has_own_dictionary { self.version.dictionary.bytes() } else { 0 };
+        let dictionary = self.first_new_series.map_or(0, |_| self.version.dictionary.bytes());
         let shared =
             size_of_val(&self.version.memtable[..]) + size_of_val(&self.version.segments[..]);
         let own = self.version.buffer_bytes + self.applier.bytes();
@@ -145,14 +153,13 @@ impl TransactionBranch {
 
     fn apply(&mut self, replica: &Replica, change: PartChange) -> Result<()> {
         let stamp = Stamp(self.version.applied.stamp.0 + 1);
-        assert!(
-            stamp <= self.snapshot(),
-            "the stamps below the snapshot outnumber any log's parts"
-        );
         match change {
             PartChange::Rows(rows) => self.write(replica, &rows.decode()?, stamp)?,
             PartChange::Deletion { rows, .. } => {
-                Removal::uncounted(&self.version, &rows, stamp)?.commit(&mut self.version, stamp);
+                let removal =
+                    Removal::in_branch(&self.version, &rows, stamp, self.counts_deletions)?;
+                removal.commit(&mut self.version, stamp);
+                self.cover([rows.time.first, rows.time.last]);
             }
         }
         if self.version.buffer_bytes >= replica.options().buffer_bytes {
@@ -167,13 +174,14 @@ impl TransactionBranch {
     }
 
     fn write(&mut self, replica: &Replica, rows: &Rows, stamp: Stamp) -> Result<()> {
+        self.cover(rows.keys.times.iter().copied());
         let version = &mut self.version;
         if let Some(wider) = version.table_for(rows) {
             version.widen(wider);
         }
-        if !self.has_own_dictionary && version.dictionary.find(rows).is_none() {
+        if self.first_new_series.is_none() && version.dictionary.find(rows).is_none() {
             version.dictionary = Handle::holding(version.dictionary.copy());
-            self.has_own_dictionary = true;
+            self.first_new_series = Some(version.dictionary.len());
         }
         let (step, block_rows) = (Step { id: None, stamp, rows }, replica.options().block_rows);
         let mut change = self.applier.resolve(version, step, false, block_rows)?;
@@ -193,12 +201,20 @@ impl TransactionBranch {
         Ok(())
     }
 
+    fn cover(&mut self, times: impl IntoIterator<Item = i64>) {
+        let so_far =
+            [self.time.first, self.time.last].into_iter().filter(|_| !self.time.is_empty());
+        self.time = range_of(so_far.chain(times));
+    }
+
     /// Turns its own chunks into segments.
-    fn spill(&mut self, replica: &Replica) -> Result<()> {
+    pub(super) fn spill(&mut self, replica: &Replica) -> Result<()> {
         let (stamp, version) = (self.version.applied.stamp, &mut self.version);
         let own = version.memtable.split_off(self.applier.frozen);
-        let segments = segments_of(replica, version, &own, stamp)?;
-        version.add_segments(&segments, stamp, std::iter::empty());
+        if !own.is_empty() {
+            let segments = segments_of(replica, version, &own, stamp)?;
+            version.add_segments(&segments, stamp, std::iter::empty());
+        }
         version.buffer_bytes = 0;
         Ok(())
     }

@@ -68,7 +68,7 @@ impl View {
     }
 
     /// The same for the rows that a deletion covers.
-    fn has_range_changed(&self, rows: &Deletion, since: Stamp) -> Result<bool> {
+    pub(crate) fn has_range_changed(&self, rows: &Deletion, since: Stamp) -> Result<bool> {
         self.has_changed(since, |awake| {
             let covered = predicate_of(&awake.0, rows, Visibility::NEVER)?;
             Ok(awake.may_have_repeated_among(rows, since)?

@@ -100,6 +100,12 @@ impl Applier {
         Self { frozen: version.memtable.len(), last_times, ..Self::new(Writers::default()) }
     }
 
+    /// Notes rows that it has not applied itself, given the last time of each of their series.
+    pub fn note_last_times(&mut self, last_times: &[i64]) {
+        self.last_times.resize(self.last_times.len().max(last_times.len()), i64::MIN);
+        self.last_times.iter_mut().zip(last_times).for_each(|(own, &new)| *own = new.max(*own));
+    }
+
     /// About the memory of what it knows of each series.
     pub fn bytes(&self) -> usize {
         size_of_val(&self.last_times[..])

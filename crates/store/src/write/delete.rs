@@ -13,7 +13,7 @@ use crate::View;
 use crate::changes::Touches;
 use crate::predicate::Predicate;
 use crate::replacements::WithReplacements;
-use crate::rowset::{Visibility, range_of};
+use crate::rowset::range_of;
 use crate::series::Selection;
 use crate::tombstone::Tombstone;
 use crate::version::Version;
@@ -107,10 +107,17 @@ impl Removal {
         Ok(Self((content.rows > 0).then(|| (tombstone(), content))))
     }
 
-    /// The same for a branch, which keeps no content and so need read no row.
-    pub fn uncounted(version: &Version, rows: &Deletion, stamp: Stamp) -> Result<Self> {
-        let tombstone = |it| Arc::new(Tombstone::new(stamp, &it, version.dictionary.len()));
-        Ok(Self(within_rows_held(version, rows)?.map(|it| (tombstone(it), Content::default()))))
+    /// The same for a branch. Unless that `counts` its rows, none is read.
+    pub fn in_branch(
+        version: &Version,
+        rows: &Deletion,
+        stamp: Stamp,
+        counts: bool,
+    ) -> Result<Self> {
+        let Some(predicate) = within_rows_held(version, rows)? else { return Ok(Self(None)) };
+        let content = counts.then(|| version.content_of(&predicate, || true)).transpose()?;
+        let tombstone = Arc::new(Tombstone::new(stamp, &predicate, version.dictionary.len()));
+        Ok(Self(Some((tombstone, content.unwrap_or_default()))))
     }
 
     /// Makes the change, in the version that it was worked out from.
@@ -130,7 +137,7 @@ impl Removal {
 
 /// A deletion's predicate, narrowed to the times at which a version has rows. `None` if it is sure to pass none.
 fn within_rows_held(version: &Version, rows: &Deletion) -> Result<Option<Predicate>> {
-    let mut predicate = predicate_of(version, rows, Visibility::NEVER)?;
+    let mut predicate = predicate_of(version, rows, version.present)?;
     let segments = version.segments.iter().map(|segment| segment.time);
     let held = segments.chain(version.memtable.iter().map(|chunk| chunk.time));
     predicate.time = predicate.time.intersect(range_of(held.flat_map(|it| [it.first, it.last])));
@@ -138,7 +145,7 @@ fn within_rows_held(version: &Version, rows: &Deletion) -> Result<Option<Predica
     Ok((has_series && !predicate.time.is_empty()).then_some(predicate))
 }
 
-fn lay<T>(tombstone: &Arc<Tombstone>, holders: &mut [WithReplacements<T>]) {
+pub fn lay<T>(tombstone: &Arc<Tombstone>, holders: &mut [WithReplacements<T>]) {
     for holder in holders.iter_mut().filter(|it| it.time.overlaps(tombstone.time)) {
         let own = &mut holder.replacements.tombstones;
         *own = own.iter().chain([tombstone]).cloned().collect();

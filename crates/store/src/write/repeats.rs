@@ -72,6 +72,13 @@ impl Repeats {
         }
     }
 
+    /// Takes note of the write at `stamp`, which repeats all the rows that a branch's record has.
+    pub fn record_all_of(&self, stamp: Stamp, branch: &Self) {
+        let Record { unlisted, listed, .. } = branch.0.lock().clone();
+        self.record(stamp, Some(listed.into_iter().map(|it| it.1).collect()));
+        unlisted.into_iter().for_each(|(_, time)| self.0.lock().unlist(stamp, time));
+    }
+
     /// Gives back most of its memory.
     pub fn doze(&self) {
         let mut record = self.0.lock();
@@ -99,13 +106,20 @@ impl Record {
     }
 
     fn shorten_to(&mut self, length: usize) {
-        for (stamp, (_, time)) in self.listed.drain(..self.listed.len().saturating_sub(length)) {
-            let earlier = self.unlisted.filter(|it| it.0 >= stamp.horizon()).map(|it| it.1);
-            let ends = earlier.into_iter().chain([time]).flat_map(|it| [it.first, it.last]);
-            // After a restart, writes that the record has covered already are applied again.
-            let last = self.unlisted.map_or(stamp, |it| it.0.max(stamp));
-            self.unlisted = Some((last, range_of(ends)));
+        while self.listed.len() > length
+            && let Some((stamp, (_, time))) = self.listed.pop_front()
+        {
+            self.unlist(stamp, time);
         }
+    }
+
+    /// Notes that rows of any series in `time` may have been repeated at `stamp`.
+    fn unlist(&mut self, stamp: Stamp, time: TimeRange) {
+        let earlier = self.unlisted.filter(|it| it.0 >= stamp.horizon()).map(|it| it.1);
+        let ends = earlier.into_iter().chain([time]).flat_map(|it| [it.first, it.last]);
+        // After a restart, writes that the record has covered already are applied again.
+        let last = self.unlisted.map_or(stamp, |it| it.0.max(stamp));
+        self.unlisted = Some((last, range_of(ends)));
     }
 }
 

@@ -19,7 +19,7 @@ fn branch_of(replica: &Replica, transaction: &Open, snapshot: Stamp) -> Transact
 }
 
 /// Holds scans, a count and aggregates of a view at its last stamp against a model.
-fn check(random: &mut Random, view: &View, model: &Model, cache: &Cache) {
+pub fn check(random: &mut Random, view: &View, model: &Model, cache: &Cache) {
     let (table, stamp) = (&model.table, view.last_write());
     assert_eq!(rows_in(table, view, stamp), rows_of(model));
     let (filter, columns) = (random.filter(table), Vec::from_iter(0..table.columns.len()));

@@ -3,4 +3,5 @@
 mod branches;
 mod guards;
 mod history;
+mod preparing;
 mod staging;
