@@ -61,6 +61,7 @@ struct LivePart {
     call: u64,
     number: u32,
     rows: u32,
+    decoded_bytes: u32,
     guard: Option<Stamp>,
 }
 
@@ -197,7 +198,11 @@ impl Changes {
         }
 
         let (call, guard) = (self.calls, new.guard);
-        share.live.push(LivePart { call, number, rows: new.rows as u32, guard });
+        let decoded_bytes = match &new.change {
+            PartChange::Rows(rows) => rows.decoded_bytes() as u32,
+            PartChange::Deletion { .. } => 0,
+        };
+        share.live.push(LivePart { call, number, rows: new.rows as u32, decoded_bytes, guard });
         share.numbers.push(number);
         let part = Part { number, change: new.change, guard };
         self.part_bytes += size_of(&part);
@@ -302,6 +307,11 @@ impl Share {
 
     pub fn has_buffered_parts(&self) -> bool {
         !self.buffer.is_empty()
+    }
+
+    /// What the rows of its live parts take in a replica's memory.
+    pub fn decoded_bytes(&self) -> usize {
+        self.live.iter().map(|it| it.decoded_bytes as usize).sum()
     }
 
     /// Covers the times of its rows.

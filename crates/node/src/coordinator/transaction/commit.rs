@@ -86,6 +86,7 @@ impl Coordinator {
     }
 
     async fn commit_staged(self: &Arc<Self>, commit: Commit) -> Result<()> {
+        self.prepare_large_shares().await?;
         let transaction = self.id().await?;
         let (guarded, commit) = (self.guarded_partitions(), Arc::new(commit));
         if self.try_to_commit(transaction, &guarded, &commit).await? {

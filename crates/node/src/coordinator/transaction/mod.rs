@@ -3,6 +3,7 @@
 //! - [add] locks and judges a statement's rows, and makes them parts;
 //! - [changes] keeps the list of parts, and the bytes of those that are not staged yet;
 //! - [stage] sends them to their partitions, and has them discarded in the end;
+//! - [prepare] has the replicas do the work of a large commit ahead;
 //! - [commit] checks the guards, and has the catalog commit the parts;
 //! - [lease] keeps all that valid for as long as the client is there.
 
@@ -10,6 +11,7 @@ mod add;
 mod changes;
 mod commit;
 mod lease;
+mod prepare;
 mod stage;
 
 use std::collections::BTreeMap;
