@@ -93,6 +93,34 @@ pub enum UserEdit {
     Reset(Option<String>),
 }
 
+impl UserChange {
+    /// Whether it sets or removes this user's password.
+    pub fn sets_password_of(&self, user: &str) -> bool {
+        matches!(self, Self::Alter(names, edits) if names.iter().any(|it| it == user)
+            && edits.iter().any(|it| matches!(it, UserEdit::Password(_))))
+    }
+
+    /// The same change, for a query's worker, which is given no verifier.
+    pub fn without_passwords(&self) -> Self {
+        let mut change = self.clone();
+        if let Self::Create(_, edits) | Self::Alter(_, edits) = &mut change {
+            edits.retain(|it| !matches!(it, UserEdit::Password(_)));
+        }
+        change
+    }
+}
+
+impl crate::Catalog {
+    /// The catalog as a transaction sees it that has made these changes, each with the number of its request.
+    pub fn with_users(&self, changes: &[(u64, UserChange)]) -> Result<Self> {
+        let mut seen = self.clone();
+        for (request, change) in changes {
+            seen.users = seen.users.after(*request, change)?.into();
+        }
+        Ok(seen)
+    }
+}
+
 impl Default for Users {
     fn default() -> Self {
         let first = User { roles: [Role::Admin].into(), ..User::new(UserId::default()) };

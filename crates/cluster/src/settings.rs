@@ -19,6 +19,8 @@ pub struct Settings {
     pub holds_snapshot: bool,
     /// What `now()` gives, if an earlier statement of the transaction has settled that.
     pub transaction_time: Option<i64>,
+    /// What `clock_timestamp()` gives in a write that reads its transaction's snapshot.
+    pub statement_time: Option<i64>,
     /// `trefoil.max_staleness`: how old a snapshot may be. A fresh one always satisfies it.
     pub max_staleness: Duration,
     /// What the connection has read and written, which a stale snapshot must not lack.
@@ -48,6 +50,8 @@ pub struct Settings {
     pub inventory: Vec<InventoryItem>,
     /// Its temporary tables, and what its transaction has done to definitions so far.
     pub uncommitted: Vec<Redefinition>,
+    /// What its transaction has done to users, without their passwords. Each has the number of its request.
+    pub uncommitted_users: Vec<(u64, trefoil_catalog::UserChange)>,
     /// Its transaction's changes of rows that have yet to be saved, in the tables that the statement may read.
     pub unsaved: Vec<Unsaved>,
     /// Its transaction's uncommitted changes of rows.
@@ -117,7 +121,13 @@ impl Settings {
     }
 
     /// A snapshot as the connection sees it.
-    pub fn view(&self, snapshot: Snapshot) -> Snapshot {
+    pub fn view(&self, mut snapshot: Snapshot) -> Snapshot {
+        // If others have changed the same users meanwhile, the commit reports that.
+        if !self.uncommitted_users.is_empty()
+            && let Ok(catalog) = snapshot.catalog.with_users(&self.uncommitted_users)
+        {
+            snapshot.catalog = catalog.into();
+        }
         snapshot.with_uncommitted(&self.uncommitted)
     }
 }
@@ -140,6 +150,7 @@ impl Default for Settings {
             snapshot: None,
             holds_snapshot: false,
             transaction_time: None,
+            statement_time: None,
             max_staleness: Duration::ZERO,
             recency: Recency::default(),
             layout: None,
@@ -154,6 +165,7 @@ impl Default for Settings {
             variables: Arc::default(),
             inventory: Vec::new(),
             uncommitted: Vec::new(),
+            uncommitted_users: Vec::new(),
             unsaved: Vec::new(),
             own_writes: Arc::default(),
             aggregate_part: None,

@@ -96,7 +96,7 @@ pub(crate) async fn run(
     })
 }
 
-/// Runs a statement for its effect, once for each row of parameters. Rows of `INSERT ... VALUES` are saved together.
+/// Runs a statement for its effect, once for each row of parameters. All the runs are one transaction.
 pub(crate) struct Repeated<'a> {
     session: &'a mut Session,
     statement: &'a Statement,
@@ -121,19 +121,20 @@ impl<'a> Repeated<'a> {
         self.loads.get_or_insert_with(|| self.session.draw_on(Budget::new(0)));
     }
 
-    /// Ends that, by saving the rows. Says whether it has ended, which it has not while they are still to be
-    /// refused as a whole.
-    pub async fn uncover_rows(&mut self) -> Result<bool> {
-        if (self.saved > 0 || !self.session.has_batch())
-            && let Some(loads) = self.loads.take()
-        {
+    /// Ends that, by adding the rows to the transaction.
+    pub async fn uncover_rows(&mut self) -> Result<()> {
+        if let Some(loads) = self.loads.take() {
             self.saved += self.session.save_batch().await?;
             self.session.draw_on(loads);
         }
-        Ok(self.loads.is_none())
+        Ok(())
     }
 
+    /// Runs the statement. One without parameters is run only once.
     pub async fn push(&mut self, parameters: Vec<ScalarValue>) -> Result<()> {
+        if !parameters.is_empty() {
+            self.session.begin_message();
+        }
         if !self.session.joins_batch(self.statement)
             && !self.session.renew_batch(self.statement).await?
         {
@@ -179,32 +180,19 @@ impl<'a> Repeated<'a> {
         repeat.finish().await.map(|()| row - first)
     }
 
-    /// Saves what is left unless there was a `failure`, and returns the number of rows written in all.
-    pub async fn finish(
-        self,
-        failure: Option<Error>,
-        time_out: impl Future<Output = Error>,
-    ) -> Result<usize> {
-        let outcome = match failure {
-            None => supervise(self.session.save_batch(), time_out).await,
-            Some(error) => Err(error),
-        };
-        match (outcome, self.saved) {
-            (Ok(rows), saved) => Ok(saved + rows),
-            (Err(error), 0) => Err(error),
-            (Err(error), saved) => {
-                let error = self.session.fail(error);
-                let hint = match error.kind {
-                    ErrorKind::OutcomeUnknown => {
-                        "See which of the others were saved too, and send only the rest again."
-                    }
-                    _ => "Send only the other rows again.",
-                };
-                Err(ErrorKind::OutcomeUnknown
-                    .error(format!("the first {saved} rows were saved, and then: {error}"))
-                    .with_hint(hint))
-            }
-        }
+    /// Commits, and returns the number of rows written in all.
+    pub async fn finish(self) -> Result<usize> {
+        self.session.close_message();
+        let last = self.session.save_batch().await?;
+        commit(self.session).await.map(|()| self.saved + last)
+    }
+}
+
+/// Commits whatever a request's statements have left to commit.
+pub(crate) async fn commit(session: &mut Session) -> Result<()> {
+    match session.commit_implicit() {
+        Some(commit) => commit.await,
+        None => Ok(()),
     }
 }
 

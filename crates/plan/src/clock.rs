@@ -31,6 +31,7 @@ pub(super) fn at_snapshot(
     function: &Arc<ScalarUDF>,
     snapshot: Option<&Snapshot>,
     transaction_time: Option<i64>,
+    statement_time: Option<i64>,
 ) -> Arc<ScalarUDF> {
     match function.inner().downcast_ref::<StampAs>() {
         Some(own) if own.ty == DataType::Int64 => {
@@ -41,8 +42,9 @@ pub(super) fn at_snapshot(
             Arc::new(StampAs { stamp: transaction_time, ..own.clone() }.into())
         }
         // A write can have a later time than its transaction's snapshot.
-        Some(own) if transaction_time > snapshot.map(Snapshot::now) => {
-            Arc::new(StampAs { stamp: transaction_time, ..own.clone() }.into())
+        Some(own) if statement_time.max(transaction_time) > snapshot.map(Snapshot::now) => {
+            let stamp = statement_time.max(transaction_time);
+            Arc::new(StampAs { stamp, ..own.clone() }.into())
         }
         _ => function.clone(),
     }

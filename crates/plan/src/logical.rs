@@ -455,6 +455,7 @@ impl ContextProvider for Planner<'_> {
             function,
             self.snapshot,
             self.settings.and_then(|it| it.transaction_time),
+            self.settings.and_then(|it| it.statement_time),
         ))
     }
 

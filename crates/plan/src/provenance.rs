@@ -17,7 +17,6 @@ pub(crate) const CHANGED: &str = "#changed";
 const MODIFIERS: &str = "trefoil.modifiers";
 const ROUNDED: &str = "trefoil.rounded";
 const ORIGIN: &str = "trefoil.origin";
-const OF_THE_CLOCK: &str = "trefoil.of_the_clock";
 
 /// The functions whose numerics have only as many digits as they choose.
 const INEXACT: [&str; 16] = [
@@ -56,11 +55,6 @@ pub fn origin(field: &Field) -> Option<(TableId, usize)> {
     Some((TableId(table.parse().ok()?), column.parse().ok()?))
 }
 
-/// Whether a [described] column is computed from `now()` or the like.
-pub fn is_of_the_clock(field: &Field) -> bool {
-    field.metadata().contains_key(OF_THE_CLOCK)
-}
-
 /// The schema of a plan's answer, with all of those. The plan must be as it was bound.
 pub fn described(schema: &Schema, plan: &LogicalPlan) -> Schema {
     let definitions = Definitions::of(plan);
@@ -76,10 +70,6 @@ pub fn described(schema: &Schema, plan: &LogicalPlan) -> Schema {
         let ty = Type::of(field.data_type()).map(|it| it.element().unwrap_or(it));
         if ty == Some(Type::Numeric) && definitions.is_rounded(&column) {
             metadata.insert(ROUNDED.into(), String::new());
-        }
-        let is_clock = |it: &Expr| matches!(called(it), Some(("now" | "statement_timestamp", _)));
-        if !field.data_type().is_floating() && definitions.comes_of(&column, is_clock) {
-            metadata.insert(OF_THE_CLOCK.into(), String::new());
         }
         Field::clone(field).with_metadata(metadata)
     });

@@ -1,15 +1,13 @@
 //! Running an `UPDATE` or a `DELETE`.
 //!
-//! Either can be a query for the rows' keys, and a write of those that a partition refuses if one of the rows has
-//! changed since. But most deletions are of whole series in a range of time, which needs no row to be sent.
+//! Either can be a query for the rows' keys, and a write of those that fails if one of the rows has changed since.
+//! But most deletions are of whole series in a range of time, which needs no row to be sent.
 //!
 //! For those, a worker [plans](trefoil_plan::deletion) the query for its rows, and says which times and values of tags
 //! that reads. Conditions on tags that come to no such values, as with a function or a subquery, are settled
 //! by running a query for the combinations of tags that pass. All of it happens at one snapshot.
 //!
 //! It is one entry of `system.queries` throughout, and can be cancelled until it is handed to the logs.
-
-pub(crate) mod locks;
 
 use std::borrow::Cow;
 
@@ -18,26 +16,27 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int64Type};
 use datafusion::common::ScalarValue;
 use futures::TryStreamExt;
+use trefoil_catalog::TableEntry;
 use trefoil_cluster::{Counted, Phase, Settings, Snapshot};
 use trefoil_model::{
-    AggregatePart, Deletion, ErrorKind, Fit, Privilege, Result, Table, TableId, Tag, stored_name,
+    AggregatePart, Deletion, ErrorKind, Fit, Privilege, Result, Table, TableId, TableKind, Tag,
+    stored_name,
 };
 use trefoil_query::Running;
 use trefoil_scalar::Type;
 use trefoil_sql::Query;
 use trefoil_sql::statement::{ASSIGN, Modification, Noun};
 
-use super::write::{check_not_materialized, follows_unsaved, insert};
+use super::write::{Ingest, check_not_materialized, insert};
 use super::{Access, Outcome, Session};
 
 /// How often a statement reads its rows before it gives way to those who keep changing them.
-const TRIES: usize = 10;
+const TRIES: usize = 30;
 /// They go into each partition's log.
 const MAX_COMBINATIONS: usize = 100_000;
 const MAX_COMBINATION_BYTES: usize = 8 << 20;
+/// A deletion of no more rows than this can go by their keys, so that only a change of those rows conflicts with it.
 const MAX_LISTED_ROWS: u64 = 100_000;
-/// After other deletions it lists more, since a second deletion of series would have the first saved early.
-const MAX_LATER_LISTED_ROWS: u64 = 1_000_000;
 
 impl Session {
     pub(super) async fn modify(
@@ -45,124 +44,46 @@ impl Session {
         statement: &Modification,
         parameters: Vec<ScalarValue>,
     ) -> Result<Outcome> {
-        // A series of deletions is far quicker if it passes over the deleted rows afterwards. But those may fail it.
-        let unsaved = &mut self.variables.settings.unsaved;
-        if statement.assignments.is_empty()
-            && !statement.reads_more()
-            && matches!(&unsaved[..], [only] if self.deferred.only_deletes_keys(only.table))
-        {
-            let (unsaved, began) =
-                (std::mem::take(unsaved), self.progress.lock().effects.advance());
-            match Box::pin(self.modify_as_shown(statement, parameters.clone())).await {
-                Err(error)
-                    if error.kind.sqlstate().starts_with("22")
-                        && self.progress.lock().has_saved_nothing() =>
-                {
-                    self.deferred.roll_back(began);
-                    self.variables.settings.unsaved = unsaved;
-                }
-                outcome => return outcome,
-            }
-        }
-        Box::pin(self.modify_as_shown(statement, parameters)).await
-    }
-
-    async fn modify_as_shown(
-        &mut self,
-        statement: &Modification,
-        parameters: Vec<ScalarValue>,
-    ) -> Result<Outcome> {
         self.check_may_change(&statement.table)?;
-        let is_update = !statement.assignments.is_empty();
-        let (mut settings, before) =
-            Box::pin(self.settings_to_modify(statement, &parameters)).await?;
-        if !is_update {
-            // It may be saved early, and so before the check at its end.
-            Box::pin(self.check_lock(statement, &parameters, (&settings, before.0))).await?;
+        let snapshot = self.snapshot_in_turn(&statement.table).await?;
+        let snapshot = self.variables.settings.view(snapshot);
+        let entry = self.find_as(&snapshot, &statement.table, None)?;
+        let settings =
+            &Box::pin(self.settings_to_modify(statement, &parameters, (&snapshot, &entry))).await?;
+        if !statement.assignments.is_empty() {
+            let rows = Box::pin(self.modify_rows(statement, &parameters, settings)).await?;
+            return Ok(Outcome::Counted("UPDATE", rows));
         }
-        // One that reads its transaction's snapshot must delete no row that came later.
-        let mut by_series = !is_update && self.guard().is_none();
-        if by_series && settings.unsaved.iter().any(|it| it.table == before.0) {
-            by_series =
-                Box::pin(self.is_too_large_to_list(statement, &parameters, (&settings, before.0)))
-                    .await;
-            if by_series {
-                self.save_deferred().await?;
-                settings.unsaved.clear();
-            }
+
+        self.transaction.replacements.note_deletion(entry.id);
+        if statement.is_truncate && self.defers() {
+            self.require_on(&entry.table, Privilege::Truncate)?;
+            self.reserve_tables(vec![entry.id]).await?;
         }
-        let (settings, before) = (&settings, &before);
-        let changes = self.consequences_of(statement, &parameters, before.0, before.1.stamp, 1);
-        let changes = Box::pin(changes).await?;
-        if !changes.is_empty() {
-            let table = &before.1.catalog.tables[&before.0].table;
-            self.require_on(table, privilege_for(statement))?;
-            self.engine.cluster().change(trefoil_catalog::Change::Redefine(changes)).await?;
-        }
-        let outcome = |rows| match statement.is_truncate {
+        let running = self.engine.queries().begin(&statement.text().into(), &settings.client);
+        let in_range =
+            Box::pin(self.delete_range(&running, statement, &parameters, settings)).await;
+        running.finish(in_range.as_ref().err());
+        let rows = match in_range? {
+            Some(rows) => rows,
+            None => Box::pin(self.modify_rows(statement, &parameters, settings)).await?,
+        };
+        Ok(match statement.is_truncate {
             true => Outcome::Done("TRUNCATE TABLE"),
-            false => Outcome::Counted(if is_update { "UPDATE" } else { "DELETE" }, rows),
-        };
-        let mut rows = match by_series {
-            true => self.delete_series(statement, &parameters, settings).await?,
-            false => None,
-        };
-        let (mut tries, mut settings) = (1, Cow::Borrowed(settings));
-        let rows = loop {
-            if let Some(rows) = rows {
-                break rows;
-            }
-            let began = self.progress.lock().effects.advance();
-            match Box::pin(self.modify_rows(statement, parameters.clone(), &settings)).await {
-                Err(error) if error == follows_unsaved() => {
-                    self.deferred.roll_back(began);
-                    Box::pin(self.save_deferred()).await?;
-                    Box::pin(self.renew_first_read()).await?;
-                    settings.to_mut().unsaved.clear();
-                }
-                // It then takes into account what came meanwhile.
-                Err(error)
-                    if error.kind == ErrorKind::Conflict
-                        && tries < TRIES
-                        && self.may_read_again() =>
-                {
-                    tries += 1
-                }
-                count => rows = Some(count? as u64),
-            }
-        };
-        let settings = &*settings;
-        let waits = settings.aggregate_part.is_none() && self.defers_deletions(before.0);
-        if !is_update && rows > 0 {
-            Box::pin(self.check_lock(statement, &parameters, (settings, before.0))).await?;
-            self.progress.lock().effects.advance();
-        }
-        if statement.is_truncate && waits {
-            Box::pin(self.note_lock(before.0)).await?;
-        }
-        if !is_update && waits && self.deferred.is_empty() {
-            self.deferred.begin(before.0, before.1.stamp)?;
-            self.progress.lock().effects.advance();
-        }
-        Ok(outcome(rows))
+            false => Outcome::Counted("DELETE", rows),
+        })
     }
 
-    /// The settings for a statement's queries, and its table as it begins. In a continuous aggregate, it may delete only buckets that would not be computed again.
+    /// The settings for a statement's queries. In a continuous aggregate, it may delete only buckets that would not be computed again.
     async fn settings_to_modify(
-        &mut self,
+        &self,
         statement: &Modification,
         parameters: &[ScalarValue],
-    ) -> Result<(Settings, (TableId, Snapshot))> {
-        let (settings, snapshot) = (self.variables.settings.clone(), self.fresh_snapshot().await?);
-        let entry = self.find_as(&snapshot, &statement.table, None)?;
-        let before = (entry.id, snapshot.clone());
-        self.engine.cluster().turnstile().until_open(entry.id, self.sender.author).await;
-        if self.defers_change((entry.id, &entry.table), statement) {
-            self.require_on(&entry.table, privilege_for(statement))?;
-            self.take_turn(entry.id).await;
-        }
+        (snapshot, entry): (&Snapshot, &TableEntry),
+    ) -> Result<Settings> {
+        let settings = self.at_held_snapshot(Cow::Borrowed(&self.variables.settings)).into_owned();
         if entry.table.continuous().is_none() || !statement.assignments.is_empty() {
-            return check_not_materialized(&entry.table).map(|()| (settings, before));
+            return check_not_materialized(&entry.table).map(|()| settings);
         }
         self.require_on(&entry.table, privilege_for(statement))?;
         if let Some(raw) = snapshot.catalog.raw_table_of(&entry.table, snapshot.stamp)
@@ -185,20 +106,36 @@ impl Session {
                 .error(format!("cannot delete buckets of \"{name}\" whose raw rows are still kept"))
                 .with_hint("Delete those rows from the table first. system.continuous_aggregates says which buckets are final."));
         }
-        Ok((of(AggregatePart::Deletable), before))
+        Ok(of(AggregatePart::Deletable))
     }
 
-    fn may_read_again(&self) -> bool {
-        !self.is_isolated() && self.progress.lock().has_saved_nothing()
-    }
-
+    /// Changes rows by their keys. In `READ COMMITTED` it reads them again if one has changed before it had the locks.
     async fn modify_rows(
-        &self,
+        &mut self,
+        statement: &Modification,
+        parameters: &[ScalarValue],
+        settings: &Settings,
+    ) -> Result<u64> {
+        let (rows, mut tries) = (self.rows()?, if self.is_isolated() { 1 } else { TRIES });
+        let before = rows.savepoint();
+        loop {
+            tries -= 1;
+            match self.try_to_modify_rows(statement, parameters.into(), settings).await {
+                Err(error) if error.kind == ErrorKind::Conflict && tries > 0 => {
+                    rows.roll_back_to(before)
+                }
+                count => return Ok(count? as u64),
+            }
+        }
+    }
+
+    async fn try_to_modify_rows(
+        &mut self,
         statement: &Modification,
         parameters: Vec<ScalarValue>,
         settings: &Settings,
     ) -> Result<usize> {
-        let load = self.load_in_turn(&statement.table, privilege_for(statement)).await?;
+        let load = self.load_in_transaction(&statement.table, privilege_for(statement)).await?;
         let mut statement = statement.clone();
         for (name, value) in statement.assignments.iter_mut().filter(|it| it.1.is_none()) {
             let column = load.table().declared_at(load.table().declared_named(name)?);
@@ -206,110 +143,86 @@ impl Session {
         }
         let (query, columns) = new_rows(&statement, load.table())?;
         let load = load.of_stored_rows(&columns, statement.assignments.is_empty());
-        let settings = &self.at_held_snapshot(Cow::Borrowed(settings));
-        let load = load.deferring_in(self, &statement);
-        insert::of_stored_rows(load, &self.engine, settings, columns, &query, parameters).await
+        let (table, read) = load.stored_rows_read();
+        let answer = self
+            .engine
+            .run(&query, parameters.clone(), &insert::at_snapshot_of(&load, settings))
+            .await?;
+        let mut ingest = Ingest::of_columns(load, columns);
+        let rows = ingest.append_all(answer).await? as u64;
+        let consequences = self.consequences_of(&statement, &parameters, table, read, rows);
+        let consequences = Box::pin(consequences).await?;
+        self.define_unchecked(consequences);
+        ingest.load.set_commits(self.commits_by_rows());
+        ingest.finish().await
     }
 
-    /// Returns the number of rows. Does nothing, unless the statement is about whole series in one range of time.
-    async fn delete_series(
+    /// Deletes whole series in one range of time, and returns the number of rows. Does nothing if they are to go by their keys.
+    async fn delete_range(
         &mut self,
+        running: &Running,
         delete: &Modification,
         parameters: &[ScalarValue],
         settings: &Settings,
     ) -> Result<Option<u64>> {
-        let running =
-            self.engine.queries().begin(&delete.text().into(), &self.variables.settings.client);
-        let (turnstile, mut passes) = (self.engine.cluster().turnstile(), Vec::new());
-        let count = async {
-            let (table, counted) = loop {
-                let found = self.count(&running, delete, parameters.into(), settings).await?;
-                passes.push(turnstile.enter(found.0));
-                if !turnstile.is_closed(found.0, self.sender.author) {
-                    break found;
+        let (cluster, transaction) = (self.engine.cluster().clone(), self.rows()?);
+        let mut is_held = false;
+        loop {
+            let count = self.count(running, delete, parameters.into(), settings, &*transaction);
+            let (table, counted, rows) = match running.until_irrevocable(count).await {
+                Err(error)
+                    if matches!(error.kind, ErrorKind::Unsupported | ErrorKind::TooLarge) =>
+                {
+                    return Ok(None);
                 }
-                passes.clear();
-                passes.push(turnstile.until_open(found.0, self.sender.author).await);
+                found => found?,
             };
-            let waits = self.defers_deletions(table) && settings.aggregate_part.is_none();
-            Ok(((table, counted), waits))
-        };
-        let counted = running.until_irrevocable(count).await;
-        let outcome = match counted {
-            Ok(((table, counted), false)) => {
-                let (total, now) = (counted.total(), self.progress.lock().effects.now);
-                self.deferred.delete((table, now), counted).await.map(|()| Some(total))
+            let consequences = self.consequences_of(delete, parameters, table, counted.stamp, rows);
+            let consequences = Box::pin(consequences).await?;
+            self.define_unchecked(consequences);
+            let can_list = rows <= MAX_LISTED_ROWS && self.can_list(table);
+            let is_alone = self.commits_by_rows() && transaction.is_empty() && !self.is_isolated();
+            // A few rows of an ordinary table wait for their locks, as an `UPDATE` of them would.
+            let kind =
+                cluster.catalog().tables.get(&table).map(|it| it.table.declaration.kind.clone());
+            if is_alone && (!can_list || delete.is_truncate || kind == Some(TableKind::Readings)) {
+                let blindly =
+                    cluster.delete(Counted { sender: Some(self.sender.clone()), ..counted });
+                return self.in_doubt_during(blindly).await.map(|()| Some(rows));
+            } else if rows == 0 && counted.mends.is_empty() {
+                return Ok(Some(0));
+            } else if can_list {
+                return Ok(None);
+            } else if is_held {
+                return transaction.delete(table, counted).await.map(|()| Some(rows));
             }
-            Ok(((_, counted), true)) if counted.partitions.is_empty() => Ok(Some(0)),
-            Ok(((table, counted), true)) if self.goes_by_keys(table, &counted) => Ok(None),
-            Ok(((table, counted), true)) => {
-                self.deferred.add_series(table, counted).await.map(Some)
-            }
-            Err(error) if matches!(error.kind, ErrorKind::Unsupported | ErrorKind::TooLarge) => {
-                Ok(None)
-            }
-            Err(error) => Err(error),
-        };
-        running.finish(outcome.as_ref().err());
-        if let Ok(Some(_)) = outcome {
-            self.progress.lock().effects.advance();
-        }
-        outcome
-    }
-
-    /// Whether a deletion that follows other changes to its table must go by series, and so cannot wait behind them.
-    async fn is_too_large_to_list(
-        &self,
-        delete: &Modification,
-        parameters: &[ScalarValue],
-        (settings, table): (&Settings, TableId),
-    ) -> bool {
-        if self.deferred.only_deletes_keys(table) {
-            return false;
-        }
-        let running = self.engine.queries().begin(&delete.text().into(), &settings.client);
-        let stored = Settings { unsaved: Vec::new(), ..settings.clone() };
-        let counted = self.count(&running, delete, parameters.into(), &stored).await;
-        running.finish(None);
-        counted.is_ok_and(|(table, counted)| !self.can_list(table, &counted))
-    }
-
-    /// Whether a deletion of series that waits is to list its rows' keys instead.
-    fn goes_by_keys(&self, table: TableId, counted: &Counted) -> bool {
-        match self.deferred.has(table) {
-            true => {
-                counted.total() <= MAX_LATER_LISTED_ROWS || !self.deferred.only_deletes_keys(table)
-            }
-            false => self.can_list(table, counted),
+            // Any write in the range after the count would fail the commit, so it is counted again once writers wait.
+            transaction.lock_table(table).await?;
+            self.hold_tables(vec![table]).await;
+            is_held = true;
         }
     }
 
-    /// Whether a deletion that waits should go by its rows' keys, which makes it one write with the rows that follow it.
-    fn can_list(&self, table: TableId, counted: &Counted) -> bool {
-        let catalog = self.engine.cluster().catalog();
-        let may = |privilege| {
-            let entry = catalog.tables.get(&table);
-            entry.is_some_and(|it| {
-                trefoil_cluster::require_on(&catalog, &self.client, &it.table, privilege).is_ok()
-            })
-        };
-        let is_readable = catalog.tables.get(&table).is_some_and(|it| it.check_whole().is_ok());
-        is_readable
-            && counted.total() <= MAX_LISTED_ROWS
-            && may(Privilege::Select)
-            && may(Privilege::Delete)
+    /// Whether the user may delete a table's rows by their keys, which takes reading them.
+    fn can_list(&self, table: TableId) -> bool {
+        let catalog = self.latest_known().catalog;
+        catalog.tables.get(&table).is_some_and(|entry| {
+            let may =
+                |it| trefoil_cluster::require_on(&catalog, &self.client, &entry.table, it).is_ok();
+            entry.check_whole().is_ok() && may(Privilege::Select) && may(Privilege::Delete)
+        })
     }
 
-    /// Finds the rows, and changes nothing.
+    /// Finds the committed rows, and how many rows the transaction sees in their range. It changes nothing.
     async fn count(
         &self,
         running: &Running,
         delete: &Modification,
         parameters: Vec<ScalarValue>,
         settings: &Settings,
-    ) -> Result<(TableId, Counted)> {
-        let cluster = self.engine.cluster();
-        let snapshot = self.fresh_snapshot().await?;
+        transaction: &dyn trefoil_cluster::Transaction,
+    ) -> Result<(TableId, Counted, u64)> {
+        let mut snapshot = self.fresh_snapshot().await?;
         self.require(Access::Write, || {
             trefoil_sql::statement::writing_to(&delete.table.to_string())
         })?;
@@ -320,7 +233,11 @@ impl Session {
             check_not_materialized(table)?;
         }
         let clearance = self.cleared_settings().clearance.clone();
-        let settings = Settings { snapshot: Some(snapshot.id()), clearance, ..settings.clone() };
+        let settings = Settings {
+            snapshot: settings.snapshot.or(Some(snapshot.id())),
+            clearance,
+            ..settings.clone()
+        };
         if self.require_on(table, privilege_for(delete))?.is_some()
             || settings.clearance.scope(id).is_some()
         {
@@ -336,7 +253,11 @@ impl Session {
                 .await?;
         }
         running.enter(Phase::Running);
-        Ok((id, cluster.count_to_delete(&snapshot, id, rows).await?))
+        if self.held_for(id).is_some() {
+            snapshot = settings.view(self.engine.cluster().snapshot(settings.snapshot).await?);
+        }
+        let (counted, rows) = transaction.count_to_delete(&snapshot, id, rows).await?;
+        Ok((id, counted, rows))
     }
 
     async fn list_combinations(

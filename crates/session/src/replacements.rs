@@ -6,58 +6,45 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use trefoil_catalog::{Catalog, Redefinition, TableEntry};
-use trefoil_cluster::turnstile::{HOLD_LASTS, SERIAL_ORDER};
-use trefoil_cluster::{Cluster, Settings, Snapshot};
-use trefoil_model::{Author, ColumnEdit, Edit, Result, Stamp, TableId, ViewSource, cut_name};
+use trefoil_cluster::{Settings, Snapshot};
+use trefoil_model::{ColumnEdit, Edit, Result, Stamp, TableId, ViewSource, cut_name};
 use trefoil_query::Engine;
 use trefoil_sql::Query;
 use trefoil_sql::lexer::{Lexer, Token};
 use trefoil_sql::statement::{Command, Definition, Statement};
 
 use super::Session;
-use super::holding::Holding;
-use super::isolation::may_read;
-
-/// How often a transaction gives way to others that begin to delete at the same time.
-const MOST_RETREATS: u64 = 20;
-/// For how long one that holds a table waits for another table. Its own writers wait meanwhile.
-const HOLDERS_PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub(super) struct Replacements {
-    /// When each table's name or columns were first changed, which is when PostgreSQL would have locked it.
+    /// When each table was first truncated, or its name or columns were changed, which is when PostgreSQL would have locked it.
     since: BTreeMap<TableId, Stamp>,
     /// Whether the transaction has written rows that may come from a table.
     has_copied: bool,
     /// A stamp from before its first statement that may have copied a table, or just one of its columns.
     copied: BTreeMap<(TableId, Option<usize>), Stamp>,
-    /// For each table, what the statements have read that may have filled its [new columns](super::message).
-    pub moved: BTreeMap<TableId, Sources>,
+    /// Those of `since` from which it has later deleted rows. In PostgreSQL none of those could have been another's new row.
+    deleted_from: BTreeSet<TableId>,
     /// Whether its client may have been told of a change before the commit.
     pub is_interactive: bool,
-    holding: Holding,
-    /// The tables whose stored rows it changes at its commit, and when it first held one.
-    turns: BTreeMap<TableId, Holding>,
-    first_turn: Option<Instant>,
-    last_turn: Holding,
 }
 
 impl Replacements {
-    /// Holds those tables anew if the holds may have lapsed, so that no write comes between a check and the commit.
-    pub async fn take_turns_again(&mut self, cluster: &Arc<dyn Cluster>, author: Author) {
-        if self.first_turn.is_some_and(|it| it.elapsed() > HOLD_LASTS / 2) {
-            let holding = Holding::default();
-            holding.add(cluster.clone(), author, self.turns.keys().copied().collect()).await;
-            (self.last_turn, self.first_turn) = (holding, None);
-        }
+    pub fn is_empty(&self) -> bool {
+        self.since.is_empty()
+    }
+
+    pub fn note_deletion(&mut self, table: TableId) {
+        self.deleted_from.extend(self.since.contains_key(&table).then_some(table));
     }
 
     /// The tables that nobody else may have written to, and since when, if these changes are to be made.
     pub fn of(&self, changes: &[Redefinition], before: &Catalog) -> Vec<(TableId, Stamp)> {
-        if !self.has_copied && !self.is_interactive {
+        if self.is_empty()
+            || !self.has_copied && !self.is_interactive && self.deleted_from.is_empty()
+        {
             return Vec::new();
         }
         let now = Stamp(before.changed.0 + 1);
@@ -66,7 +53,7 @@ impl Replacements {
             let since = |column| self.copied.get(&(id, column)).map_or(since, |it| since.min(*it));
             let entry = before.tables.get(&id).filter(|it| it.table.query().is_none())?;
             let heir = after.table_at(entry.name_at(now)?, now);
-            if heir.is_some_and(|it| it.id != id) {
+            if heir.is_some_and(|it| it.id != id) || self.deleted_from.contains(&id) {
                 return Some((id, since(None)));
             }
             let Some(kept) = after.tables.get(&id).filter(|it| it.dropped.is_none()) else {
@@ -124,12 +111,8 @@ pub(super) async fn read_by(
     settings: &Settings,
     snapshot: &Snapshot,
 ) -> Option<Sources> {
-    let settings = Settings {
-        snapshot: Some(snapshot.id()),
-        plan_cache: false,
-        unsaved: Vec::new(),
-        ..settings.clone()
-    };
+    let settings =
+        Settings { snapshot: Some(snapshot.id()), plan_cache: false, ..settings.clone() };
     let bound = engine.prepare(query, &[], &settings).await.ok()?;
     Some(behind(&bound.sources, snapshot))
 }
@@ -186,22 +169,22 @@ impl Session {
     /// Takes note of a statement that may write rows which were read from a table. Says whether it may read them itself.
     pub(super) fn note_copy(&mut self, statement: &Statement) -> bool {
         let command = &*statement.0;
-        let has_subquery = matches!(command, Command::InsertValues(_, rows) if rows.computes() && self.defers() && may_read(statement));
+        let has_subquery = matches!(command, Command::InsertValues(_, rows) if rows.computes() && statement.may_read());
         let may_copy = has_subquery
             || match command {
                 Command::InsertQuery(..) => true,
                 // The client may have fetched them.
                 Command::InsertValues(..) | Command::CopyIn(..) => {
-                    self.open().is_some_and(|it| !it.replacements.since.is_empty())
+                    !self.transaction.replacements.since.is_empty()
                 }
                 Command::Modify(it) => !it.assignments.is_empty(),
                 Command::Define(it) => it.query().is_some(),
                 _ => false,
             };
-        if !may_copy || !self.defers() {
+        if !may_copy {
             return false;
         }
-        self.current().replacements.has_copied = true;
+        self.transaction.replacements.has_copied = true;
         match command {
             Command::Define(it) => !matches!(**it, Definition::CreateView { .. }),
             _ => has_subquery || matches!(command, Command::InsertQuery(..) | Command::Modify(_)),
@@ -217,10 +200,10 @@ impl Session {
         known.retain(is_copied);
         // This node may not have heard of a new table.
         if known.is_empty()
-            || known.iter().any(|it| !self.current().replacements.copied.contains_key(it))
+            || known.iter().any(|it| !self.transaction.replacements.copied.contains_key(it))
         {
             let snapshot = self.fresh_snapshot().await?;
-            let stamp = self.guard().map_or(snapshot.stamp, |it| it.read_at);
+            let stamp = self.held_stamp().unwrap_or(snapshot.stamp);
             let sources = match &*statement.0 {
                 Command::Modify(update) if only_updates => {
                     let own = self.find_as(&snapshot, &update.table, None)?.id;
@@ -228,24 +211,11 @@ impl Session {
                 }
                 _ => self.sources_of(statement, &snapshot).await,
             };
-            known.clone_from(&sources);
-            let copied = &mut self.current().replacements.copied;
+            let copied = &mut self.transaction.replacements.copied;
             sources
                 .into_iter()
                 .filter(is_copied)
                 .for_each(|it| _ = copied.entry(it).or_insert(stamp));
-        }
-        if let Some(target) = self.written_by(&statement.0) {
-            self.deferred.note_copy(known.iter().map(|it| it.0), target.id);
-            if self.may_fill_new_column(&target, &statement.0) {
-                // A row's new values go with it, unless other rows have got them.
-                let name = cut_name(target.table.own_name());
-                if matches!(&*statement.0, Command::Modify(it) if !it.names_again(name)) {
-                    known.remove(&(target.id, None));
-                }
-                let moved = self.current().replacements.moved.entry(target.id).or_default();
-                moved.extend(known.into_iter().filter(is_copied));
-            }
         }
         Ok(())
     }
@@ -258,69 +228,25 @@ impl Session {
     }
 
     /// Holds back others' writes to the tables of changes that will wait for their commit.
-    pub(super) async fn reserve_tables(&mut self, changes: &[Redefinition]) -> Result<()> {
-        let (cluster, author) = (self.engine.cluster().clone(), self.sender.author);
-        let (catalog, own) = (cluster.catalog(), &mut self.current().replacements);
-        let takes_writes = |id: &TableId| {
-            let entry = catalog.tables.get(id);
-            entry.is_some_and(|it| it.restoring.is_none() && it.table.query().is_none())
-        };
+    pub(super) async fn reserve_for(&mut self, changes: &[Redefinition]) -> Result<()> {
         let tables = changes.iter().filter(|it| may_replace(it)).filter_map(Redefinition::table);
-        let new =
-            Vec::from_iter(tables.filter(|it| takes_writes(it) && !own.since.contains_key(it)));
-        if !new.is_empty() {
-            own.holding.add(cluster.clone(), author, new.clone()).await;
+        self.reserve_tables(tables.collect()).await
+    }
+
+    /// Holds back others' writes to tables that PostgreSQL would now lock against them.
+    pub(super) async fn reserve_tables(&mut self, mut tables: Vec<TableId>) -> Result<()> {
+        let cluster = self.engine.cluster().clone();
+        let (catalog, since) = (cluster.catalog(), &self.transaction.replacements.since);
+        let takes_writes =
+            |it: &Arc<TableEntry>| it.restoring.is_none() && it.table.query().is_none();
+        tables.retain(|id| {
+            catalog.tables.get(id).is_some_and(takes_writes) && !since.contains_key(id)
+        });
+        if !tables.is_empty() {
+            self.hold_tables(tables.clone()).await;
             let stamp = cluster.snapshot(None).await?.stamp;
-            own.since.extend(new.into_iter().map(|table| (table, stamp)));
+            self.transaction.replacements.since.extend(tables.into_iter().map(|it| (it, stamp)));
         }
         Ok(())
-    }
-
-    /// Has others' writes wait, since they could fail the commit of this transaction's deletion or update.
-    pub(super) async fn take_turn(&mut self, table: TableId) {
-        let (cluster, author) = (self.engine.cluster().clone(), self.sender.author);
-        let saver = (table == SERIAL_ORDER).then(|| self.sender.clone());
-        let (turnstile, own) = (cluster.turnstile(), &mut self.current().replacements);
-        own.first_turn.get_or_insert_with(Instant::now);
-        if own.turns.contains_key(&table) {
-            return;
-        }
-        let held = Vec::from_iter(own.turns.keys().chain(own.since.keys()).copied());
-        let holds_any = !held.is_empty();
-        let (began, patience) =
-            (Instant::now(), if holds_any { HOLDERS_PATIENCE } else { Duration::MAX });
-        for retreats in 1.. {
-            let waiting = Holding::default();
-            if holds_any && turnstile.is_contested(table, author) {
-                waiting.add_waiting(cluster.clone(), author, held.clone()).await;
-            }
-            let free = turnstile.until_uncontested(table, author);
-            let _ = tokio::time::timeout(patience.saturating_sub(began.elapsed()), free).await;
-            let holding = Holding::default();
-            holding.add(cluster.clone(), author, vec![table]).await;
-            if !turnstile.is_contested(table, author)
-                || turnstile.breaks_deadlock(table, author)
-                || retreats == MOST_RETREATS
-                || began.elapsed() >= patience
-            {
-                // A commit's saving can outlast its statement.
-                let holding = match saver {
-                    Some(it) => holding.until_settled(it),
-                    None => holding,
-                };
-                own.turns.insert(table, holding);
-                return;
-            }
-            drop(holding);
-            tokio::time::sleep(Duration::from_millis(rand::random_range(0..5 * retreats))).await;
-        }
-    }
-
-    /// Says whether the connection is at work. Others do not wait for a client that is idle.
-    pub(super) fn set_busy(&self, is_busy: bool) {
-        if let Some(open) = self.open() {
-            let Replacements { holding, turns, last_turn, .. } = &open.replacements;
-            turns.values().chain([holding, last_turn]).for_each(|it| it.set_busy(is_busy));
-        }
     }
 }

@@ -147,6 +147,10 @@ impl Session {
         Ok(())
     }
 
+    pub(super) fn is_admin(&self) -> bool {
+        self.engine.cluster().catalog().users.of(&self.client).is_some_and(|it| it.has(Role::Admin))
+    }
+
     fn check_access(&self, access: Access) -> Result<()> {
         let catalog = self.engine.cluster().catalog();
         require(&catalog, &self.client, access.role()).or_else(|refusal| {

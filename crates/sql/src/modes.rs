@@ -10,7 +10,7 @@ pub enum Isolation {
     ReadCommitted,
     /// All queries have one snapshot.
     RepeatableRead,
-    /// The same, and no row is written after one has been read.
+    /// The same, and those that commit at this level take effect as if one after another.
     Serializable,
 }
 

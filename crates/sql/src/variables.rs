@@ -23,7 +23,7 @@ const READERS_TIMEOUT: &str = "5min";
 enum Rule {
     /// It describes the server.
     Fixed,
-    /// It tunes something of PostgreSQL's that Trefoil lacks, such as locks, so it can change no result.
+    /// It tunes something of PostgreSQL's that Trefoil lacks, such as its JIT, so it can change no result.
     Remembered,
     /// Values that pass the test describe what Trefoil does anyway.
     Only(fn(&str) -> bool),
@@ -32,6 +32,9 @@ enum Rule {
     /// It is one of the modes of the transaction, which the first shows and the second changes.
     OfTransaction(fn(Modes) -> &'static str, fn(&mut Modes, &str) -> Result<String>),
 }
+
+/// The default of `trefoil.transaction_buffer`, which can only be lowered.
+const MOST_BUFFERED: usize = 16 << 20;
 
 /// Each variable's name, its default and its rule.
 const VARIABLES: &[(&str, &str, Rule)] = &[
@@ -44,6 +47,7 @@ const VARIABLES: &[(&str, &str, Rule)] = &[
     ("trefoil.tiles", "on", Rule::Applied(tiles)),
     ("trefoil.plan_cache", "on", Rule::Applied(plan_cache)),
     ("trefoil.distribute", "auto", Rule::Applied(distribute)),
+    ("trefoil.transaction_buffer", "16MB", Rule::Applied(transaction_buffer)),
     ("TimeZone", "UTC", Rule::Applied(time_zone)),
     ("statement_timeout", "0", Rule::Applied(|it, value| limit(&mut it.statement_timeout, value))),
     (
@@ -66,7 +70,7 @@ const VARIABLES: &[(&str, &str, Rule)] = &[
         Rule::Applied(|it, value| isolation(&mut it.defaults, value)),
     ),
     ("synchronous_commit", "on", Rule::Remembered),
-    ("lock_timeout", "0", Rule::Remembered),
+    ("lock_timeout", "0", Rule::Applied(|it, value| limit(&mut it.lock_timeout, value))),
     (
         "idle_in_transaction_session_timeout",
         "0",
@@ -121,10 +125,14 @@ pub struct Variables {
     pub settings: Settings,
     /// Each time-out is zero for none.
     pub statement_timeout: Duration,
+    /// `lock_timeout`.
+    pub lock_timeout: Duration,
     /// `idle_in_transaction_session_timeout`.
     pub idle_transaction_timeout: Duration,
     /// `idle_session_timeout`.
     pub idle_session_timeout: Duration,
+    /// `trefoil.transaction_buffer`, if it has been set.
+    transaction_buffer: Option<usize>,
     /// What a transaction begins with.
     pub defaults: Modes,
     /// A copy of those of the one that is open, to be shown.
@@ -216,6 +224,11 @@ impl Variables {
         }
     }
 
+    /// How many bytes of rows a transaction gathers before it stages them.
+    pub fn transaction_buffer(&self) -> usize {
+        self.transaction_buffer.unwrap_or(MOST_BUFFERED)
+    }
+
     /// Those of the transaction that a statement would now run in.
     pub fn modes(&self) -> Modes {
         self.in_transaction.unwrap_or(self.defaults)
@@ -280,6 +293,25 @@ fn cluster(variables: &mut Variables, value: &str) -> Result<String> {
             .with_hint("Check the address. A forced recovery gives a cluster a new id."));
     }
     Ok(own.to_string())
+}
+
+/// A number of bytes, which may have one of PostgreSQL's units.
+fn transaction_buffer(variables: &mut Variables, value: &str) -> Result<String> {
+    let (number, unit) =
+        value.split_at(value.find(|it: char| !it.is_ascii_digit()).unwrap_or(value.len()));
+    let unit = [("", 1), ("B", 1), ("kB", 1 << 10), ("MB", 1 << 20)]
+        .into_iter()
+        .find(|it| it.0 == unit.trim());
+    let bytes = number
+        .parse::<usize>()
+        .ok()
+        .zip(unit)
+        .and_then(|(number, unit)| number.checked_mul(unit.1));
+    let bytes = bytes
+        .filter(|&it| it <= MOST_BUFFERED)
+        .ok_or_else(|| invalid(value, "a size from 0 to 16MB"))?;
+    variables.transaction_buffer = Some(bytes);
+    Ok(value.into())
 }
 
 fn max_staleness(variables: &mut Variables, value: &str) -> Result<String> {

@@ -158,10 +158,11 @@ impl Door {
             // Rows are taken in on these threads, so that they never wait behind a query.
             Command::CommandStatementIngest(command) => {
                 let ingest = async |session: &mut Session| {
+                    let time_out = session.time_out();
                     check_appends(&command)?;
                     supervise(
                         upload::save(session, &table_of(&command), arrivals(first, &mut inflow)),
-                        session.time_out(),
+                        time_out,
                     )
                     .await
                 };

@@ -158,7 +158,6 @@ impl Handle {
         messages: impl Stream<Item = Result<Arrival>>,
     ) -> Result<usize> {
         let (statement, time_out) = (self.statement()?, session.time_out());
-        let for_the_rest = session.time_out();
         let mut repeated = Repeated::new(session, &statement)?;
         // It may cover the last rows, until they are saved.
         let mut memory = INFLATED.reservation();
@@ -189,14 +188,17 @@ impl Handle {
                     _ => {}
                 }
                 // Others get their turn between messages, unless dictionaries stay.
-                if decoder.bytes() <= UNRESERVED_BYTES && repeated.uncover_rows().await? {
+                if decoder.bytes() <= UNRESERVED_BYTES {
+                    repeated.uncover_rows().await?;
                     memory.release();
                 }
             }
-            if schema.fields().is_empty() { repeated.push(Vec::new()).await } else { Ok(()) }
+            if schema.fields().is_empty() {
+                repeated.push(Vec::new()).await?;
+            }
+            repeated.finish().await
         };
-        let failure = supervise(push_all, time_out).await.err();
-        repeated.finish(failure, for_the_rest).await
+        supervise(push_all, time_out).await
     }
 
     /// The first two rows of parameters at most, which is enough to tell whether there is just one.

@@ -11,12 +11,12 @@ use trefoil_sql::statement::TableName;
 
 use super::ipc::{Decoded, Decoder};
 use super::meter::Arrival;
-use crate::standalone::unambiguous;
+use crate::standalone::{commit, unambiguous};
 use crate::unless_silent;
 
 /// Returns the number of rows.
 pub(super) async fn save(
-    session: &Session,
+    session: &mut Session,
     table: &TableName,
     messages: impl Stream<Item = Result<Arrival>>,
 ) -> Result<usize> {
@@ -40,10 +40,9 @@ pub(super) async fn save(
             _ => {}
         }
     }
-    match ingest {
-        Some(ingest) => ingest.finish().await,
-        None => Ok(0),
-    }
+    let Some(ingest) = ingest else { return Ok(0) };
+    let rows = ingest.finish().await?;
+    commit(session).await.map(|()| rows)
 }
 
 fn as_meant(batch: RecordBatch) -> Result<RecordBatch> {

@@ -4,7 +4,7 @@
 //! outbox, which is not flushed meanwhile. The batch is saved when the client asks for its replies,
 //! pauses, or sends a statement that cannot join it. If the saving fails, the waiting replies are
 //! withdrawn, and the error takes the place of the first: to the client, that statement failed and
-//! the rest were skipped. The error says how many rows are in doubt, if any are. Only a duplicate key is traced to its own statement.
+//! the rest were skipped. Only a duplicate key is traced to its own statement.
 
 use std::time::{Duration, Instant};
 
@@ -14,7 +14,6 @@ use trefoil_model::{Error, Result};
 use trefoil_session::BatchOutcome;
 use trefoil_sql::statement::Statement;
 
-use super::cancel::Registration;
 use super::connection::Connection;
 use super::inbox::Frame;
 use super::request::{Request, Subject};
@@ -37,7 +36,6 @@ pub(super) struct Pipeline {
     waiting_from: Option<(usize, Instant)>,
     /// For each statement of that batch, its rows, and where its replies end.
     pub statements: Vec<(usize, usize)>,
-    saved_rows: usize,
     /// The body of the last `Parse` of the unnamed statement.
     pub last_parse: Bytes,
 }
@@ -119,43 +117,28 @@ impl Connection<'_> {
     }
 
     async fn save_rows(&mut self) -> Result<usize> {
-        let (time_out, is_deferred) = (self.session.time_out(), self.session.defers_batch());
+        let time_out = self.session.time_out();
         let statements = std::mem::take(&mut self.pipeline.statements);
         let saving = self.session.save_statements(statements.iter().map(|it| it.0).collect());
-        let rows =
-            match Box::pin(supervise(supervise(saving, self.inbox.hung_up()), time_out)).await? {
-                BatchOutcome::Saved(rows) => rows,
-                BatchOutcome::RefusedAt(statement, error) => {
-                    for &(rows, end) in &statements[..statement] {
-                        self.pipeline.saved_rows += rows;
-                        self.pipeline.waiting_from.iter_mut().for_each(|from| from.0 = end);
-                    }
-                    return Err(error);
+        match Box::pin(supervise(supervise(saving, self.inbox.hung_up()), time_out)).await? {
+            BatchOutcome::Saved(rows) => Ok(rows),
+            BatchOutcome::RefusedAt(statement, error) => {
+                if let Some(&(_, end)) = statements[..statement].last() {
+                    self.pipeline.waiting_from.iter_mut().for_each(|from| from.0 = end);
                 }
-            };
-        self.pipeline.saved_rows += if is_deferred { 0 } else { rows };
-        Ok(rows)
-    }
-
-    /// Tells the client that a request has failed. Inserts that were accepted before it are saved
-    /// first, unless it was their saving that failed.
-    pub async fn report(&mut self, error: Error, registration: &Registration<'_>) {
-        let had_new_tables = self.session.has_new_tables();
-        let mut error = self.session.fail(error);
-        if self.session.has_batch()
-            && let Err(earlier) = supervise(self.save_batch(), registration.cancelled()).await
-        {
-            error = self.session.fail(earlier);
-        }
-        self.withdraw_replies();
-        // PostgreSQL would have rolled these back, so the client is unlikely to expect them.
-        if let rows @ 1.. = self.pipeline.saved_rows {
-            let note = format!("; the {rows} rows of earlier statements in this batch were saved");
-            error.message.push_str(&note);
-            if had_new_tables {
-                error.message.push_str(", but those in new tables are rolled back with them");
+                Err(error)
             }
         }
+    }
+
+    /// Tells the client that a request has failed. The inserts before it keep their replies, unless it was their saving
+    /// that failed. As in PostgreSQL, they are rolled back all the same.
+    pub async fn report(&mut self, error: Error) {
+        if self.session.has_batch() {
+            (self.pipeline.waiting_from, self.pipeline.statements) = Default::default();
+        }
+        self.withdraw_replies();
+        let error = self.session.fail(error);
         self.session.until_settled().await;
         self.outbox.error("ERROR", &error);
     }
@@ -163,7 +146,6 @@ impl Connection<'_> {
     pub fn withdraw_replies(&mut self) {
         if let Some((kept, _)) = self.pipeline.waiting_from.take() {
             self.outbox.withdraw(kept);
-            self.session.drop_batch();
             self.pipeline.statements.clear();
             // The reply to its `Parse` may have been among them.
             self.statements.remove("");

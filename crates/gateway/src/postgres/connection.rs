@@ -109,7 +109,7 @@ impl<'a> Connection<'a> {
                 _ => continue,
             };
             if let Err(error) = outcome {
-                self.report(error, registration).await;
+                self.report(error).await;
                 skipping = true;
             }
             is_ready = matches!(tag, b'S' | b'Q' | b'F');
@@ -124,7 +124,10 @@ impl<'a> Connection<'a> {
 
     async fn ready(&mut self) -> Result<()> {
         let zone = self.session.zone();
-        self.session.end_implicit(true);
+        self.session.end_implicit();
+        if let Some(warning) = self.session.take_warning() {
+            self.outbox.notice("WARNING", "01000", warning.into());
+        }
         self.close_undone_cursors();
         for (name, reported) in REPORTED.into_iter().zip(&mut self.reported) {
             let value = self.session.setting(name)?;
@@ -275,12 +278,13 @@ impl<'a> Connection<'a> {
         Ok(())
     }
 
-    /// Does what waits for the end of a message or a pipeline.
+    /// Commits a message or a pipeline, unless it leaves a block open.
     async fn end_message(&mut self) -> Result<()> {
+        self.session.close_message();
         self.save_batch().await?;
         let time_out = self.session.time_out();
         // No time-out may fail a message whose work is done.
-        let Some(commit) = self.session.end_message() else { return Ok(()) };
+        let Some(commit) = self.session.commit_implicit() else { return Ok(()) };
         supervise(supervise(commit, self.inbox.hung_up()), time_out).await
     }
 
@@ -384,7 +388,10 @@ impl<'a> Connection<'a> {
         let arrived = prepared.map_or_else(Instant::now, |_| self.inbox.last_arrival());
         self.session.take_inventory(statement, || inventory::list(&self.statements, &self.portals));
         prepared.inspect(|it| _ = it.runs.fetch_add(1, Relaxed));
-        self.session.names_cut_in(statement).into_iter().for_each(|it| self.outbox.name_is_cut(it));
+        self.session
+            .names_cut_in(statement)
+            .into_iter()
+            .for_each(|it| self.outbox.notice("NOTICE", "42622", it));
         let was_in_transaction = self.session.transaction_status() != TransactionStatus::Idle;
         let zone = self.session.zone();
         let execute = self.session.execute(statement, parameters, types, arrived);

@@ -89,7 +89,7 @@ impl Connection<'_> {
             let message = format!("\"{name}\" takes {wanted} parameters, and is given {given}");
             return Err(ErrorKind::Syntax.error(message));
         }
-        self.session.freshen_arguments(statement, arguments.texts()).await?;
+        self.session.freshen_arguments(statement).await?;
         let mut values = match given {
             0 => Vec::new(),
             _ => self.only_row(&arguments.query(|at| prepared.target(at))).await?,
@@ -101,7 +101,6 @@ impl Connection<'_> {
         }
         let unrounded = |(value, text): (_, &String)| prepared.unrounded(value, text.as_bytes());
         let values = Vec::from_iter(values.into_iter().zip(arguments.texts()).map(unrounded));
-        self.session.note_arguments(arguments.texts());
         self.start(statement, &values, Some(&prepared)).await
     }
 

@@ -58,12 +58,12 @@ impl Outbox {
         ));
     }
 
-    /// Sends the notice that a name is too long.
-    pub fn name_is_cut(&mut self, message: String) {
+    /// Sends a message that is no error.
+    pub fn notice(&mut self, severity: &str, sqlstate: &str, message: String) {
         let fields = [
-            (b'S', "NOTICE".into()),
-            (b'V', "NOTICE".into()),
-            (b'C', "42622".into()),
+            (b'S', severity.into()),
+            (b'V', severity.into()),
+            (b'C', sqlstate.into()),
             (b'M', message),
         ];
         self.send(NoticeResponse::new(fields.into()));

@@ -109,6 +109,7 @@ pub(crate) struct Arguments {
     parameters: Arc<[ScalarValue]>,
     pub(super) snapshot: Snapshot,
     now: i64,
+    statement_time: i64,
     zone: Arc<str>,
     style: TimeStyle,
     clearance: Clearance,
@@ -128,6 +129,7 @@ impl Arguments {
             parameters: parameters.into(),
             snapshot: snapshot.clone(),
             now: settings.now(snapshot),
+            statement_time: settings.statement_time.unwrap_or(snapshot.now()),
             zone: settings.time_zone.as_str().into(),
             style: TimeStyle {
                 zone: Zone::of_connection(&settings.time_zone)?,
@@ -145,7 +147,7 @@ impl Arguments {
             |time| Some(ScalarValue::TimestampMicrosecond(Some(time), Some(self.zone.clone())));
         match (placeholder.id.as_str(), parameters::position(placeholder)) {
             ("$now", _) => time(self.now),
-            ("$statement_timestamp", _) => time(snapshot.now().max(self.now)),
+            ("$statement_timestamp", _) => time(self.statement_time.max(self.now)),
             ("$trefoil_snapshot", _) => Some(snapshot.id().0.into()),
             (_, Some(at)) => self.parameters.get(at).cloned(),
             _ => blanks::read(placeholder, &self.literals, self.style)

@@ -45,7 +45,7 @@ impl Session {
         id: TableId,
         alterations: &[Alteration],
     ) -> Result<Uncommitted> {
-        drop(self.deferred.giving_back.write().await);
+        drop(self.giving_back.write().await);
         loop {
             if let Some(changes) = self.try_to_alter(id, alterations).await? {
                 return Ok(changes);

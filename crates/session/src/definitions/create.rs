@@ -186,8 +186,6 @@ impl Session {
         if !with_data {
             return self.redefine(created).await.map(|()| done);
         }
-        let sources = crate::replacements::named_in(&query.text, snapshot);
-        self.deferred.note_copy(sources.iter().map(|it| it.0), created.new_table());
         let rows = self.fill_unseen(name, &created, (query, parameters, &settings)).await?;
         self.redefine(created).await.map(|()| Outcome::Counted("SELECT", rows))
     }
@@ -202,8 +200,7 @@ impl Session {
         // The query must not see the new table, which could hide one that it reads.
         let load = self.load_unseen(&name, created.list()).await?;
         let target = Target { table: name, columns: Vec::new(), conflict: None };
-        let rows =
-            insert::query(load, &self.engine, settings, &target, query, parameters, None).await;
+        let rows = insert::query(load, &self.engine, settings, &target, query, parameters).await;
         Ok(rows.map_err(super::uncommitted::never_seen)? as u64)
     }
 

@@ -1,7 +1,6 @@
 //! Creating and refreshing materialized views.
 
 use std::borrow::Cow;
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,8 +17,8 @@ use trefoil_sql::Query;
 use trefoil_sql::lexer::{Lexer, Token};
 use trefoil_sql::statement::{Alteration, Materialization, NewMaterializedView, Noun, TableName};
 
+use super::Uncommitted;
 use super::create::{columns_of, schema_of};
-use super::{MAX_TRIES, Uncommitted};
 use crate::upkeep::{Filler, rows_of, sql_name};
 use crate::{Outcome, Session, answer_of};
 
@@ -214,24 +213,14 @@ impl Session {
         Ok(rows)
     }
 
+    /// Fills a copy of a plain materialized view, which then takes its place at one stamp.
     async fn refresh(&mut self, name: &TableName, with_data: bool) -> Result<()> {
-        let (mut tries, mut met) = (if self.defers() { 1 } else { MAX_TRIES }, BTreeSet::new());
-        while let Err(error) = self.refresh_once(name, with_data, &mut met).await {
-            tries -= 1;
-            if tries == 0 || error.kind != ErrorKind::Conflict {
-                return Err(error);
-            }
+        let view =
+            self.find_as(&self.fresh_snapshot().await?, name, Some(Noun::MaterializedView))?;
+        if view.table.continuous().is_none() {
+            // As in PostgreSQL, it waits for the end of another transaction's refresh.
+            self.rows()?.lock_table(view.first_id()).await?;
         }
-        Ok(())
-    }
-
-    /// Fills a copy of a plain materialized view, which then takes its place at one stamp. Earlier tries have `met` some copies.
-    async fn refresh_once(
-        &mut self,
-        name: &TableName,
-        with_data: bool,
-        met: &mut BTreeSet<TableId>,
-    ) -> Result<()> {
         let settings = self.at_held_snapshot(Cow::Borrowed(&self.variables.settings)).into_owned();
         let snapshot = settings.view(self.engine.cluster().snapshot(settings.snapshot).await?);
         let old = self.find_as(&snapshot, name, Some(Noun::MaterializedView))?;
@@ -243,13 +232,6 @@ impl Session {
             }
             let filler = Filler::new(&self.engine, &self.loads, old.id);
             return filler.fill_now(TimeRange::default()).await;
-        }
-        // The third was begun after the second was made, and so after this statement was. It has all that ours must.
-        met.insert(old.id);
-        if met.len() > 2 && old.table.materialized().is_some_and(|it| it.is_populated == with_data)
-        {
-            self.variables.settings.recency.note_write();
-            return Ok(());
         }
         let mut copy = Table::clone(&old.table);
         let materialized = Arc::make_mut(&mut copy.declaration).materialized.iter_mut();

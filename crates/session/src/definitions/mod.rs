@@ -1,7 +1,7 @@
 //! The statements that define tables, views and schemas.
 //!
 //! Each is turned into [`Redefinition`]s, which are checked against the catalog as the connection sees it.
-//! They are then made at once, or wait for the end of their transaction or message.
+//! They then join its transaction.
 
 mod alter;
 mod create;
@@ -13,7 +13,7 @@ mod restored_windows;
 mod uncommitted;
 
 use datafusion::common::ScalarValue;
-use trefoil_catalog::{Catalog, Change, EventKind, Redefinition};
+use trefoil_catalog::{Catalog, Redefinition};
 use trefoil_cluster::Snapshot;
 use trefoil_model::{ErrorKind, Result};
 use trefoil_sql::statement::{Definition, Noun};
@@ -21,7 +21,7 @@ use trefoil_sql::statement::{Definition, Noun};
 pub(crate) use self::materialized::policy_answer;
 pub(crate) use self::names::find;
 pub(crate) use self::uncommitted::{Uncommitted, never_seen};
-use crate::{Access, Outcome, Replacements, Session};
+use crate::{Access, Outcome, Session};
 
 /// How often a statement is decided, if others keep changing what it depends on.
 const MAX_TRIES: usize = 3;
@@ -110,99 +110,41 @@ impl Session {
         self.redefine(changes).await.map(|()| done)
     }
 
-    /// Whether a rollback would take a table with it.
-    pub fn has_new_tables(&self) -> bool {
-        self.open().is_some_and(|open| open.definitions.creates_any())
-    }
-
-    /// Whether changes wait for the end of a transaction or a message.
-    pub(crate) fn defers(&self) -> bool {
-        self.transaction.is_some() || self.is_in_message
-    }
-
-    /// Makes one statement's changes, or has them wait.
+    /// Adds one statement's changes to its transaction, and commits them if it is alone in that.
     async fn redefine(&mut self, changes: Uncommitted) -> Result<()> {
         if changes.is_empty() {
             return Ok(());
         }
         let Snapshot { stamp, catalog } = self.fresh_snapshot().await?;
-        let mut after = Catalog::clone(&catalog);
-        after.redefine(stamp, &changes.list())?;
+        Catalog::clone(&catalog).redefine(stamp, &changes.list())?;
         changes.check_room_beside(&self.variables.settings.uncommitted)?;
-        if !self.defers() {
-            return self.commit_definitions(changes, None).await;
+        if self.defers() {
+            self.reserve_for(&changes.list()).await?;
         }
-        self.reserve_tables(&changes.list()).await?;
-        for change in changes.list() {
-            if let Some(table) = crate::modification::locks::locked_by(&change) {
-                self.note_lock(table).await?;
-            }
-        }
-        self.current().definitions.append(changes);
-        Ok(())
+        self.transaction.definitions.append(changes);
+        self.commit_if_alone().await
     }
 
-    /// Makes changes at one stamp. If they have `waited`, that is an event of its own in the audit log.
-    pub(crate) async fn commit_definitions(
-        &mut self,
-        changes: Uncommitted,
-        waited: Option<&Replacements>,
-    ) -> Result<()> {
-        let (lasting, temporary) = changes.split_by(&self.temporary);
-        let outcome = self.commit_lasting(lasting, waited).await;
-        if outcome.is_ok() {
-            self.temporary.add_temporary(temporary);
-        }
-        self.settle();
-        outcome
-    }
-
-    async fn commit_lasting(
-        &self,
-        changes: Uncommitted,
-        waited: Option<&Replacements>,
-    ) -> Result<()> {
-        if changes.is_empty() {
-            return Ok(());
-        }
-        let (cluster, audit) = (self.engine.cluster(), self.engine.audit());
-        let summary = format!("COMMIT of {}", changes.summary(&cluster.catalog()));
-        let entry = match waited.is_some() {
-            true => Some(audit.begin(EventKind::Statement, &self.client, &summary).await?),
-            false => None,
-        };
-        let list = changes.list();
-        // A replica turns away queries of a column that its node has yet to hear of.
-        let must_spread = list.iter().any(|it| matches!(it, Redefinition::Edit(..)));
-        let replaced = waited.map_or(Vec::new(), |it| it.of(&list, &cluster.catalog()));
-        let commit = async {
-            cluster.replace(Change::Redefine(list), self.sender.author, replaced).await?;
-            changes.keep();
-            if must_spread {
-                cluster.spread_catalog().await;
-            }
-            Ok(())
-        };
-        let outcome = match self.require(Access::Admin, || summary.clone()) {
-            Ok(()) => self.change_catalog(commit).await,
-            refusal => refusal,
-        };
-        match entry {
-            Some(entry) => self.record(entry, outcome).await,
-            None => outcome,
+    /// Adds to the transaction changes that follow from a statement's rows. They need no right, and are not audited.
+    pub(crate) fn define_unchecked(&mut self, mut changes: Vec<Redefinition>) {
+        changes.retain(|it| !self.variables.settings.uncommitted.contains(it));
+        if !changes.is_empty() {
+            self.transaction.definitions.append(Uncommitted::implied(changes));
+            self.settle();
         }
     }
 
     /// Fails if the catalog has given up a table that only this connection sees, whose name would otherwise mean another
     /// table. It does so once for a temporary table, and until the rollback for one that the transaction has made.
     pub(crate) fn check_temporary(&mut self, access: Access) -> Result<()> {
-        if access == Access::Anyone || self.temporary.is_empty() && !self.has_new_tables() {
+        let has_own = !self.temporary.is_empty() || self.transaction.definitions.creates_any();
+        if access == Access::Anyone || !has_own {
             return Ok(());
         }
         let catalog = self.engine.cluster().catalog();
         if self.temporary.forget_lost(&catalog) {
             self.settle();
-        } else if !self.open().is_some_and(|open| open.definitions.has_lost(&catalog)) {
+        } else if !self.transaction.definitions.has_lost(&catalog) {
             return Ok(());
         }
         Err(trefoil_catalog::was_lost())
@@ -221,7 +163,7 @@ impl Session {
             _ => None,
         });
         let drops = Vec::from_iter(drops.filter(|it| !changes.contains(it)));
-        self.current().definitions.append(drops.into());
+        self.transaction.definitions.append(drops.into());
     }
 
     pub(crate) fn drop_temporary(&mut self) {

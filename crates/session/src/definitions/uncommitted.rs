@@ -38,18 +38,50 @@ impl Drop for Unseen {
     }
 }
 
-/// Oldest first. When they are given up, in whichever way, so are the tables that they would have shown,
-/// and the columns, each of which is kept with the place of its statement's first change.
+/// One change that waits.
+struct Entry {
+    change: Redefinition,
+    /// The table that it shows.
+    unseen: Option<Arc<Unseen>>,
+    /// Whether it follows from a change of rows, and no statement has asked for it.
+    is_implied: bool,
+}
+
+impl From<Redefinition> for Entry {
+    fn from(change: Redefinition) -> Self {
+        Self { change, unseen: None, is_implied: false }
+    }
+}
+
+/// Oldest first. When they are given up, in whichever way, so are the tables that they would have shown, and the columns.
 #[derive(Default)]
-pub(crate) struct Uncommitted(Vec<(Redefinition, Option<Arc<Unseen>>)>, Vec<(usize, Reserved)>);
+pub(crate) struct Uncommitted {
+    entries: Vec<Entry>,
+    /// The columns that they add, each with the place of its statement's first change.
+    columns: Vec<(usize, Reserved)>,
+}
 
 impl From<Vec<Redefinition>> for Uncommitted {
     fn from(changes: Vec<Redefinition>) -> Self {
-        Self(changes.into_iter().map(|change| (change, None)).collect(), Vec::new())
+        Self::of(changes.into_iter().map(Entry::from).collect())
     }
 }
 
 impl Uncommitted {
+    fn of(entries: Vec<Entry>) -> Self {
+        Self { entries, columns: Vec::new() }
+    }
+
+    /// Changes that follow from a change of rows.
+    pub fn implied(changes: Vec<Redefinition>) -> Self {
+        Self::of(changes.into_iter().map(|it| Entry { is_implied: true, ..it.into() }).collect())
+    }
+
+    /// Whether a statement has asked for any of them.
+    pub fn has_stated(&self) -> bool {
+        self.entries.iter().any(|it| !it.is_implied)
+    }
+
     /// Makes a table that nobody sees, and returns the change that shows it.
     pub async fn create(cluster: &Arc<dyn Cluster>, table: &Table) -> Result<Self> {
         let (request, renewer) = (rand::random(), cluster.clone());
@@ -71,19 +103,20 @@ impl Uncommitted {
         cluster.change(begin).await.map_err(never_seen)?;
         let id = cluster.catalog().tables_of_restore(request).next().ok_or_else(was_lost)?.id;
         let (schema, name) = (table.schema().into(), table.own_name().into());
-        Ok(Self(vec![(Redefinition::Show { table: id, schema, name }, Some(unseen))], Vec::new()))
+        let show = Redefinition::Show { table: id, schema, name };
+        Ok(Self::of(vec![Entry { unseen: Some(unseen), ..show.into() }]))
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.entries.is_empty()
     }
 
     pub fn len(&self) -> usize {
-        self.0.len()
+        self.entries.len()
     }
 
     pub fn list(&self) -> Vec<Redefinition> {
-        self.0.iter().map(|(change, _)| change.clone()).collect()
+        self.entries.iter().map(|it| it.change.clone()).collect()
     }
 
     /// The first table that they show.
@@ -92,48 +125,40 @@ impl Uncommitted {
     }
 
     pub(super) fn reserve(&mut self, columns: Reserved) {
-        self.1.push((0, columns));
-    }
-
-    /// A commit may show them although it fails.
-    fn keep_columns(&mut self) {
-        self.1.drain(..).for_each(|it| it.1.keep());
+        self.columns.push((0, columns));
     }
 
     pub fn append(&mut self, later: Self) {
-        self.1.extend(later.1.into_iter().map(|(at, it)| (self.0.len() + at, it)));
-        self.0.extend(later.0);
+        self.columns
+            .extend(later.columns.into_iter().map(|(at, it)| (self.entries.len() + at, it)));
+        self.entries.extend(later.entries);
     }
 
     /// Gives up all but the first so many.
     pub fn truncate(&mut self, kept: usize) {
-        self.0.truncate(kept);
-        self.1.retain(|it| it.0 < kept);
+        self.entries.truncate(kept);
+        self.columns.retain(|it| it.0 < kept);
     }
 
     /// Takes note that they have been made.
     pub fn keep(self) {
-        self.0
+        self.entries
             .into_iter()
-            .filter_map(|it| it.1)
+            .filter_map(|it| it.unseen)
             .for_each(|it| it.is_shown.store(true, Ordering::Relaxed));
     }
 
     /// Keeps the rows of their tables for as long as it lasts, although those are dropped.
     pub fn hold_tables(&self) -> impl Send + Sync + use<> {
-        Vec::from_iter(self.0.iter().filter_map(|it| it.1.clone()))
+        Vec::from_iter(self.entries.iter().filter_map(|it| it.unseen.clone()))
     }
 
     /// The tables that they show, each with its schema.
     fn shown(&self) -> impl Iterator<Item = (TableId, &str)> {
-        self.0.iter().filter_map(|(change, _)| match change {
+        self.entries.iter().filter_map(|it| match &it.change {
             Redefinition::Show { table, schema, .. } => Some((*table, &**schema)),
             _ => None,
         })
-    }
-
-    pub fn creates(&self, table: TableId) -> bool {
-        self.shown().any(|it| it.0 == table)
     }
 
     pub fn creates_any(&self) -> bool {
@@ -145,7 +170,7 @@ impl Uncommitted {
     }
 
     pub fn check_room_beside(&self, others: &[Redefinition]) -> Result<()> {
-        let all = self.0.iter().map(|it| &it.0).chain(others);
+        let all = self.entries.iter().map(|it| &it.change).chain(others);
         let count = all.filter(|it| !matches!(it, Redefinition::Expect(..))).count();
         if others.is_empty() || count <= MAX_CHANGES {
             return Ok(());
@@ -158,33 +183,26 @@ impl Uncommitted {
 
     /// Those that are for the catalog, and those about temporary tables, given the ones that there are.
     pub fn split_by(mut self, temporary: &Self) -> (Self, Self) {
-        self.keep_columns();
+        // A commit may show them although it fails.
+        self.columns.drain(..).for_each(|(_, columns)| columns.keep());
         let all = self.shown().chain(temporary.shown());
         let ids = BTreeSet::from_iter(all.filter(|it| it.1 == TEMPORARY).map(|it| it.0));
-        let (lasting, temporary) =
-            self.0.into_iter().partition(|it| it.0.table().is_none_or(|id| !ids.contains(&id)));
-        (Self(lasting, Vec::new()), Self(temporary, Vec::new()))
-    }
-
-    /// The same in two steps, which show each of their tables once.
-    pub fn in_steps(mut self, steps: [Vec<Redefinition>; 2]) -> [Self; 2] {
-        self.keep_columns();
-        let mut with_table = |change: Redefinition| {
-            let shows = matches!(change, Redefinition::Show { .. });
-            let mut same = self.0.iter_mut().filter(|it| shows && it.0.table() == change.table());
-            let unseen = same.find_map(|it| it.1.take());
-            (change, unseen)
-        };
-        steps.map(|step| Self(step.into_iter().map(&mut with_table).collect(), Vec::new()))
+        let (lasting, temporary) = self
+            .entries
+            .into_iter()
+            .partition(|it| it.change.table().is_none_or(|id| !ids.contains(&id)));
+        (Self::of(lasting), Self::of(temporary))
     }
 
     /// Adds changes to temporary tables. One that is dropped goes without a trace.
     pub fn add_temporary(&mut self, later: Self) {
-        for change in later.0 {
-            match change.0 {
-                Redefinition::Drop(table) => self.0.retain(|it| it.0.table() != Some(table)),
+        for entry in later.entries {
+            match entry.change {
+                Redefinition::Drop(table) => {
+                    self.entries.retain(|it| it.change.table() != Some(table))
+                }
                 Redefinition::Expect(..) => {}
-                _ => self.0.push(change),
+                _ => self.entries.push(entry),
             }
         }
     }
@@ -199,7 +217,12 @@ impl Uncommitted {
     pub fn forget_lost(&mut self, catalog: &Catalog) -> bool {
         let is_lost =
             |it: &Redefinition| it.table().is_some_and(|id| !catalog.tables.contains_key(&id));
-        self.0.iter_mut().filter(|it| is_lost(&it.0)).filter_map(|it| it.1.take()).count() > 0
+        self.entries
+            .iter_mut()
+            .filter(|it| is_lost(&it.change))
+            .filter_map(|it| it.unseen.take())
+            .count()
+            > 0
     }
 
     /// What the audit log says of their commit.
@@ -209,20 +232,24 @@ impl Uncommitted {
             let name = quote_name(name.as_ref().unwrap_or(&table.name));
             Some(format!("{verb} {} {name}", table.noun().to_uppercase()))
         };
-        let each = self.0.iter().filter_map(|(change, _)| match change {
-            Redefinition::Show { table, schema, name } => {
-                about("CREATE", table, Some(full_name(schema, name)))
-            }
-            Redefinition::Drop(table) | Redefinition::Supersede(table, ..) => {
-                about("DROP", table, None)
-            }
-            Redefinition::Edit(table, _) => about("ALTER", table, None),
-            Redefinition::Recompute(table, _) => about("ALTER", table, None),
-            Redefinition::Tie(..) | Redefinition::Expect(..) | Redefinition::Trace(..) => None,
-            Redefinition::Outdate(..) | Redefinition::Keep(..) => None,
-            Redefinition::CreateSchema(name) => Some(format!("CREATE SCHEMA {}", quote_name(name))),
-            Redefinition::DropSchema(name) => Some(format!("DROP SCHEMA {}", quote_name(name))),
-        });
+        let each =
+            self.entries.iter().filter(|it| !it.is_implied).filter_map(|it| match &it.change {
+                Redefinition::Show { table, schema, name } => {
+                    about("CREATE", table, Some(full_name(schema, name)))
+                }
+                Redefinition::Drop(table) | Redefinition::Supersede(table, ..) => {
+                    about("DROP", table, None)
+                }
+                Redefinition::Edit(table, _) | Redefinition::Recompute(table, _) => {
+                    about("ALTER", table, None)
+                }
+                Redefinition::Outdate(..) | Redefinition::Keep(..) => None,
+                Redefinition::Tie(..) | Redefinition::Expect(..) | Redefinition::Trace(..) => None,
+                Redefinition::CreateSchema(name) => {
+                    Some(format!("CREATE SCHEMA {}", quote_name(name)))
+                }
+                Redefinition::DropSchema(name) => Some(format!("DROP SCHEMA {}", quote_name(name))),
+            });
         let more = (each.clone().count() > MAX_SUMMARISED).then(|| "and more".into());
         Vec::from_iter(each.take(MAX_SUMMARISED).chain(more)).join(", ")
     }

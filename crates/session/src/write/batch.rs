@@ -1,9 +1,9 @@
 //! The rows of one or more `INSERT ... VALUES`, which are saved in one write.
 //!
 //! A write costs a round trip to a majority and an fsync, however few its rows. Drivers send a batch
-//! as one statement for each row, so those statements are gathered here. Each is checked by itself,
-//! and one that is refused leaves the rows before it as they were.
+//! as one statement for each row, so those statements are gathered here. Each is checked by itself.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
@@ -15,9 +15,9 @@ use trefoil_sql::statement::{Command, Statement, Target, Values};
 
 use super::builder::RowsBuilder;
 use super::declared::Rules;
-use super::{Budget, Load, Tally, insert, target_columns};
+use super::{Budget, Destination, Load, insert, target_columns};
 use crate::Session;
-use crate::isolation::may_read;
+use crate::progress::Tally;
 
 /// A batch that has this many bytes of statements and parameters takes no more.
 pub(super) const FULL_BYTES: usize = 8 << 20;
@@ -26,7 +26,7 @@ pub(super) const FULL_BYTES: usize = 8 << 20;
 pub enum BatchOutcome {
     /// All of them, with this many rows.
     Saved(usize),
-    /// Only so many, since the next has a duplicate key.
+    /// None, since the statement after so many has a duplicate key.
     RefusedAt(usize, trefoil_model::Error),
 }
 
@@ -36,31 +36,93 @@ pub(crate) struct Batch {
     /// The table's column for each position of the statements.
     pub(super) columns: Vec<usize>,
     pub(super) builder: RowsBuilder,
-    /// The rows of the statements that were accepted. Part of a refused one may follow them.
+    /// The rows of the statements that were accepted.
     pub(super) rows: usize,
-    /// Whether every statement so far was accepted.
-    pub(super) is_whole: bool,
     pub(super) statements: usize,
     pub(super) bytes: usize,
 }
 
 impl Session {
-    /// Gives the batch a later `now()` and new defaults, so that it takes another statement with expressions.
+    /// From now on `INSERT ... VALUES` only adds its rows to a batch, so that a pipeline of them
+    /// costs one write. The caller must [`save_batch`](Self::save_batch) before it reports any of
+    /// them as done, and before it executes a statement that does not [join](Self::joins_batch) it.
+    pub fn batch_inserts(&mut self) {
+        self.batches_inserts = true;
+    }
+
+    /// Whether there is a batch whose saving has not begun.
+    pub fn has_batch(&self) -> bool {
+        self.batch.is_some()
+    }
+
+    /// Whether there is a batch, and this statement's rows can be saved with it.
+    pub fn joins_batch(&self, statement: &Statement) -> bool {
+        match (&self.batch, &*statement.0) {
+            (Some(batch), Command::InsertValues(target, values)) => batch.takes(target, values),
+            _ => false,
+        }
+    }
+
+    /// Has its loads, and the batch that it has, draw on other memory. Returns what they drew on before.
+    pub fn draw_on(&mut self, loads: Budget) -> Budget {
+        if let Some(batch) = &mut self.batch {
+            batch.draw_on(&loads);
+        }
+        std::mem::replace(&mut self.loads, loads)
+    }
+
+    /// Adds the batch to the transaction, and returns the number of its rows. It may commit, if its message has no more statements.
+    ///
+    /// The future owns the batch before it is first polled, so one that is stopped leaves no rows behind.
+    pub fn save_batch(&mut self) -> impl Future<Output = Result<usize>> + use<> {
+        let batch = self.take_batch();
+        async move {
+            match batch {
+                Some(batch) => batch.save().await,
+                None => Ok(0),
+            }
+        }
+    }
+
+    /// The same, given the number of rows of each statement, so that a duplicate key can be traced to its own.
+    pub fn save_statements(
+        &mut self,
+        rows: Vec<usize>,
+    ) -> impl Future<Output = Result<BatchOutcome>> + use<> {
+        let batch = self.take_batch();
+        async move {
+            match batch {
+                Some(batch) => batch.save_statements(&rows).await,
+                None => Ok(BatchOutcome::Saved(0)),
+            }
+        }
+    }
+
+    fn take_batch(&mut self) -> Option<Box<Batch>> {
+        let mut batch = self.batch.take()?;
+        batch.load.set_commits(self.commits_by_rows());
+        Some(batch)
+    }
+
+    /// Gives the batch a later `clock_timestamp()` and new defaults, so that it takes another statement with expressions.
     /// Those cannot see its rows. Says whether there is a batch with room for it, and it cannot need them.
     pub async fn renew_batch(&mut self, statement: &Statement) -> Result<bool> {
         let Command::InsertValues(target, values) = &*statement.0 else { return Ok(false) };
         let names_target = || statement.has_name(|name| name == cut_name(&target.table));
-        if may_read(statement) && (names_target() || self.names_a_view(statement)) {
+        if statement.may_read() && (names_target() || self.names_a_view(statement)) {
             return Ok(false);
         }
+        self.keep_time();
+        let settings = self.at_held_snapshot(Cow::Borrowed(&self.variables.settings)).into_owned();
         let Some(batch) = self.batch.as_mut().filter(|it| it.has_room(target, values)) else {
             return Ok(false);
         };
         batch.load.refresh().await?;
+        batch.load.ties.iter_mut().for_each(|it| it.note_time(batch.load.snapshot.now()));
         if batch.has_computed_default()
             && let Some(rules) = Rules::of(&batch.load.table, batch.load.style)
         {
-            let settings = insert::at_snapshot_of(&batch.load, &self.variables.settings);
+            let settings = insert::at_snapshot_of(&batch.load, &settings);
             batch.builder.follow(Box::pin(rules.with_defaults(&self.engine, &settings)).await?);
         }
         Ok(true)
@@ -72,31 +134,11 @@ impl Batch {
     pub fn new(mut load: Load, target: &Target, values: &Values) -> Result<Self> {
         let columns = target_columns(&load.table, &target.columns, values.width)?;
         load.assign(&columns);
-        load.is_batch = true;
         load.obey(target)?;
         let builder = load.builder(&columns);
         let (rows, statements, bytes) = Default::default();
         let target = target.clone();
-        Ok(Self { load, target, columns, builder, rows, is_whole: true, statements, bytes })
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.rows == 0
-    }
-
-    /// Whether its rows will wait for their transaction's end.
-    pub fn is_deferred(&self) -> bool {
-        self.load.deferred.is_some()
-    }
-
-    /// Whether it must be saved by its one statement, which may then have to [run again](super::dating).
-    pub fn is_dated(&self) -> bool {
-        self.load.may_have_to_run_again()
-    }
-
-    /// Leaves it without rows.
-    pub fn give_up(&mut self) {
-        (self.rows, self.statements, self.is_whole) = (0, 1, false);
+        Ok(Self { load, target, columns, builder, rows, statements, bytes })
     }
 
     /// Gives back its memory, and reserves it from this budget when it next grows.
@@ -110,7 +152,7 @@ impl Batch {
     }
 
     /// Whether another statement may be added. One with an expression may not, since that has to
-    /// see the rows before it, and a later `now()`.
+    /// see the rows before it, and a later `clock_timestamp()`.
     pub fn takes(&self, target: &Target, values: &Values) -> bool {
         self.has_room(target, values)
             && !self.has_computed_default()
@@ -118,7 +160,7 @@ impl Batch {
     }
 
     fn has_room(&self, target: &Target, values: &Values) -> bool {
-        self.is_whole && self.bytes + values.bytes() < FULL_BYTES && self.is_for(target, values)
+        self.bytes + values.bytes() < FULL_BYTES && self.is_for(target, values)
     }
 
     fn has_computed_default(&self) -> bool {
@@ -133,7 +175,6 @@ impl Batch {
         bound: (&[ScalarValue], &[DataType]),
     ) -> Result<usize> {
         let Self { load, builder, columns, .. } = self;
-        self.is_whole = false;
         load.progress.lock().unfinished = Some(Tally::default());
         self.bytes += values.bytes() + bound.0.iter().map(ScalarValue::size).sum::<usize>();
         load.memory.grow_to(self.bytes).await?;
@@ -141,49 +182,48 @@ impl Batch {
         let times = &builder.times()[self.rows..];
         load.check_times(times, 0)?;
         load.progress.lock().unfinished = None;
-        self.is_whole = true;
         self.statements += 1;
         self.rows += times.len();
         Ok(times.len())
     }
 
-    /// Saves statements of so many rows each, up to the first with a duplicate key. A partition does not say which that is, so it is found by halving.
+    /// Saves statements of so many rows each. A partition does not say which has a duplicate key, so that is found by halving.
     pub async fn save_statements(mut self: Box<Self>, counts: &[usize]) -> Result<BatchOutcome> {
-        if self.statements < 2 || self.load.on_conflict != OnConflict::Fail || self.is_deferred() {
+        let (Destination::Transaction { rows: transaction, .. }, 2.., OnConflict::Fail) =
+            (&self.load.destination, self.statements, &self.load.on_conflict)
+        else {
             return self.save().await.map(BatchOutcome::Saved);
-        }
-        let rows = self.load.take_from(&mut self.builder);
+        };
+        let (transaction, rows) = (transaction.clone(), self.load.take_from(&mut self.builder));
         let mut load = self.load;
         load.record(0);
         load.refresh().await?;
         let (mut next, mut at_once) = (0, counts.len());
         while next < counts.len() {
             let tried = &counts[next..counts.len().min(next + at_once)];
-            let end = load.saved + tried.iter().sum::<usize>();
-            match load.save(rows.slice(load.saved..end)).await {
+            let (savepoint, first) = (transaction.savepoint(), load.saved);
+            let some = rows.slice(first..first + tried.iter().sum::<usize>());
+            match load.save_keeping_memory(some, tried.len() == counts.len()).await {
                 Ok(()) => next += tried.len(),
                 Err(error) if error.kind != ErrorKind::DuplicateKey => {
                     return Err(
                         error.context(format_args!("a batch of {} statements", counts.len()))
                     );
                 }
-                Err(error) if tried.len() == 1 => {
-                    load.progress.lock().unfinished = Some(Tally::default());
-                    return Ok(BatchOutcome::RefusedAt(next, error));
-                }
+                Err(error) if tried.len() == 1 => return Ok(BatchOutcome::RefusedAt(next, error)),
                 Err(_) => {
+                    transaction.roll_back_to(savepoint);
                     (load.held, load.oldest, load.keys) = Default::default();
-                    at_once = tried.len().div_ceil(2);
+                    (load.saved, at_once) = (first, tried.len().div_ceil(2));
                 }
             }
         }
         load.finish(rows.slice(0..0)).await.map(BatchOutcome::Saved)
     }
 
-    /// Saves the rows of the statements that were accepted, and returns their number.
+    /// Saves its rows, and returns their number.
     pub async fn save(mut self: Box<Self>) -> Result<usize> {
         let rows = self.load.take_from(&mut self.builder);
-        let rows = if self.is_whole { rows } else { rows.slice(0..self.rows) };
         self.load.record(0);
         let statements = self.statements;
         let saving = async {

@@ -102,7 +102,7 @@ fn check_row_size(bytes: usize) -> Result<()> {
         .with_hint("Look for a quotation that is never closed, or for the wrong FORMAT."))
 }
 
-/// A `COPY` that is waiting for its data. Dropping it saves nothing of the unfinished batch.
+/// A `COPY` that is waiting for its data. Dropping it saves nothing more.
 pub struct CopyIn {
     load: Load,
     decoder: Decoder,

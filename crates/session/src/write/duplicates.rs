@@ -20,8 +20,6 @@ pub(super) struct Duplicates {
     pub rule: OnDuplicate,
     /// Whether its rows are the answer of a query without an order, and it has no `ON CONFLICT`.
     is_unordered: bool,
-    /// Whether the rows that it is given next are its last.
-    pub is_ending: bool,
     /// Whether the time of any of its rows was rounded, which then is the likelier cause of a refusal.
     pub has_rounded: bool,
     seen: KeyValues,
@@ -30,13 +28,8 @@ pub(super) struct Duplicates {
 impl Duplicates {
     pub fn new(session: &Session, table: &Table) -> Self {
         let seen = KeyValues::new(session.engine.spill_dir.clone());
-        let (is_unordered, is_ending, has_rounded) = Default::default();
-        Self { rule: table.declaration.on_duplicate, is_unordered, is_ending, has_rounded, seen }
-    }
-
-    /// Forgets the rows so far, which are to come again.
-    pub fn forget(&mut self) -> Result<()> {
-        self.seen.take_first_mismatch().map(drop)
+        let (is_unordered, has_rounded) = Default::default();
+        Self { rule: table.declaration.on_duplicate, is_unordered, has_rounded, seen }
     }
 
     /// The memory that it holds.
@@ -99,9 +92,9 @@ impl Load {
     }
 
     /// Refuses the batch that is about to be saved, if two rows have given one key different values.
-    pub(super) fn check_values(&mut self) -> Result<()> {
+    pub(super) fn check_values(&mut self, is_last: bool) -> Result<()> {
         // Where stored values may be replaced, no replica would notice that a later batch has replaced an earlier one's.
-        if !self.must_match() && !self.duplicates.is_ending {
+        if !self.must_match() && !is_last {
             return Ok(());
         }
         let seen = &mut self.duplicates.seen;

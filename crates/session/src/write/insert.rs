@@ -1,4 +1,4 @@
-//! `INSERT`, which is always checked whole before anything is saved.
+//! `INSERT`.
 //!
 //! Literals and parameters go straight into rows. The few cells that are expressions are evaluated
 //! by the engine first, as the columns of a `SELECT`, all at the load's one snapshot so that they
@@ -11,8 +11,7 @@ use arrow::datatypes::DataType;
 use datafusion::common::{DataFusionError, ScalarValue};
 use foldhash::HashMap;
 use futures::TryStreamExt;
-use futures::future::BoxFuture;
-use trefoil_cluster::{Answer, Settings};
+use trefoil_cluster::Settings;
 use trefoil_dialect::bounded::expanded_bytes;
 use trefoil_model::{ErrorKind, Result, Table};
 use trefoil_query::Engine;
@@ -26,8 +25,7 @@ use super::ingest::{Ingest, batch_bytes};
 use super::numerics::{is_numeric, with_exact_numerics};
 use super::rounding::nanoseconds_in;
 use super::{BATCH_BYTES, Load, find_table, target_columns};
-use crate::coerce;
-use crate::isolation::Copied;
+use crate::parameters::coerce;
 
 /// Planning takes more than linear time in a query's columns, so expressions go in groups.
 const EXPRESSIONS_PER_QUERY: usize = 256;
@@ -186,7 +184,6 @@ pub(super) async fn build(
         let message = format!("there is no parameter ${}", values.parameters);
         return Err(ErrorKind::InvalidQuery.error(message));
     }
-    load.staging.note_values(values, columns);
     let table = &load.table.clone();
     let expressions =
         off_the_reactor(values.bytes(), || Expressions::find(values, table, columns))?;
@@ -340,9 +337,6 @@ pub(super) fn push_value(
 }
 
 /// Runs `INSERT ... SELECT`, and returns the number of rows.
-///
-/// An answer that is too long to hold is computed twice at one snapshot, which gives the same rows:
-/// once to check them all, and once to save them in batches. It is noted in `copy` if that is given.
 pub(crate) async fn query(
     load: Load,
     engine: &Arc<Engine>,
@@ -350,109 +344,24 @@ pub(crate) async fn query(
     target: &Target,
     query: &Query,
     parameters: Vec<ScalarValue>,
-    copy: Option<&mut Option<Box<Copied>>>,
 ) -> Result<usize> {
     let settings = at_snapshot_of(&load, settings);
-    let mut noted = None;
-    if copy.is_some() {
-        let time = settings.now(&engine.cluster().snapshot(settings.snapshot).await?);
-        let settings = Settings { transaction_time: Some(time), ..settings.clone() };
-        noted = Some(Box::new(Copied::new(query, &parameters, settings)));
-    }
-    let mut described = None;
-    if load.may_be_dated() || load.staging.may_be_dated_by(&query.text) {
-        let types = Vec::from_iter(parameters.iter().map(|it| Some(it.data_type())));
-        described = Some(Box::pin(engine.prepare(query, &types, &settings)).await?.schema);
-    }
-    let exact =
-        &load.with_exact_numerics((engine, &settings), (query, &parameters), target).await?;
-    let answer = engine.run(exact, parameters.clone(), &settings).await?;
+    let exact = load.with_exact_numerics((engine, &settings), (query, &parameters), target).await?;
+    let answer = engine.run(&exact, parameters.clone(), &settings).await?;
     let mut ingest = Ingest::new(load, &target.columns, answer.schema.fields().len())?;
     ingest.load.obey(target)?;
     ingest.load.takes_answer_of(query, target);
-    if let Some(schema) = described {
-        ingest.load.staging.note_answer(&schema, &ingest.columns);
-        if ingest.load.may_be_dated() {
-            ingest.load.dates_by(&ingest.columns, &schema, settings.transaction_time);
-        }
-    }
-    ingest.load.copies_to(target);
-    ingest.keeps_whole = !ingest.load.is_unseen;
     Box::pin(ingest.load.inherit_feeds(engine, (query, &parameters), &ingest.columns, &settings))
         .await?;
-    let again = || engine.run(exact, parameters.clone(), &settings);
-    let rows = save(ingest, answer, noted.as_deref_mut(), || Box::pin(again())).await?;
-    if let Some(copy) = copy {
-        *copy = noted;
-    }
-    Ok(rows)
-}
-
-/// Runs the query of an `UPDATE` or a `DELETE`, which gives these columns of the table, and saves its rows in [rounds](super::rounds).
-pub(crate) async fn of_stored_rows(
-    load: Load,
-    engine: &Arc<Engine>,
-    settings: &Settings,
-    columns: Vec<usize>,
-    query: &Query,
-    parameters: Vec<ScalarValue>,
-) -> Result<usize> {
-    let settings = at_snapshot_of(&load, settings);
-    let mut ingest = Ingest::of_columns(load, columns);
-    loop {
-        let mut answer = engine.run(query, parameters.clone(), &settings).await?;
-        while let Some(batch) = answer.batches.try_next().await? {
-            ingest.add_to_round(&batch).await?;
-        }
-        drop(answer);
-        if !ingest.end_round().await? {
-            return ingest.finish().await;
-        }
-    }
-}
-
-async fn save<'a>(
-    mut ingest: Ingest,
-    mut answer: Answer,
-    mut noted: Option<&mut Copied>,
-    again: impl Fn() -> BoxFuture<'a, Result<Answer>>,
-) -> Result<usize> {
-    let mut too_long = false;
-    while let Some(batch) = answer.batches.try_next().await? {
-        let bytes = batch_bytes(&batch);
-        noted.iter_mut().for_each(|it| it.add(&batch));
-        if !too_long && ingest.would_save(bytes) {
-            too_long = true;
-            ingest.check_and_forget().await?;
-        }
-        if too_long { ingest.check(&batch).await? } else { ingest.append(&batch, bytes).await? }
-    }
-    // What is saved then comes from another run.
-    noted.iter_mut().for_each(|it| it.finish(!too_long));
-    if too_long {
-        while ingest.needs_another_pass() {
-            answer = again().await?;
-            while let Some(batch) = answer.batches.try_next().await? {
-                ingest.check(&batch).await?;
-            }
-        }
-        ingest.rewind();
-        answer = again().await?;
-        while let Some(batch) = answer.batches.try_next().await? {
-            ingest.append(&batch, batch_bytes(&batch)).await?;
-        }
-    }
+    ingest.append_all(answer).await?;
     ingest.finish().await
 }
 
-/// The settings, with the load's snapshot unless they have their transaction's.
-pub(super) fn at_snapshot_of(load: &Load, settings: &Settings) -> Settings {
+/// The settings, with the load's snapshot unless they have their transaction's. `clock_timestamp()` is the load's in either case.
+pub(crate) fn at_snapshot_of(load: &Load, settings: &Settings) -> Settings {
     Settings {
         snapshot: settings.snapshot.or(Some(load.snapshot.id())),
-        transaction_time: load
-            .has_own_time
-            .then(|| load.snapshot.now())
-            .or(settings.transaction_time),
+        statement_time: settings.snapshot.map(|_| load.snapshot.now()),
         ..settings.clone()
     }
 }

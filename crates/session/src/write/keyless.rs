@@ -13,7 +13,7 @@ use trefoil_cluster::require_on;
 use trefoil_model::{Attempt, Keys, Privilege, Result, Rows, Stamp, TableId, Tag, TagColumn};
 
 use super::Load;
-use super::waiting::only;
+use super::keys::only;
 
 /// The time from one row to the next. Replicas cut their segments by time, and one window has room for 3e11 rows.
 const STEP_MICROS: u64 = 1000;

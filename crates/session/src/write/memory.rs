@@ -29,11 +29,15 @@ const SHORT_PAUSE: Duration = Duration::from_millis(20);
 /// A reservation that grows by less makes no progress.
 const LEAST_PROGRESS: usize = 32 << 10;
 
-/// Fails if the encoded rows of one write are too many for this node. It may hold four copies: the call, the entry,
-/// the log's batch, and the write before.
+/// The most encoded bytes of one write. A node may hold four copies: the call, the entry, the log's batch, and the write before.
+pub(super) fn most_in_a_write() -> usize {
+    trefoil_resources::Budget::current().total() as usize / 6
+}
+
+/// Fails if the encoded rows of one write are too many for this node.
 pub(super) fn check_size(bytes: usize) -> Result<()> {
-    let most = trefoil_resources::Budget::current().total() / 6;
-    if bytes as u64 <= most {
+    let most = most_in_a_write();
+    if bytes <= most {
         return Ok(());
     }
     Err(ErrorKind::TooLarge
@@ -50,8 +54,6 @@ pub struct Budget {
     small: Arc<Semaphore>,
     large: Arc<Semaphore>,
     overdraft: Arc<Semaphore>,
-    /// For the changes that wait for their transactions' ends, which may take any time.
-    kept: Arc<Semaphore>,
     waiting: Arc<AtomicUsize>,
     bytes: usize,
 }
@@ -83,29 +85,17 @@ impl Drop for Waiting<'_> {
 }
 
 impl Budget {
-    /// A budget of this many bytes, one overdraft, and half as many bytes to keep.
+    /// A budget of this many bytes, and one overdraft.
     pub fn new(bytes: usize) -> Self {
         let pool = |permits| Arc::new(Semaphore::new(permits));
         let (small, large) = (pool(bytes / 4), pool(bytes - bytes / 4));
-        Self {
-            small,
-            large,
-            overdraft: pool(1),
-            kept: pool(bytes / 2),
-            waiting: Arc::default(),
-            bytes,
-        }
+        Self { small, large, overdraft: pool(1), waiting: Arc::default(), bytes }
     }
 
     /// The bytes that are reserved, apart from any overdraft.
     pub fn used(&self) -> u64 {
         self.bytes.saturating_sub(self.small.available_permits() + self.large.available_permits())
             as u64
-    }
-
-    /// Room for changes that wait, if there is any.
-    pub(super) fn try_keep(&self, bytes: usize) -> Option<OwnedSemaphorePermit> {
-        self.kept.clone().try_acquire_many_owned(bytes.try_into().ok()?).ok()
     }
 
     /// A reservation of nothing yet.

@@ -1,15 +1,11 @@
 //! The one way in which rows are written, whichever protocol brought them.
 //!
-//! A [`Load`] finds the table in a snapshot. Its source (`INSERT`, `COPY` or Arrow)
-//! gathers rows and checks their types. The load then checks their times and saves them. Nothing is
-//! saved before the input ends or passes [`BATCH_BYTES`], so a statement of up to that size is
-//! refused whole or not at all. Its rows may take far more memory than that, so a source hands them over
-//! a [part](PART_BYTES) at a time, and the load keeps those encoded.
-//!
-//! A statement can fail at any moment, also by being dropped. So what it has saved is kept outside
-//! it, in a [`Progress`], which gives the error its final form.
+//! A [`Load`] finds the table in a snapshot. Its source (`INSERT`, `COPY` or Arrow) gathers rows and checks their
+//! types. The rows may take far more memory than their input, so the source hands them over a [part](PART_BYTES) at a
+//! time. The load checks those, keeps them encoded, and [saves](saving) them a batch at a time.
 
 mod batch;
+mod beginning;
 mod binary;
 mod buckets;
 mod builder;
@@ -17,33 +13,27 @@ mod collisions;
 mod conflict;
 mod conform;
 mod copy;
-mod dating;
 mod declared;
-mod deferred;
 mod delimited;
 mod duplicates;
-mod first_writes;
 mod growth;
-mod guard;
 mod ingest;
 pub(super) mod insert;
 mod key_values;
 mod keyless;
+mod keys;
 mod line_protocol;
 mod memory;
 mod numerics;
-mod passed_over;
 mod points;
 mod refusals;
 mod repeat;
 mod rights;
 mod rounding;
-mod rounds;
+mod saving;
 mod slices;
-mod staging;
-mod waiting;
+mod ties;
 
-use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -53,10 +43,6 @@ pub(crate) use buckets::{StoredKeys, delete_other_groups, store_buckets};
 use chrono::DateTime;
 pub use conform::convert;
 pub use copy::CopyIn;
-pub(super) use dating::{Dated, time_is_taken};
-pub(super) use deferred::Deferred;
-pub(super) use first_writes::FirstWrites;
-pub(super) use guard::Guard;
 pub use ingest::Ingest;
 pub use line_protocol::Precision;
 pub use memory::{Budget, Reservation};
@@ -64,15 +50,15 @@ use parking_lot::Mutex;
 pub use refusals::Refusals;
 pub use repeat::{Argument, Repeat};
 pub use rounding::{RoundedOff, nanoseconds_in};
-pub(super) use rounds::follows_unsaved;
-pub(super) use staging::StagedTimes;
-use trefoil_catalog::Redefinition;
-use trefoil_cluster::turnstile::{DRAIN_PATIENCE, Pass};
+pub(super) use saving::Destination;
+pub(super) use ties::DatedKeys;
+use trefoil_catalog::{Catalog, Redefinition};
+use trefoil_cluster::turnstile::Pass;
 use trefoil_cluster::{Cluster, Recency, Settings, Snapshot, require_on};
 use trefoil_model::{
     Attempt, Client, Collisions, Error, ErrorKind, Expectation, Gathered, MAX_PART_BYTES,
-    OnConflict, OnDuplicate, PART_BYTES, Privilege, Result, Rows, Saved, Scope, SearchPath, Sender,
-    Stamp, Table, TableId, TableKind,
+    OnConflict, OnDuplicate, PART_BYTES, Privilege, Result, Rows, Scope, SearchPath, Sender, Stamp,
+    Table, TableId, TableKind,
 };
 use trefoil_scalar::TimeStyle;
 use trefoil_sql::off_the_reactor;
@@ -81,93 +67,16 @@ use trefoil_sql::statement::{TableName, Target};
 use self::builder::RowsBuilder;
 use self::collisions::Trace;
 use self::declared::Rules;
-use self::rounds::Rounds;
 
 use super::Session;
-use super::effects::{Effect, Effects, Moment};
+use super::progress::{Progress, Tally};
 
-/// Input beyond this many bytes is saved in batches of this size.
+/// A batch has no more than this many bytes of input.
 pub const BATCH_BYTES: usize = 64 << 20;
 /// A row cannot be cut. With the one before it being flushed, and another merged, a node holds a dozen copies.
 const BUDGET_FOR_A_ROW: u64 = 20;
 /// A snapshot older than this no longer says well enough which times are accepted.
 const FRESH_FOR: Duration = Duration::from_secs(1);
-
-/// What a connection has written.
-#[derive(Debug, Default)]
-pub(super) struct Progress {
-    /// Whether the audit log has the refusal with which the statement is failing.
-    pub is_refusal_recorded: bool,
-    pub effects: Effects,
-    /// Whether a change to the catalog is under way.
-    pub defining: bool,
-    /// A deletion, or changes that have waited, that the cluster has been handed with no word yet of the outcome.
-    in_doubt: Vec<(Effect, Moment)>,
-    /// The load that has begun and not succeeded.
-    unfinished: Option<Tally>,
-}
-
-#[derive(Clone, Copy, Debug, Default)]
-struct Tally {
-    saved: usize,
-    /// Rows that were handed to the cluster, with no word yet that they are saved or refused.
-    in_doubt: usize,
-    /// What to do instead of sending it again, if that could do harm.
-    caution: Option<&'static str>,
-    effect: Option<Effect>,
-}
-
-impl Progress {
-    /// Takes note of something that the running statement may have done.
-    pub fn note(&mut self, effect: Effect) {
-        self.effects.note(effect, self.effects.now);
-    }
-
-    fn end_doubt(&mut self, may_be_done: bool) {
-        for (effect, at) in std::mem::take(&mut self.in_doubt).into_iter().filter(|_| may_be_done) {
-            self.effects.note(effect, at);
-        }
-    }
-
-    /// Whether the load that has just failed was refused whole.
-    pub fn has_saved_nothing(&self) -> bool {
-        self.unfinished.is_none_or(|it| it.saved + it.in_doubt == 0)
-    }
-
-    /// The error to report for the statement that has just failed with `error`.
-    pub fn account_for(&mut self, error: Error) -> Error {
-        if std::mem::take(&mut self.defining) {
-            self.note(Effect::Catalog);
-            return ErrorKind::OutcomeUnknown
-                .error(format!("{error}; the table may still be created or dropped"))
-                .with_hint("Send the statement again, with IF NOT EXISTS or IF EXISTS.");
-        }
-        if let Some(&(last, _)) = self.in_doubt.last() {
-            self.end_doubt(true);
-            self.unfinished = None;
-            let done = if let Effect::Deleted(_) = last { "deleted" } else { "changed" };
-            return ErrorKind::OutcomeUnknown
-                .error(format!("{error}; the rows may still be {done}"));
-        }
-        let Some(Tally { saved, in_doubt, caution, effect }) = self.unfinished.take() else {
-            return error;
-        };
-        if let Some(effect) = effect.filter(|_| in_doubt > 0) {
-            self.note(effect);
-        }
-        let message = format!("{error}; {saved} rows were saved");
-        let error = match (saved, in_doubt) {
-            (0, 0) if error.kind == ErrorKind::OutcomeUnknown => return error,
-            (0, 0) => return Error { message, ..error },
-            (_, 0) => ErrorKind::OutcomeUnknown.error(message).with_hint(
-                "Those are the first rows sent. Send the rest, or all again: that duplicates nothing.",
-            ),
-            _ => ErrorKind::OutcomeUnknown
-                .error(format!("{message} for certain, and the next {in_doubt} may have been")),
-        };
-        Error { hint: caution.map(Into::into).or(error.hint), ..error }
-    }
-}
 
 /// How a load's errors number its rows.
 #[derive(Clone, Copy, Debug)]
@@ -199,9 +108,13 @@ pub(super) struct Load {
     cluster: Arc<dyn Cluster>,
     client: Arc<Client>,
     sender: Sender,
-    /// With when it was given.
-    pass: Option<(Pass, Instant)>,
+    destination: Destination,
+    /// How many encoded bytes make a batch full.
+    buffer_bytes: usize,
+    _pass: Pass,
     snapshot: Snapshot,
+    /// That snapshot's catalog, without the transaction's changes.
+    committed: Arc<Catalog>,
     snapshot_taken: Instant,
     finals: buckets::Finals,
     /// The table's name, with its schema.
@@ -222,64 +135,50 @@ pub(super) struct Load {
     duplicates: duplicates::Duplicates,
     /// Whose points its rows count as, if it copies points and changes their keys.
     copied_bucket: Option<Option<trefoil_model::ShardKey>>,
-    first_writes: Option<Arc<FirstWrites>>,
-    guard: Option<Arc<Guard>>,
-    dating: Option<dating::Dating>,
-    dated_keys: Vec<(TableId, u64)>,
-    staging: staging::Staging,
-    /// Whether its `now()` is the time of its own snapshot, although it is in a transaction.
-    has_own_time: bool,
+    /// Its rows that the clock has dated, if they would replace one another.
+    ties: Option<ties::Ties>,
     memory: Reservation,
     /// The rows that are checked and not yet saved, and the time and the number of the oldest of them.
     held: Gathered,
     oldest: Option<(i64, usize)>,
-    /// Holds them instead, if they are stored ones.
-    rounds: Option<Rounds>,
     /// Of the rows that it is given next.
     rounded_off: RoundedOff,
     /// Of the rows that are held, if a time among them was rounded.
     traces: Vec<Trace>,
     /// The hashes of their keys, if no key may come twice.
-    keys: foldhash::HashSet<[u64; 2]>,
+    keys: foldhash::HashSet<keys::KeyHash>,
     /// The rows that were left out for stored ones, if it goes on without those.
     collisions: Option<Collisions>,
     saved: usize,
     /// How many of those `DO NOTHING` has passed over.
     skipped: usize,
-    /// Where its rows go instead, if they wait for their transaction's end, and how many of `saved` have gone there.
-    deferred: Option<Arc<Deferred>>,
-    waiting: usize,
-    is_batch: bool,
-    is_serializable: bool,
-    /// Whether new rows are refused if they have no room to wait.
-    must_wait: bool,
-    /// Whether its rows are given up if it fails.
-    is_unseen: bool,
     progress: Arc<Mutex<Progress>>,
     recency: Recency,
     uncommitted: Vec<Redefinition>,
 }
 
 impl Load {
-    /// Begins a write at a snapshot, to which these changes have yet to be applied.
-    pub fn begin(
+    /// Begins a plain write at a snapshot, to which these changes have yet to be applied.
+    fn begin(
         session: &Session,
         snapshot: Snapshot,
         name: &TableName,
         uncommitted: Vec<Redefinition>,
     ) -> Result<Self> {
-        let (progress, snapshot) =
-            (session.progress.clone(), snapshot.with_uncommitted(&uncommitted));
+        let (progress, committed) = (session.progress.clone(), snapshot.catalog.clone());
+        let snapshot = snapshot.with_uncommitted(&uncommitted);
         let (id, table) =
             find_table(&snapshot, session.variables.settings.conventions.search_path, name)?;
         progress.lock().unfinished = Some(Tally::default());
-        let staging = staging::Staging::new(session, &table, &snapshot);
         let (snapshot_taken, numbering, saved) = (Instant::now(), Numbering::Rows, 0);
         Ok(Self {
             cluster: session.engine.cluster().clone(),
             client: session.client.clone(),
             sender: session.sender.clone(),
-            pass: Some((session.engine.cluster().turnstile().enter(id), snapshot_taken)),
+            destination: Destination::Plain,
+            buffer_bytes: session.variables.transaction_buffer(),
+            _pass: session.engine.cluster().turnstile().enter(id),
+            committed,
             snapshot,
             snapshot_taken,
             finals: Default::default(),
@@ -289,55 +188,26 @@ impl Load {
             columns: shown_columns(&table).collect(),
             duplicates: duplicates::Duplicates::new(session, &table),
             copied_bucket: None,
-            staging,
             table,
             style: session.time_style(),
             numbering,
             attempt: None,
             former_attempt: None,
             on_conflict: OnConflict::Replace,
-            first_writes: session.first_writes(),
-            guard: session.guard(),
-            dating: None,
-            dated_keys: Vec::new(),
-            has_own_time: false,
+            ties: None,
             memory: session.loads.reservation(),
             held: Gathered::default(),
             oldest: None,
-            rounds: None,
             rounded_off: RoundedOff::default(),
             traces: Vec::new(),
             keys: Default::default(),
             collisions: None,
             saved,
             skipped: 0,
-            deferred: session.defers_rows(id).then(|| session.deferred.clone()),
-            waiting: 0,
-            is_batch: false,
-            is_serializable: session.is_serializable(),
-            must_wait: session.inserts_must_wait(),
-            is_unseen: false,
             progress,
             recency: session.variables.settings.recency.clone(),
             uncommitted,
         })
-    }
-
-    /// The same, once the defaults of its table's columns have been worked out.
-    pub async fn with_defaults(mut self, session: &Session) -> Result<Self> {
-        if let Some(rules) = self.rules.take().and_then(Arc::into_inner) {
-            let settings = session.at_held_snapshot(Cow::Borrowed(&session.variables.settings));
-            let settings = insert::at_snapshot_of(&self, &settings);
-            self.rules =
-                Some(Box::pin(rules.with_defaults(&session.engine, &settings)).await?.into());
-        }
-        Ok(self)
-    }
-
-    /// The same, for rows that are given up if the statement fails, so that its error need not count them.
-    pub fn unrecorded(self) -> Self {
-        self.progress.lock().unfinished = None;
-        Self { progress: Arc::default(), deferred: None, is_unseen: true, ..self }
     }
 
     /// What it must wait for, if another transaction holds its table.
@@ -345,20 +215,6 @@ impl Load {
         let (turnstile, id, author) = (self.cluster.turnstile(), self.id, self.sender.author);
         let is_closed = turnstile.is_closed(id, author);
         is_closed.then(|| Box::pin(async move { turnstile.until_open(id, author).await }))
-    }
-
-    /// Lets a transaction that holds its table go first, unless that is still waiting for this load.
-    async fn give_way(&mut self) -> Result<()> {
-        let Some(&(_, began)) = self.pass.as_ref() else { return Ok(()) };
-        if began.elapsed() > DRAIN_PATIENCE / 2
-            && let Some(turn) = self.next_turn()
-        {
-            self.pass = None;
-            let _turn = turn.await;
-            self.pass = Some((self.cluster.turnstile().enter(self.id), began));
-            self.refresh().await?;
-        }
-        Ok(())
     }
 
     /// For rows that have these columns.
@@ -374,35 +230,21 @@ impl Load {
     pub fn of_stored_rows(mut self, columns: &[usize], deletes: bool) -> Self {
         self.rules =
             self.rules.take().and_then(Arc::into_inner).map(|it| it.with_stored_keys().into());
-        let read_at = self.guard.as_ref().map_or(self.snapshot.stamp, |it| it.read_at);
+        let read_at = match self.destination {
+            Destination::Transaction { held: Some(stamp), .. } => stamp,
+            _ => self.snapshot.stamp,
+        };
         self.on_conflict = match OnConflict::set(&self.table, columns) {
             OnConflict::Update(rules) if !deletes => OnConflict::UpdateAsRead(read_at, rules),
             _ => OnConflict::DeleteAsRead(read_at),
         };
-        let entry = self.snapshot.catalog.tables[&self.id].as_of(self.snapshot.stamp);
-        (self.columns, self.rounds) = (columns.into(), Some(Rounds::new(entry, BATCH_BYTES)));
+        self.columns = columns.into();
         self
     }
 
-    /// The same, for an `UPDATE` or a `DELETE` of this session's.
-    pub fn deferring_in(
-        mut self,
-        session: &Session,
-        change: &trefoil_sql::statement::Modification,
-    ) -> Self {
-        let waits =
-            self.table.query().is_none() && session.defers_change((self.id, &self.table), change);
-        self.deferred = waits.then(|| session.deferred.clone());
-        self
-    }
-
-    fn effect(&self) -> Effect {
-        match self.on_conflict {
-            OnConflict::DeleteAsRead(_) => Effect::Deleted(self.id),
-            OnConflict::UpdateAsRead(..) => Effect::Updated(self.id),
-            _ if self.is_batch && self.deferred.is_none() => Effect::Batched(self.id),
-            _ => Effect::Inserted(self.id),
-        }
+    /// Its table, and the stamp at which its rows were read. They must be stored ones.
+    pub fn stored_rows_read(&self) -> (TableId, Stamp) {
+        (self.id, self.read_at().expect("its rows are stored ones"))
     }
 
     /// The stamp at which its rows were read, if they are stored ones.
@@ -433,26 +275,10 @@ impl Load {
         self.table.declaration.kind == TableKind::Keyless && self.read_at().is_none()
     }
 
-    fn caution(&self) -> Option<&'static str> {
-        match self.on_conflict {
-            OnConflict::UpdateAsRead(..) => {
-                Some("Look which rows have changed before you run it again.")
-            }
-            OnConflict::DeleteAsRead(_) => Some("Run it again."),
-            OnConflict::Fail => {
-                Some("Send it again with ON CONFLICT, since some rows may be there.")
-            }
-            _ => self.is_keyless().then_some(
-                "The table has no primary key, so rows that are sent again are saved twice. Wait a \
-                 minute, look which are there, and send only the others.",
-            ),
-        }
-    }
-
     /// Refuses the next rows if one has the key of another in its batch.
     fn check_unique(&mut self, rows: &Rows) -> Result<()> {
         for place in rows.keys.rows() {
-            if !self.keys.insert(waiting::key_hash(rows, place)) {
+            if !self.keys.insert(keys::key_hash(rows, place)) {
                 return Err(self
                     .numbering
                     .locate(Expectation::Absent.error(), self.next_row() + place.1));
@@ -466,6 +292,7 @@ impl Load {
         if let Some(clause) = &target.conflict {
             self.on_conflict = conflict::rule(&self.table, clause)?;
             self.duplicates.rule = OnDuplicate::Replace;
+            self.ties = None;
         }
         Ok(())
     }
@@ -483,7 +310,14 @@ impl Load {
 
     fn first_out_of_range(&self, times: &[i64]) -> Option<(usize, Error)> {
         self.read_at().is_none().then_some(())?;
-        let accepted = self.snapshot.catalog.accepted_times(&self.table, self.snapshot.stamp);
+        let mut accepted = self.snapshot.catalog.accepted_times(&self.table, self.snapshot.stamp);
+        if let Some(entry) =
+            self.committed.tables.get(&self.id).filter(|_| !self.uncommitted.is_empty())
+        {
+            // Rows are staged in windows that the committed retention has to keep.
+            accepted = accepted
+                .intersect(self.committed.accepted_times(&entry.table, self.snapshot.stamp));
+        }
         let range = accepted.first..=accepted.last;
         let row = times.iter().position(|time| !range.contains(time))?;
         let fault = match times[row] < accepted.first {
@@ -506,7 +340,9 @@ impl Load {
     /// Takes a fresh snapshot, in which the table must still have its name and these columns, and the user its right.
     async fn refresh(&mut self) -> Result<()> {
         let before = self.snapshot.catalog.tables[&self.id].table_as_of(self.snapshot.stamp);
-        self.snapshot = self.cluster.snapshot_to_write().await?.with_uncommitted(&self.uncommitted);
+        let snapshot = self.cluster.snapshot_to_write().await?;
+        self.committed = snapshot.catalog.clone();
+        self.snapshot = snapshot.with_uncommitted(&self.uncommitted);
         self.snapshot_taken = Instant::now();
         self.finals = Default::default();
         if find_table(&self.snapshot, SearchPath::default(), &self.name)?.0 != self.id {
@@ -544,12 +380,16 @@ impl Load {
 
     /// Waits for the memory for what it holds, and for so many bytes of its source's.
     async fn reserve(&mut self, bytes: usize) -> Result<()> {
-        let own = if self.held_bytes() == 0 { 0 } else { self.held_bytes() + PART_BYTES };
-        self.memory.grow_to(own + size_of_val(&self.traces[..]) + bytes).await
+        let held = self.held.earlier.size();
+        let own = if held == 0 { 0 } else { held + PART_BYTES };
+        self.memory.grow_to(own + self.bookkeeping_bytes() + bytes).await
     }
 
-    fn held_bytes(&self) -> usize {
-        self.held.earlier.size() + self.rounds.as_ref().map_or(0, Rounds::bytes)
+    /// The memory for what it remembers of each row of its batch.
+    fn bookkeeping_bytes(&self) -> usize {
+        size_of_val(&self.traces[..])
+            + self.keys.capacity() * size_of::<keys::KeyHash>()
+            + self.ties.as_ref().map_or(0, ties::Ties::bytes)
     }
 
     /// The number in the statement of the next row that it is given.
@@ -575,10 +415,6 @@ impl Load {
         {
             return Err(self.numbering.locate(too_much_text(), self.next_row() + row));
         }
-        if self.dating.is_some() {
-            Box::pin(self.check_dates(rows)).await?;
-        }
-        self.check_staged(rows)?;
         self.trace(rows)?;
         if self.collisions.is_none() {
             let first = self.held.rows();
@@ -588,12 +424,15 @@ impl Load {
         if let Some(bucket) = self.copied_bucket {
             Box::pin(self.note_copied(rows, bucket)).await?;
         }
+        if let Some(ties) = &mut self.ties {
+            let checked = off_the_reactor(rows.len() / 4, || ties.check(rows, self.held.rows()));
+            checked.map_err(|row| self.numbering.locate(ties::tie(), self.next_row() + row))?;
+        }
         self.erase_dropped_texts(rows);
         if self.on_conflict == OnConflict::Fail {
             off_the_reactor(rows.len(), || self.check_unique(rows))?;
         }
-        let keys = self.keys.capacity() * size_of::<[u64; 2]>() + self.duplicates.bytes();
-        let own = self.held_bytes() + size_of_val(&self.traces[..]) + keys;
+        let own = self.held.earlier.size() + self.bookkeeping_bytes() + self.duplicates.bytes();
         self.memory.grow_to(own + bytes.min(MAX_PART_BYTES)).await?;
         self.keep_fresh().await?;
         self.check_scope(rows)?;
@@ -644,186 +483,12 @@ impl Load {
         Err(self.numbering.locate(error, self.saved + row))
     }
 
-    /// Keeps rows until the last of their batch have come.
-    async fn hold(&mut self, mut rows: Rows) -> Result<()> {
-        if rows.is_empty() {
-            return Ok(());
-        }
-        self.admit(&mut rows).await?;
-        let number = |(burst, &time)| (time, self.next_row() + rows.keys.rows_of(burst).start);
-        self.oldest = rows.keys.times.iter().enumerate().map(number).chain(self.oldest).min();
-        off_the_reactor(usize::MAX, || self.keep(rows))?;
-        // Nothing else here need wait, and a time-out must be seen.
-        tokio::task::yield_now().await;
-        Ok(())
-    }
-
-    fn keep(&mut self, rows: Rows) -> Result<()> {
-        let guard = self.guard.as_ref().filter(|_| !self.is_keyless());
-        match (&mut self.rounds, guard) {
-            (Some(rounds), _) => return rounds.push(rows),
-            (None, Some(guard)) => {
-                guard.protect(self.id, rows).iter().try_for_each(|it| self.held.push(it))
-            }
-            (None, None) => self.held.push(&rows),
-        }?;
-        memory::check_size(self.held.earlier.size())
-    }
-
-    /// Saves a [round](Rounds), given its last rows. Says whether another must follow.
-    async fn end_round(&mut self, rows: Rows) -> Result<bool> {
-        self.hold(rows).await?;
-        let has_more;
-        (self.held, has_more) = self.rounds.as_mut().expect("its rows are stored ones").end()?;
-        let saved = self.save_held().await;
-        self.memory.release();
-        saved.map(|()| has_more)
-    }
-
-    /// Saves a batch, given its last rows, and gives back its memory.
-    async fn save(&mut self, rows: Rows) -> Result<()> {
-        let saved = self.save_keeping_memory(rows).await;
-        self.memory.release();
-        saved
-    }
-
-    async fn save_keeping_memory(&mut self, mut rows: Rows) -> Result<()> {
-        if self.guard.is_some() || !off_the_reactor(rows.len() / 4, || rows.is_one_part()) {
-            self.hold(rows).await?;
-        } else if !rows.is_empty() {
-            self.admit(&mut rows).await?;
-            self.held.last = Some(rows);
-        }
-        self.save_held().await
-    }
-
-    async fn save_held(&mut self) -> Result<()> {
-        self.give_way().await?;
-        // It may have passed out of the retention since it was checked.
-        if let Some((time, row)) = self.oldest.take() {
-            self.keep_fresh().await?;
-            self.check_times(&[time], row)?;
-        }
-        self.check_collisions()?;
-        self.check_values()?;
-        self.keys = Default::default();
-        if let Some(stamp) = self.read_at() {
-            // A forced recovery since then may have lost what was read.
-            self.cluster
-                .catalog()
-                .check_barrier(stamp)
-                .map_err(trefoil_cluster::recency::for_unpinned)?;
-        }
-        if let Some(former) = self.former_attempt {
-            Box::pin(self.skip_rows_of(former)).await?;
-        }
-        (self.held.attempt, self.held.room) = (self.attempt, Some(self.memory.pin()));
-        (self.held.sender, self.held.columns) = (Some(self.sender.clone()), self.columns.clone());
-        let rows = std::mem::take(&mut self.held);
-        match self.deferred.clone() {
-            _ if rows.rows() == 0 => Ok(()),
-            Some(deferred) => Box::pin(self.defer(&deferred, rows)).await,
-            None => self.write(rows).await,
-        }
-    }
-
-    async fn defer(&mut self, deferred: &Deferred, rows: Gathered) -> Result<()> {
-        let (count, effect) = (rows.rows(), self.effect());
-        let added = deferred.add(effect, self.snapshot.stamp, rows, self.is_serializable);
-        let added = added.await.map_err(|error| {
-            if error == collisions::collision_with_stored() { self.collision() } else { error }
-        })?;
-        if self.changeable().is_some() {
-            deferred.note_collision((self.id, self.snapshot.stamp), self.collision())?;
-        }
-        self.saved += count;
-        self.waiting += count;
-        self.skipped += added.gone;
-        if !added.has_room {
-            if self.must_wait && self.rounds.is_none() {
-                return Err(ErrorKind::Unsupported
-                    .error("so large a write after a read is not supported in SERIALIZABLE")
-                    .with_hint("Write less in one transaction, or use READ COMMITTED."));
-            }
-            // To save the earlier changes now would make them look like another's to the rounds that follow.
-            if self.rounds.as_ref().is_some_and(Rounds::has_more) && deferred.had_changes(self.id) {
-                return Err(follows_unsaved());
-            }
-            self.stop_deferring(deferred).await?;
-        }
-        Ok(())
-    }
-
-    async fn stop_deferring(&mut self, deferred: &Deferred) -> Result<()> {
-        deferred.save_early().await?;
-        // A guard would take the transaction's own deletions for another's.
-        (self.deferred, self.waiting, self.guard, self.is_batch) = (None, 0, None, false);
-        self.record(0);
-        self.keep_fresh().await
-    }
-
     /// Takes a new snapshot, if the last is too old to judge times by.
     async fn keep_fresh(&mut self) -> Result<()> {
         if self.snapshot_taken.elapsed() > FRESH_FOR {
             self.refresh().await?;
         }
         Ok(())
-    }
-
-    async fn write(&mut self, mut rows: Gathered) -> Result<()> {
-        let count = rows.rows();
-        let guard = self.guard.clone().filter(|_| !self.is_keyless());
-        let shares;
-        (rows.stamped, shares) = guard.as_ref().map(|_| std::sync::mpsc::channel()).unzip();
-        self.record(count);
-        let first_writes = self.first_writes.clone();
-        let noting =
-            first_writes.as_ref().map(|it| it.noting((self.id, self.snapshot.stamp), &rows));
-        let written = self.cluster.write(&self.snapshot, self.id, rows).await;
-        self.recency.note_write();
-        let Saved { rows, collisions } = written.inspect_err(|error| {
-            self.record(if error.kind == ErrorKind::OutcomeUnknown { count } else { 0 });
-        })?;
-        if let (None, Some(&number)) = (&self.collisions, collisions.first.first()) {
-            // Only the partitions that found one have refused their rows.
-            self.record(if rows > 0 { count } else { 0 });
-            let row = self.saved + number as usize - 1;
-            return Err(self.numbering.locate(self.collision(), row));
-        }
-        noting.into_iter().for_each(|note| note(rows == count));
-        self.saved += count - collisions.count;
-        self.skipped += count - collisions.count - rows;
-        self.collisions.iter_mut().for_each(|all| all.merge(collisions.clone()));
-        self.record(0);
-        // A row that `DO NOTHING` has passed over may be another's.
-        guard.iter().filter(|_| rows != count).for_each(|it| it.note_unlisted(self.id));
-        if let Some((guard, shares)) = guard.zip(shares).filter(|_| rows == count) {
-            for (stamp, parts) in shares.try_iter() {
-                off_the_reactor(parts.decoded_bytes(), || guard.note(self.id, &parts, stamp))?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Saves the last batch, and returns the number of rows in all of them that were not passed over.
-    async fn finish(mut self, rows: Rows) -> Result<usize> {
-        self.duplicates.is_ending = true;
-        self.save(rows).await?;
-        self.end_dating();
-        let mut progress = self.progress.lock();
-        progress.unfinished = None;
-        progress.effects.advance();
-        Ok(if self.has_clients_keys() { self.saved } else { self.saved - self.skipped })
-    }
-
-    fn record(&self, in_doubt: usize) {
-        let mut progress = self.progress.lock();
-        let (saved, effect) = (self.saved - self.waiting, self.effect());
-        if saved > self.skipped {
-            progress.note(effect);
-        }
-        progress.unfinished =
-            Some(Tally { saved, in_doubt, caution: self.caution(), effect: Some(effect) });
     }
 }
 
@@ -936,28 +601,4 @@ fn too_much_text() -> Error {
 
 fn show(time: i64) -> String {
     DateTime::from_timestamp_micros(time).map_or("this time".into(), |time| time.to_string())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_failure_is_a_refusal_only_if_nothing_can_have_been_saved() {
-        for (saved, in_doubt, kind, message) in [
-            (0, 0, ErrorKind::Cancelled, "stop; 0 rows were saved"),
-            (7, 0, ErrorKind::OutcomeUnknown, "stop; 7 rows were saved"),
-            (
-                0,
-                3,
-                ErrorKind::OutcomeUnknown,
-                "stop; 0 rows were saved for certain, and the next 3 may have been",
-            ),
-        ] {
-            let unfinished = Some(Tally { saved, in_doubt, ..Tally::default() });
-            let mut progress = Progress { unfinished, ..Progress::default() };
-            let error = progress.account_for(ErrorKind::Cancelled.error("stop"));
-            assert_eq!((error.kind, &*error.message), (kind, message));
-        }
-    }
 }

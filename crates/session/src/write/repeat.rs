@@ -9,8 +9,9 @@ use trefoil_sql::statement::{Cell, Command, Plain, Statement};
 
 use super::batch::{Batch, FULL_BYTES};
 use super::builder::Field;
-use super::{Tally, insert};
+use super::insert;
 use crate::Session;
+use crate::progress::Tally;
 
 /// The memory for rows is reserved afterwards, and a cancel is seen only then, so there are few at a time.
 const BYTES_AT_ONCE: usize = 256 << 10;
@@ -66,7 +67,7 @@ impl Repeat<'_> {
     /// Checks the statement's rows and adds them, as executing it would. Returns their number, or `None` if there is
     /// no room for them, and nothing has been done. After an error it must not be used again.
     pub fn push(&mut self, arguments: &[Argument]) -> Result<Option<usize>> {
-        let Batch { load, builder, rows, is_whole, statements, bytes, .. } = &mut *self.batch;
+        let Batch { load, builder, rows, statements, bytes, .. } = &mut *self.batch;
         let text_bytes = |cell: &Cell| match cell.literal() {
             Some(&Plain::Parameter(index)) => match &arguments[index] {
                 Argument::Text(text) => text.len(),
@@ -93,7 +94,7 @@ impl Repeat<'_> {
         let pushed = self.cells.iter().try_for_each(push);
         *bytes += more.max(builder.made_bytes() - before);
         if let Err(error) = pushed.and_then(|()| load.check_times(&builder.times()[*rows..], 0)) {
-            (*is_whole, load.progress.lock().unfinished) = (false, Some(Tally::default()));
+            load.progress.lock().unfinished = Some(Tally::default());
             return Err(error);
         }
         *statements += 1;

@@ -127,6 +127,24 @@ impl Command {
         }
     }
 
+    /// Its name, if it takes effect at once, so that no rollback could undo it.
+    pub fn irreversible_name(&self) -> Option<&'static str> {
+        Some(match self {
+            Self::Trash(command) => command.tag(),
+            Self::Backup(it) if matches!(it.action, trefoil_backup::Action::Restore { .. }) => {
+                "RESTORE"
+            }
+            Self::CopyIn(_, _, Some(_)) => "COPY with ATTEMPT",
+            Self::Drain { draining: true, .. } => "DRAIN NODE",
+            Self::Drain { draining: false, .. } => "UNDRAIN NODE",
+            Self::RemoveNode(_) => "REMOVE NODE",
+            Self::Recover { .. } => "RECOVER",
+            Self::AcceptClocks => "ACCEPT CLOCKS",
+            Self::FinishUpgrade => "FINISH UPGRADE",
+            _ => return None,
+        })
+    }
+
     /// The tables that it defines or writes.
     pub fn changed_tables(&self) -> &[TableName] {
         std::slice::from_ref(match self {
@@ -331,6 +349,12 @@ impl Statement {
     pub fn has_name(&self, test: impl Fn(&str) -> bool) -> bool {
         let is_in = |text| Lexer::new(text).names().any(|name| test(cut_name(&name)));
         off_the_reactor(self.2, || self.source().is_some_and(is_in))
+    }
+
+    /// False only if it reads no table's rows.
+    pub fn may_read(&self) -> bool {
+        matches!(&*self.0, Command::Define(it) if matches!(**it, Definition::Materialize { .. }))
+            || self.has_name(|word| matches!(word, "from" | "table"))
     }
 
     /// Its text, if it can give names to tables or columns.

@@ -1,7 +1,6 @@
 //! Gives back the stored columns of a transaction that is rolled back, so that later ones can take their places.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use tokio::runtime::Handle;
 use tokio::sync::RwLock;
@@ -11,39 +10,30 @@ use trefoil_model::TableId;
 
 use crate::Session;
 
-/// The columns that one statement has added. They become spare when this is dropped, unless they may have values.
+/// The columns that one statement has added. They become spare when this is dropped, unless a commit may have shown them.
 pub(in crate::definitions) struct Reserved {
     cluster: Arc<dyn Cluster>,
     table: TableId,
     columns: Vec<usize>,
-    may_be_used: Arc<AtomicBool>,
     giving_back: Arc<RwLock<()>>,
 }
 
 impl Reserved {
     pub fn new(session: &Session, table: TableId, columns: Vec<usize>) -> Self {
         let (cluster, giving_back) =
-            (session.engine.cluster().clone(), session.deferred.giving_back.clone());
-        Self {
-            cluster,
-            table,
-            columns,
-            may_be_used: session.sender.watch_writes(table),
-            giving_back,
-        }
+            (session.engine.cluster().clone(), session.giving_back.clone());
+        Self { cluster, table, columns, giving_back }
     }
 
     /// They are about to be shown to all.
-    pub fn keep(self) {
-        self.may_be_used.store(true, Ordering::SeqCst);
+    pub fn keep(mut self) {
+        self.columns.clear();
     }
 }
 
 impl Drop for Reserved {
     fn drop(&mut self) {
-        if let (false, Ok(runtime)) =
-            (self.may_be_used.load(Ordering::SeqCst), Handle::try_current())
-        {
+        if let (false, Ok(runtime)) = (self.columns.is_empty(), Handle::try_current()) {
             let change = Change::SpareColumns(self.table, std::mem::take(&mut self.columns));
             let (cluster, busy) = (self.cluster.clone(), self.giving_back.clone().try_read_owned());
             // If this fails, they only go on taking room.

@@ -132,7 +132,7 @@ impl Load {
                     (rows.rounded.numbers[row], rows.rounded.skips_collisions) = (lines[row], true);
                 }
                 let again = self.held.bucket.map(|it| (it, rows.clone()));
-                let Err(error) = self.save_keeping_memory(rows).await else {
+                let Err(error) = self.save_keeping_memory(rows, true).await else {
                     return Ok(shared.into_iter().map(|row| lines[row] as usize).collect());
                 };
                 // They are judged again if another bucket has come meanwhile.

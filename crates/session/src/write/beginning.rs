@@ -1,0 +1,101 @@
+//! How a session begins a [`Load`].
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use arrow::datatypes::Schema;
+use trefoil_catalog::Redefinition;
+use trefoil_cluster::Snapshot;
+use trefoil_model::{Privilege, Result, TableKind};
+use trefoil_sql::statement::{Conflict, TableName, Target};
+
+use super::ties::Ties;
+use super::{Destination, Ingest, Load, check_not_materialized, insert};
+use crate::{Access, Session};
+
+impl Session {
+    /// Begins a write of batches with this schema, whose columns are matched to the table's by name.
+    /// The door [commits](Self::commit_implicit) once that has finished.
+    pub async fn ingest(&mut self, table: &TableName, schema: &Schema) -> Result<Ingest> {
+        let names: Vec<String> = schema.fields().iter().map(|field| field.name().clone()).collect();
+        self.enter_to_write().await?;
+        let target = Target { table: table.clone(), columns: Vec::new(), conflict: None };
+        Ingest::new(self.load(&target).await?, &names, names.len())
+    }
+
+    /// Begins a write of new rows in the transaction.
+    pub(crate) async fn load(&mut self, target: &Target) -> Result<Load> {
+        let mut load = self.load_in_transaction(&target.table, Privilege::Insert).await?;
+        self.note_target(
+            load.id,
+            matches!(target.conflict, Some(Conflict { assignments: None, .. })),
+        );
+        if load.table.declaration.kind == TableKind::Readings {
+            let now = self.variables.settings.now(&load.snapshot);
+            let ties = Ties::new(self.transaction.dated_keys.clone(), load.id, now);
+            load.ties.insert(ties).note_time(load.snapshot.now());
+        }
+        self.with_defaults(load).await
+    }
+
+    pub(crate) async fn load_in_transaction(
+        &mut self,
+        table: &TableName,
+        privilege: Privilege,
+    ) -> Result<Load> {
+        self.check_may_change(table)?;
+        let snapshot = self.snapshot_in_turn(table).await?;
+        let mut load = self.load_at(snapshot, table, privilege)?;
+        self.note_time(&load.snapshot);
+        let (held, commits) = (self.held_for(load.id), self.commits_by_rows());
+        load.destination = Destination::Transaction { rows: self.rows()?, held, commits };
+        Ok(load)
+    }
+
+    /// Begins a write of new rows that is no transaction.
+    pub(crate) async fn load_plainly(&mut self, table: &TableName) -> Result<Load> {
+        self.check_may_change(table)?;
+        let snapshot = self.snapshot_in_turn(table).await?;
+        self.with_defaults(self.load_at(snapshot, table, Privilege::Insert)?).await
+    }
+
+    pub(super) fn load_at(
+        &self,
+        snapshot: Snapshot,
+        table: &TableName,
+        privilege: Privilege,
+    ) -> Result<Load> {
+        // Every write begins here, with or without a statement, and the catalog is now up to date.
+        self.require(Access::Write, || trefoil_sql::statement::writing_to(&table.to_string()))?;
+        let load = Load::begin(self, snapshot, table, self.variables.settings.uncommitted.clone())?;
+        let deletes = matches!(privilege, Privilege::Delete | Privilege::Truncate);
+        if !deletes || load.table().continuous().is_none() {
+            check_not_materialized(load.table())?;
+        }
+        self.require_on(load.table(), privilege).map(|_| load)
+    }
+
+    /// Begins a write to a table that these changes show. Nothing comes of it unless they are made.
+    pub(crate) async fn load_unseen(
+        &self,
+        table: &TableName,
+        shown: Vec<Redefinition>,
+    ) -> Result<Load> {
+        let snapshot = self.engine.cluster().snapshot_to_write().await?;
+        let changes = [self.variables.settings.uncommitted.clone(), shown].concat();
+        let load = Load::begin(self, snapshot, table, changes)?;
+        // Its error need not count its rows.
+        self.progress.lock().unfinished = None;
+        Ok(Load { progress: Arc::default(), destination: Destination::Unseen, ..load })
+    }
+
+    /// A load, once the defaults of its table's columns have been worked out.
+    async fn with_defaults(&self, mut load: Load) -> Result<Load> {
+        if let Some(rules) = load.rules.take().and_then(Arc::into_inner) {
+            let settings = self.at_held_snapshot(Cow::Borrowed(&self.variables.settings));
+            let settings = insert::at_snapshot_of(&load, &settings);
+            load.rules = Some(Box::pin(rules.with_defaults(&self.engine, &settings)).await?.into());
+        }
+        Ok(load)
+    }
+}
