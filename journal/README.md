@@ -83,7 +83,8 @@ Why things are as they are, with what was tried and what failed.
 - [Joins by time, and joins that do not fit](joins-by-time.md)
 - [Joins and windows on the replicas](local-plans.md)
 - [Ordinary tables, views and updates, on the store as it is](ordinary-tables.md)
-- [One snapshot for a transaction, and a drop that waits for its commit](transactions.md)
+- [Real transactions, as a connection sees them](real-transactions.md)
+- [One snapshot for a transaction, and a drop that waits for its commit](transactions.md) (superseded)
 - [Continuous aggregates](continuous-aggregates.md)
 - [Answering queries of pg_catalog](pg-catalog.md)
 

@@ -2,9 +2,6 @@
 
 Independent tests saw each of these once, or read it in the code. None was repeated with a control, so none is among the [known issues](../docs/known-issues.md).
 
-- `migrate` carries a key's `DEFAULT clock_timestamp()` over without a word. That clock stands still within a statement, so an `INSERT` of two rows kept one.
-- `EXECUTE p(now())` may get a stale time after a read in the same message, with `max_staleness`, in `REPEATABLE READ` without `BEGIN`.
-- In `SERIALIZABLE`, a `23505` that a savepoint catches did not count as a read.
 - In `REPEATABLE READ`, a write that is sent to its partition twice may carry too late a stamp, and so miss another's update.
 - An aggregate showed a returning row that its transaction had deleted, until the commit.
 - `ADD COLUMN` on a table from an older backup made a restored aggregate's sums null.
@@ -13,12 +10,10 @@ Independent tests saw each of these once, or read it in the code. None was repea
 - A round trip through Parquet turned the `numeric` 100 into 100.0. `migrate` dropped the precision of a `timestamptz(0)`.
 - At a host's load of over 80, rolling restarts gave `53000` on other nodes. One write stalled for 6.6 s while large packets were dropped.
 - On a busy host, a node once took 14.8 s to exit, and a write got `40001` with "column c0 was dropped or changed meanwhile".
-- Rounded times in a transaction whose writes wait gave a needless `22000`, and a `COMMIT` with `40003`.
 - `SERIALIZABLE` got `40001` with no other client, after reading a continuous aggregate. Its refresh may count as a writer.
 - A `SELECT DISTINCT` of 243 columns got `53200` while changes waited. So did a `row_number()` over 2 million wide rows on a node of 512 MiB.
 - An `UPDATE ... FROM` of 345,000 wide rows spilled over 3 GB, and failed.
 - In `REPEATABLE READ`, a second `UPDATE ... FROM (VALUES ...)` gets `0A000` if a column has the name of a table.
-- An `UPDATE` that meets a final bucket was saved in part, with `40003`.
 - A backup that is taken while an aggregate is refreshed may lack those buckets, if the aggregate is restored alone.
 - A bucket beyond its aggregate's own retention was shown from a part of its rows. Three aggregates whose histories began on 0.2.0 differed from a model.
 - A view that was restored before its table, and dropped again, lost its grants.

@@ -1,5 +1,7 @@
 # One snapshot for a transaction, and a drop that waits for its commit
 
+**Superseded** by [real transactions](real-transactions.md). Nothing below is how Trefoil works now.
+
 ## The problem
 
 `BEGIN ISOLATION LEVEL REPEATABLE READ` was parsed and forgotten, so two counts in one transaction differed after another client's write.

@@ -461,6 +461,8 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 
 ## Transactions
 
+These are bugs of the imitation that [real transactions](../real-transactions.md) have replaced.
+
 - [A held cursor outlived a rollback](transactions/held-cursor-outlived-a-rollback.md)
 - [A large statement was not all or nothing](transactions/large-statement-was-torn.md)
 - [A failed pipeline dropped a table](transactions/pipeline-dropped-a-table.md)

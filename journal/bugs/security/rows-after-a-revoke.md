@@ -13,3 +13,5 @@ Nothing tells whether a new query or policy is wider or narrower, and any write 
 A smaller fix passed those five cases, but had no independent test. It moves ahead only what cannot show more: `REVOKE SELECT`, enabling row security, and dropping a policy without adding one. Views follow the rows only if the commit does nothing else but delete, and they gain no source.
 
 **Test.** `test_rows_that_follow_a_loss_of_rights_are_never_seen` is expected to fail.
+
+What this fix left open was ended by [real transactions](../../real-transactions.md), which also removed the fix.

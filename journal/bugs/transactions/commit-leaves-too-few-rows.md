@@ -11,3 +11,5 @@ Found by independent tests of transactions and of the clients.
 **Still open.** A value that is overwritten goes with the new rows. If two tables exchange values, either order loses some in between. That needs a commit across partitions.
 
 **Test.** `tests/transactions/test_commit_order.py`, and `test_days_that_exchange_rows_lose_none_if_one_refuses_its_share`.
+
+What this fix left open was ended by [real transactions](../../real-transactions.md), which also removed the fix.

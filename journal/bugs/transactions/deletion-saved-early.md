@@ -13,3 +13,5 @@ Later, the other small cases were shown too. A continuous aggregate computes the
 **Still open.** Changes that are too large still save early, and so does a deletion of buckets. A refusal would end ordinary large reloads. They would need rows on replicas that only one transaction sees. Having writes wait in `REPEATABLE READ` too was tried and undone: it held whole tables for each `UPDATE`, and refused reads that had worked.
 
 **Test.** `tests/transactions/test_waiting_writes.py`, `tests/transactions/test_shown_changes.py`, and the expected failure `test_a_large_reload_that_was_read_back_is_undone_by_a_hang_up`.
+
+What this fix left open was ended by [real transactions](../../real-transactions.md), which also removed the fix.

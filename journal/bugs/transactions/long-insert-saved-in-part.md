@@ -11,3 +11,5 @@ An independent test of the tables found the first. The second showed while a tab
 **Still open.** A fault, or a limit that only saving meets, leaves the first batches. No check can foresee those. It would need rows on replicas that nobody sees yet, which was not tried.
 
 **Test.** `test_an_insert_with_a_key_twice_after_four_million_rows_saves_nothing`, `test_a_long_insert_whose_last_row_is_forbidden_saves_nothing`, `test_an_insert_of_over_a_gibibyte_with_a_key_twice_saves_nothing` and `test_an_insert_of_over_four_million_rows_saves_each_once`.
+
+What this fix left open was ended by [real transactions](../../real-transactions.md), which also removed the fix.

@@ -11,3 +11,5 @@
 To give the kept time only to `UPDATE` and `DELETE` was weighed, and not built. Their `now()` would lie before that of an earlier `INSERT`, so `WHERE time <= now()` would miss its rows.
 
 **Test.** `test_a_sweep_keeps_the_rows_that_its_transaction_has_marked` is expected to fail without `BEGIN`. `test_each_row_of_a_batch_has_its_own_time_without_begin` guards against that attempt.
+
+What this fix left open was ended by [real transactions](../../real-transactions.md), which also removed the fix.

@@ -9,3 +9,5 @@ Found by an independent test of transactions. Two clients that raised a counter 
 **Still open.** Rows that are too many to keep go unchecked, and so do all but the last write of each. To refuse for any write of others would fail every large load beside a steady writer.
 
 **Test.** `test_repeatable_read_shows_no_later_change_of_a_row_that_it_wrote`.
+
+What this fix left open was ended by [real transactions](../../real-transactions.md), which also removed the fix.

@@ -11,3 +11,5 @@ Found by an independent check of a record of requests. Two bookings each counted
 **Still open.** A turn lapses if its node freezes between the check and the writes. The partitions would have to know of turns. `test_a_serializable_commit_whose_node_freezes_after_its_checks_allows_no_write_skew` is expected to fail.
 
 **Test.** `test_serializable_hears_of_a_commit_that_came_while_its_node_was_paused` and `test_a_serializable_commit_that_holds_a_table_still_waits_for_a_slow_one`.
+
+What this fix left open was ended by [real transactions](../../real-transactions.md), which also removed the fix.

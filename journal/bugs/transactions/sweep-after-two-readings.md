@@ -9,3 +9,5 @@
 **Open.** No further fix was tried. A refusal would break the loggers that 0.2.0 served, and a time that stays behind hides the reading from the transaction's queries of the past.
 
 **Test.** `test_a_sweep_after_two_readings_keeps_the_marked_rows` is expected to fail.
+
+What this fix left open was ended by [real transactions](../../real-transactions.md), which also removed the fix.

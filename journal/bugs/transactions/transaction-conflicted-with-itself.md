@@ -13,3 +13,5 @@ Found by an independent test of the clients. All three held on 0.2.0.
 **Still open.** The third remains beside other writers, and within one long `COPY`. So it does for a key that was inserted before an early saving, since only the deleted ones are listed. The partitions would have to know each row's author.
 
 **Tests.** `tests/transactions/test_large_changes_in_turn.py`, whose last is expected to fail. So are those of `tests/transactions/test_large_transactions.py`, which show the cost and two other losses that follow an early saving.
+
+What this fix left open was ended by [real transactions](../../real-transactions.md), which also removed the fix.

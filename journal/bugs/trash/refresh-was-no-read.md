@@ -9,3 +9,5 @@ Found by an independent test of the clients. A row that came between a refresh a
 **Still open.** Two updates before the first read have a snapshot each, as has a query after a refresh. The first update is saved at once, so to fail the second would leave half of the work, and a retry would do that half twice. It would have to pass over later rows, which needs a look-up at an earlier stamp. That was not built.
 
 **Test.** The last four in `tests/transactions/test_serializable.py`, and the expected failure `test_two_updates_in_repeatable_read_meet_the_same_rows`.
+
+What this fix left open was ended by [real transactions](../../real-transactions.md), which also removed the fix.
