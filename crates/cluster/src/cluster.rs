@@ -359,6 +359,11 @@ pub trait Cluster: Send + Sync + 'static {
         Box::pin(async move { Ok(Vec::new()) })
     }
 
+    /// Has this node report a problem until the result is dropped.
+    fn list_problem(&self, _: trefoil_model::Problem) -> Box<dyn Send> {
+        Box::new(())
+    }
+
     /// This node's present state. It visits every replica, so it may block.
     fn status(&self) -> NodeStatus {
         NodeStatus::default()

@@ -378,6 +378,10 @@ impl Cluster for ClusterHandle {
         Box::pin(async move { Ok(self.leaders.peers.call(node, request).await?) })
     }
 
+    fn list_problem(&self, problem: trefoil_model::Problem) -> Box<dyn Send> {
+        Box::new(self.reporter.notices.post_while_kept(problem))
+    }
+
     fn status(&self) -> NodeStatus {
         self.reporter.status()
     }

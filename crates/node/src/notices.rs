@@ -1,6 +1,7 @@
 //! What a node's parts know to be wrong, for it to [report](crate::report).
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use trefoil_model::Problem;
@@ -21,5 +22,24 @@ impl Notices {
 
     pub fn withdraw(&self, key: &str) {
         self.0.lock().remove(key);
+    }
+
+    /// Posts a problem until the result is dropped.
+    pub fn post_while_kept(self: &Arc<Self>, problem: Problem) -> Posted {
+        let key = format!("{} {:016x}", problem.kind, rand::random::<u64>());
+        self.post(&key, problem);
+        Posted { notices: self.clone(), key }
+    }
+}
+
+/// Withdraws its problem when it is dropped.
+pub(crate) struct Posted {
+    notices: Arc<Notices>,
+    key: String,
+}
+
+impl Drop for Posted {
+    fn drop(&mut self) {
+        self.notices.withdraw(&self.key);
     }
 }

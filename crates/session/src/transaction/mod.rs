@@ -5,13 +5,14 @@
 
 mod clock;
 mod commit;
+mod forgotten;
 mod isolation;
 mod savepoints;
 mod turns;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use trefoil_catalog::UserChange;
 use trefoil_cluster::turnstile::Pass;
@@ -28,8 +29,6 @@ use crate::replacements::Replacements;
 use crate::write::DatedKeys;
 
 const SETTLED_POLL: Duration = Duration::from_millis(2);
-/// A client is warned once its transaction has had uncommitted rows for this long.
-const WARN_AFTER: Duration = Duration::from_secs(60);
 
 /// Where a connection stands between `BEGIN` and `COMMIT`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -53,8 +52,8 @@ pub(crate) struct Transaction {
     savepoints: Vec<Savepoint>,
     /// Its changes of rows, and its locks.
     rows: Option<Arc<dyn trefoil_cluster::Transaction>>,
-    /// When the client is due a warning that those rows are not saved.
-    warning_due: Option<Instant>,
+    /// Kept once it has had rows while it waited for its client.
+    reminder: Option<forgotten::Reminder>,
     pub definitions: Uncommitted,
     /// Each with the number of its request.
     users: Vec<(u64, UserChange)>,
@@ -181,17 +180,6 @@ impl Session {
         self.last_cursor_kept.take()
     }
 
-    /// Warns, once in a transaction, a client that may believe its rows to be saved.
-    pub fn take_warning(&mut self) -> Option<&'static str> {
-        let has_rows = self.transaction.has_rows();
-        self.transaction.warning_due.take_if(|due| has_rows && *due <= Instant::now())?;
-        let user = &self.client.user;
-        tracing::warn!(user, "a transaction has had uncommitted rows for over a minute");
-        Some(
-            "this transaction's rows have waited for over a minute, and are not saved until COMMIT",
-        )
-    }
-
     /// The transaction's changes of rows.
     pub(crate) fn rows(&mut self) -> Result<Arc<dyn trefoil_cluster::Transaction>> {
         let rows = match &self.transaction.rows {
@@ -199,7 +187,6 @@ impl Session {
             None => {
                 let buffer = self.variables.transaction_buffer();
                 let rows = self.engine.cluster().begin(self.sender.clone(), buffer)?;
-                self.transaction.warning_due = Some(Instant::now() + WARN_AFTER);
                 self.transaction.rows.insert(rows)
             }
         };
@@ -304,15 +291,6 @@ impl Session {
         self.hide_own_writes();
         if must_settle {
             self.settle();
-        }
-    }
-}
-
-impl Drop for Session {
-    fn drop(&mut self) {
-        if self.transaction.has_rows() && !self.transaction.may_have_committed() {
-            let user = &self.client.user;
-            tracing::warn!(user, "a client has hung up without COMMIT, so its rows are discarded");
         }
     }
 }
