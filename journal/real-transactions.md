@@ -21,7 +21,7 @@ Dropping it is the rollback, so a hang-up, a panic and a cancel need no code of 
 | How does an ordinary write stay one log entry? | Always `write` and then `commit`; or tell the load that it is the last | The last rows of a transaction that has no others go by `write_and_commit`. With `write` first, a new key of an ordinary table would be locked, judged, staged and checked. A pipeline's batch learns at `Sync` that it is the last. |
 | Was a cancelled statement saved? | A flag in the session around the commit; or ask the transaction | The transaction knows when it first sends anything that can commit. With the flag, a time-out in a wait for a lock would be `40003`. |
 | When are buffered rows staged for a query? | Before every statement; or only if it has `FROM` or `TABLE` | The latter. `INSERT ... VALUES (now(), ...)` runs a query for its expressions, and would otherwise cost an fsync for each row of a batch. |
-| What has a serializable transaction read? | Ask the binder; or go by the names in the text, and through views | Names. They can only be too many, and the binder costs a second trip to a worker for each statement. |
+| What has a serializable transaction read? | Ask the binder; or go by the names in the text, and through views | The binder, at a second trip to a worker for each statement. Names were tried first, and gave `40001` for a table of another schema, or an alias, with the same name. They remain for a text that cannot be bound alone. |
 | A long `INSERT ... SELECT`, `UPDATE` or `COPY` | It ran its query two or more times, to check first and to keep a partition's rows in one write | One pass. A full batch goes to the transaction. |
 | A small `DELETE` by time and tags | Always a range; or by keys | By keys in a transaction, so that only those rows conflict. Alone it is a blind range for readings. In an ordinary table it goes by keys too, or `DELETE ... WHERE id = 1` would not wait for that row's lock, and would fail its holder. |
 | `RESTORE`, `PURGE TRASH`, `DRAIN NODE` and their like in a block | Run at once, as before; join the commit; refuse | `25001`, as PostgreSQL does for `ALTER SYSTEM`. At once, `ROLLBACK` would lie. In the commit, the block could not see the table that it has restored. |
@@ -34,7 +34,7 @@ A fixed `now()` gives two readings of one series one key, and in a table that re
 where a time came from, through defaults, views, `EXECUTE` and staging tables, and moved `now()` on when two met. That took 420 lines, and broke sweeps by `now()`.
 
 Now only the value counts. The first plan was to test `time == now()`. The tests' author showed that this loses `now() - interval '1 min'`, and a
-`now()` that has been through a driver with milliseconds, both of which had been safe. So a time counts as the clock's if it is within a millisecond of `now()`,
+`now()` that has been through a driver with milliseconds, both of which had been safe. A tag that defaults to `now()` was lost too. So any time in the key counts as the clock's if it is within a millisecond of `now()`,
 or has the same microseconds within its second as `now()` or the statement's time. A clock on a whole millisecond is left out of the second rule,
 since most sources send such times. A wrong guess costs nothing unless one transaction gives that key two different values, and then it gives the error that PostgreSQL would.
 A time that is shifted by part of a second, or cut to seconds, is not recognised.

@@ -113,21 +113,20 @@ impl Session {
         self.held_stamp().filter(|_| !self.variables.settings.is_own(table))
     }
 
-    /// Takes note of every table that a serializable statement names, also through views.
+    /// Takes note of the tables that a serializable statement reads, also through views.
     async fn note_reads(&mut self, statement: &Statement) -> Result<()> {
-        let refreshed = match &*statement.0 {
-            Command::Define(definition) => match &**definition {
-                Definition::Materialize { name, action: Materialization::Refresh(_) } => {
-                    Some(trefoil_scalar::quote_name(name).to_string())
-                }
-                _ => None,
-            },
-            _ => None,
+        let held = self.engine.cluster().snapshot(self.transaction.held.map(|it| it.0)).await?;
+        let snapshot = self.variables.settings.view(held);
+        let sources = match &*statement.0 {
+            Command::Define(it)
+                if let Definition::Materialize { name, action: Materialization::Refresh(_) } =
+                    &**it =>
+            {
+                named_in(&trefoil_scalar::quote_name(name), &snapshot)
+            }
+            _ => self.sources_of(statement, &snapshot).await,
         };
-        let Some(text) = statement.source().or(refreshed.as_deref()) else { return Ok(()) };
-        let (cluster, settings) = (self.engine.cluster(), &self.variables.settings);
-        let snapshot = settings.view(cluster.snapshot(self.transaction.held.map(|it| it.0)).await?);
-        let tables = named_in(text, &snapshot).into_iter().map(|(table, _)| table);
+        let tables = sources.into_iter().map(|(table, _)| table);
         let shared = Vec::from_iter(tables.filter(|&table| !self.variables.settings.is_own(table)));
         self.transaction.reads.extend(shared);
         Ok(())

@@ -9,7 +9,7 @@ use trefoil_cluster::Snapshot;
 use trefoil_model::{Privilege, Result, TableKind};
 use trefoil_sql::statement::{Conflict, TableName, Target};
 
-use super::ties::Ties;
+use super::ties::{Ties, time_tags};
 use super::{Destination, Ingest, Load, check_not_materialized, insert};
 use crate::{Access, Session};
 
@@ -32,7 +32,12 @@ impl Session {
         );
         if load.table.declaration.kind == TableKind::Readings {
             let now = self.variables.settings.now(&load.snapshot);
-            let ties = Ties::new(self.transaction.dated_keys.clone(), load.id, now);
+            let ties = Ties::new(
+                self.transaction.dated_keys.clone(),
+                load.id,
+                time_tags(&load.table),
+                now,
+            );
             load.ties.insert(ties).note_time(load.snapshot.now());
         }
         self.with_defaults(load).await

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use datafusion::common::ScalarValue;
 use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
-use trefoil_model::{Error, ErrorKind, Rows};
+use trefoil_model::{Error, ErrorKind, Rows, Table, TableId, Tag};
 
 use super::keys::{KeyHash, key_hash};
 
@@ -29,6 +29,8 @@ pub(super) struct Ties {
     now: i64,
     /// The microseconds within their seconds of the times that the clocks have shown to its statements.
     fractions: Vec<i64>,
+    /// The places among the table's tags of those that are times.
+    time_tags: Vec<usize>,
     earlier: DatedKeys,
     /// Tells its table's keys from another's.
     table: u64,
@@ -39,9 +41,9 @@ pub(super) struct Ties {
 }
 
 impl Ties {
-    pub fn new(earlier: DatedKeys, table: trefoil_model::TableId, now: i64) -> Self {
+    pub fn new(earlier: DatedKeys, table: TableId, time_tags: Vec<usize>, now: i64) -> Self {
         let (fractions, values, marked) = Default::default();
-        let mut ties = Self { now, fractions, earlier, table: table.0, values, marked };
+        let mut ties = Self { now, fractions, time_tags, earlier, table: table.0, values, marked };
         ties.note_time(now);
         ties
     }
@@ -63,11 +65,15 @@ impl Ties {
             time.abs_diff(self.now) < MILLISECOND as u64
                 || self.fractions.binary_search(&time.rem_euclid(SECOND)).is_ok()
         };
-        if !rows.keys.times.iter().any(is_dated) {
+        if self.time_tags.is_empty() && !rows.keys.times.iter().any(is_dated) {
             return Ok(());
         }
+        let has_dated_key = |&place: &(usize, usize)| {
+            let is_dated_tag = |&tag: &usize| matches!(rows.keys.tag(tag, place), Tag::Integer(time) if is_dated(time));
+            is_dated(&rows.keys.times[place.0]) || self.time_tags.iter().any(is_dated_tag)
+        };
         let (earlier, mut suspects) = (self.earlier.0.lock(), Vec::new());
-        for place @ (_, row) in rows.keys.rows().filter(|it| is_dated(&rows.keys.times[it.0])) {
+        for place @ (_, row) in rows.keys.rows().filter(has_dated_key) {
             let (key, values) = (key_hash(rows, place), hash_of_values(rows, row));
             if *self.values.entry(key).or_insert(values) != values {
                 return Err(row);
@@ -102,6 +108,14 @@ impl Ties {
     }
 }
 
+/// The places among a table's tags of those that are times.
+pub(super) fn time_tags(table: &Table) -> Vec<usize> {
+    let is_time = |&at: &usize| table.converted(at).is_some_and(|ty| ty.name.starts_with("time"));
+    Vec::from_iter(
+        table.tags.iter().enumerate().filter(|(_, at)| is_time(at)).map(|(place, _)| place),
+    )
+}
+
 fn hash_of_values(rows: &Rows, row: usize) -> u64 {
     let mut hasher = foldhash::quality::FixedState::default().build_hasher();
     for array in &rows.values {
@@ -125,7 +139,7 @@ pub(super) fn tie() -> Error {
 #[cfg(test)]
 mod tests {
     use arrow::array::Float64Array;
-    use trefoil_model::{Keys, TableId, Tag, TagColumn};
+    use trefoil_model::{Keys, TagColumn};
 
     use super::*;
 
@@ -149,7 +163,7 @@ mod tests {
             ([(NOW - 456, 0, 1.0), (NOW - 456, 0, 2.0)], Err(1)),
             ([(100 * SECOND, 0, 1.0), (100 * SECOND, 0, 2.0)], Ok(())),
         ] {
-            let mut ties = Ties::new(DatedKeys::default(), TableId(1), NOW);
+            let mut ties = Ties::new(DatedKeys::default(), TableId(1), Vec::new(), NOW);
             assert_eq!(ties.check(&mut rows(&all), 0), outcome, "{all:?}");
         }
     }
@@ -158,7 +172,7 @@ mod tests {
     fn a_key_that_an_earlier_statement_has_dated_in_the_same_table_is_marked() {
         let earlier = DatedKeys::default();
         let write = |table, mut rows: Rows| {
-            let mut ties = Ties::new(earlier.clone(), TableId(table), NOW);
+            let mut ties = Ties::new(earlier.clone(), TableId(table), Vec::new(), NOW);
             ties.check(&mut rows, 10).unwrap();
             (ties.end_batch(), rows.rounded.numbers)
         };
