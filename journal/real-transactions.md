@@ -24,7 +24,7 @@ Dropping it is the rollback, so a hang-up, a panic and a cancel need no code of 
 | What has a serializable transaction read? | Ask the binder; or go by the names in the text, and through views | The binder, at a second trip to a worker for each statement. Names were tried first, and gave `40001` for a table of another schema, or an alias, with the same name. They remain for a text that cannot be bound alone. |
 | A long `INSERT ... SELECT`, `UPDATE` or `COPY` | It ran its query two or more times, to check first and to keep a partition's rows in one write | One pass. A full batch goes to the transaction. |
 | A small `DELETE` by time and tags | Always a range; or by keys | By keys in a transaction, so that only those rows conflict. Alone it is a blind range for readings. In an ordinary table it goes by keys too, or `DELETE ... WHERE id = 1` would not wait for that row's lock, and would fail its holder. |
-| `RESTORE`, `PURGE TRASH`, `DRAIN NODE` and their like in a block | Run at once, as before; join the commit; refuse | `25001`, as PostgreSQL does for `ALTER SYSTEM`. At once, `ROLLBACK` would lie. In the commit, the block could not see the table that it has restored. |
+| `RESTORE`, `PURGE TRASH`, `DRAIN NODE` and their like in a block | Run at once, as before; join the commit; refuse | `25001`, as PostgreSQL does for `ALTER SYSTEM`. At once, `ROLLBACK` would lie. In the commit, the block could not see the table that it has restored. In a message they still commit what came before, since `DROP TABLE t; RESTORE TABLE t AS u` was documented. |
 | Users | A variant of `Redefinition`; a list of their own | Their own, since definitions travel to the workers, which are given no verifiers. They come first in the commit, because grants name them. |
 | A cursor `WITH HOLD` after writes | Keep the branches; read it out at the commit; read it out at `DECLARE` | At `DECLARE`, up to 32 MiB. The door owns the cursors, so the commit does not see them. |
 

@@ -208,7 +208,7 @@ impl Session {
     ) -> Result<Outcome> {
         let command = &*statement.0;
         if let Some(name) = command.irreversible_name() {
-            self.check_outside_transaction(name)?;
+            self.leave_transaction(name).await?;
         }
         let engine = &self.engine.clone();
         let outcome = match command {

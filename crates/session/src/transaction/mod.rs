@@ -159,15 +159,16 @@ impl Session {
         }
     }
 
-    /// Refuses a statement that no rollback could undo, unless it comes before all else that its message changes.
-    pub(crate) fn check_outside_transaction(&self, statement: &str) -> Result<()> {
-        let transaction = &self.transaction;
-        if !transaction.is_block() && !transaction.has_rows() && !transaction.changes_catalog() {
-            return Ok(());
+    /// Comes before a statement that no rollback could undo. A block refuses it, and in a message it acts as a `COMMIT` first.
+    pub(crate) async fn leave_transaction(&mut self, statement: &str) -> Result<()> {
+        if self.transaction.is_block() {
+            return Err(ErrorKind::ActiveTransaction
+                .error(format!("{statement} cannot run inside a transaction block"))
+                .with_hint("COMMIT first, and turn the driver's autocommit on."));
+        } else if self.has_work_to_commit() {
+            self.commit_block().await?;
         }
-        Err(ErrorKind::ActiveTransaction
-            .error(format!("{statement} cannot run inside a transaction block"))
-            .with_hint("Send it by itself, with the driver's autocommit on."))
+        Ok(())
     }
 
     /// How many cursors the connection has ever declared. That numbers them, from 1.
