@@ -244,12 +244,12 @@ impl Session {
                 let rows = insert::query(load, engine, settings, target, query, parameters);
                 Outcome::Inserted(rows.await?)
             }
-            Command::CopyIn(target, format, attempt) => {
-                let load = match attempt {
+            Command::CopyIn(target, format, options) => {
+                let load = match options.attempt {
                     None => self.load(target).await?,
                     Some(_) => self.load_plainly(&target.table).await?,
                 };
-                Outcome::CopyIn(Box::new(CopyIn::new(load, &target.columns, format, *attempt)?))
+                Outcome::CopyIn(Box::new(CopyIn::new(load, &target.columns, format, *options)?))
             }
             Command::CreateTable { name, table, if_not_exists } => {
                 match self.create_table(name, table).await {

@@ -134,7 +134,7 @@ impl Command {
             Self::Backup(it) if matches!(it.action, trefoil_backup::Action::Restore { .. }) => {
                 "RESTORE"
             }
-            Self::CopyIn(_, _, Some(_)) => "COPY with ATTEMPT",
+            Self::CopyIn(.., CopyOptions { attempt: Some(_), .. }) => "COPY with ATTEMPT",
             Self::Drain { draining: true, .. } => "DRAIN NODE",
             Self::Drain { draining: false, .. } => "UNDRAIN NODE",
             Self::RemoveNode(_) => "REMOVE NODE",
