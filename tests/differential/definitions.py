@@ -58,15 +58,14 @@ class DefinitionTrial:
         return self.outcome
 
     def transaction(self) -> None:
-        """It writes only to tables that it has made, since no other write is undone."""
+        """Others see nothing of it until its end."""
         before = self.contents(self.pairs[1][1])
         self.step("BEGIN")
-        for _ in range(self.random.randint(1, 4)):
-            statement = self.definition()
-            # A temporary table would hide the new one.
-            is_free = (name := statement.split()[2]) not in self.columns(self.pairs[0][1])
-            if self.step(statement) and statement.startswith("CREATE TABLE") and is_free:
-                self.step(self.write(name))
+        for _ in range(self.random.randint(1, 6)):
+            self.step("SAVEPOINT s")
+            statement = self.definition() if self.random.random() < 0.45 else self.write(self.any_name())
+            if not self.step(statement) or self.random.random() < 0.2:
+                self.step("ROLLBACK TO s")
         self.compare(self.contents(self.pairs[1][0]), before)
         self.step(self.random.choice(["COMMIT", "COMMIT", "ROLLBACK"]))
 

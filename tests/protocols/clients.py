@@ -16,7 +16,6 @@ import psycopg
 import psycopg.generators
 import pyarrow as pa
 from adbc_driver_flightsql import DatabaseOptions
-from psycopg.pq import DiagnosticField
 
 COLUMNS = ["time", "site", "number", "line", "value"]
 #: Seconds after which a client gives up on a reply. A node that loses its power closes no connection.
@@ -26,11 +25,11 @@ BROKEN, UNSENT = "broken", "unsent"
 
 
 class Failure(Exception):
-    """A call failed. Of several statements, the first `done` had been acknowledged by then."""
+    """A call failed."""
 
-    def __init__(self, code, message, done=0):
+    def __init__(self, code, message):
         super().__init__(message)
-        self.code, self.done = code, done
+        self.code = code
 
 
 def _literals(row):
@@ -62,10 +61,10 @@ class Postgres:
             try:
                 yield cursor
             except psycopg.Error as error:
-                raise Failure(error.sqlstate or BROKEN, error, max(cursor.rowcount, 0)) from error
+                raise Failure(error.sqlstate or BROKEN, error) from error
 
     def executemany(self, table, rows, rng):
-        # A pause of over 100 ms has the node save the rows before it as a write of their own.
+        # A pause of over 100 ms must not have the node save the rows before it.
         pause_at = rng.randrange(10 * len(rows))
 
         def slowly():
@@ -78,14 +77,8 @@ class Postgres:
             cursor.executemany(f"INSERT INTO {table} VALUES (%s, %s, %s, %s, %s)", slowly())
 
     def one_message(self, table, rows, _):
-        # A cursor would keep only the error, and drop the replies before it.
-        with self._cursor():
-            libpq = self._connection.pgconn
-            libpq.send_query("; ".join(f"INSERT INTO {table} VALUES ({_literals(row)})" for row in rows).encode())
-            replies = self._connection.wait(psycopg.generators.execute(libpq))
-        if (done := sum(reply.command_tuples or 0 for reply in replies)) != len(rows):
-            code = replies[-1].error_field(DiagnosticField.SQLSTATE)
-            raise Failure(code.decode() if code else BROKEN, replies[-1].error_message, done)
+        with self._cursor() as cursor:
+            cursor.execute("; ".join(f"INSERT INTO {table} VALUES ({_literals(row)})" for row in rows))
 
     def insert_select(self, table, rows, _):
         values = ", ".join(f"({place}, {_literals(row)})" for place, row in enumerate(rows))

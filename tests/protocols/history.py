@@ -19,8 +19,8 @@ ROWS_OF_SITES = [sum(1 << row for row in range(site, ROWS, SITES)) for site in r
 SEQUENCE = [(0, DECOY), *((row, 1 << row) for row in range(1, ROWS)), (0, 1)]
 
 #: The first `done` rows of `SEQUENCE` were acknowledged, and none after the first `possible` may ever show.
-#: A write that `is_one_statement` is all or nothing in each partition. Any other is a statement for each row.
-Write = collections.namedtuple("Write", "number way node began ended outcome done possible is_one_statement")
+#: A write that `is_one_transaction` is all or nothing. Any other is so in each partition.
+Write = collections.namedtuple("Write", "number way node began ended outcome done possible is_one_transaction")
 
 #: `seen` has a count and a sum for each write in `range(first, end)` that the answer shows. The answer must
 #: include all that was acknowledged by the time `since`. Its `stamp` is None if the query did not ask for it.
@@ -70,7 +70,8 @@ def _judge(write, read, cut, count, total):
         return "StrangeRow"
     if steps & ~first_steps(write.possible):
         return "RefusedButVisible"
-    if write.is_one_statement and (total & DECOY or any(rows & site not in (0, site) for site in ROWS_OF_SITES)):
+    wholes = [EVERY_ROW] if write.is_one_transaction else ROWS_OF_SITES
+    if total & DECOY or any(rows & whole not in (0, whole) for whole in wholes):
         return "TornWrite"
     if first_steps(write.done) & ~steps:
         if write.ended < read.since:

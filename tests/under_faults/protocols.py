@@ -42,7 +42,6 @@ QUERIES = {
     " FROM r a JOIN r b ON a.number = b.number AND a.line = b.line GROUP BY a.number",
 }
 WAYS = [(protocol, way) for protocol in PROTOCOLS for way in protocol.WAYS]
-STATEMENT_FOR_EACH_ROW = {(Postgres, "executemany"), (Postgres, "one_message")}
 
 QUERY_ERRORS = {"57P03", "53000", UNSENT, BROKEN}
 REFUSED, UNKNOWN = {"57P03", "53000", "53100", UNSENT}, {"40003", BROKEN}
@@ -117,7 +116,6 @@ class Client:
         run, node, name = self.run, self.any_node(), f"{protocol.__name__} {way}"
         number = run.newest = next(run.numbers)
         rows = [(time_of(number), f"s{row % SITES}", number, row, float(value)) for row, value in SEQUENCE]
-        is_one_statement = (protocol, way) not in STATEMENT_FOR_EACH_ROW
         acceptable = len(rows)
         if is_bad := self.rng.random() < 0.1:
             place = self.rng.randrange(len(rows))
@@ -128,7 +126,7 @@ class Client:
                 is_bad = False
             else:
                 rows[place] = spoiled
-                acceptable = 0 if is_one_statement else place
+                acceptable = 0
 
         began, outcome, done, message = now(), "saved", len(SEQUENCE), None
         try:
@@ -137,10 +135,10 @@ class Client:
             if self.lies("false-refusal"):
                 raise Failure("57P03", "planted")
         except Failure as failure:
-            outcome, done, message = failure.code, failure.done, str(failure)
+            outcome, done, message = failure.code, 0, str(failure)
         refused = REFUSED | run.trash_errors(began)
         possible = done if outcome in refused | {NULL_KEY} else acceptable
-        write = Write(number, name, node + 1, began, now(), outcome, done, possible, is_one_statement)
+        write = Write(number, name, node + 1, began, now(), outcome, done, possible, way != "lines")
         run.writes[number] = write
         run.note(f"write {name}: {outcome}", **write._asdict(), message=message)
         if done > acceptable or (outcome == NULL_KEY and is_bad and done != acceptable):

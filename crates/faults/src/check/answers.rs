@@ -8,7 +8,8 @@
 //! - no part is absent at or above a stamp where it is present. An answer is determined by the
 //!   parts present, so this gives one answer for one snapshot, on whichever layout or node;
 //! - a part that was *settled* (acknowledged or seen) before another was sent has the lower stamp;
-//! - a part that was settled before a fresh read began is present in it.
+//! - a part that was settled before a fresh read began is present in it;
+//! - the parts of one statement have one stamp, unless a forced recovery has lost some of them.
 
 use std::collections::{BTreeMap, HashMap};
 use std::fmt;
@@ -58,9 +59,14 @@ pub fn check(history: &[Event], report: &mut Report) {
     });
     let mut reads: Vec<_> = reads.collect();
     reads.sort_by_key(|(_, read)| read.call.end);
+    let recoveries = Vec::from_iter(history.iter().filter_map(|event| match event {
+        Event::ForcedRecovery(recovery) => Some(*recovery),
+        _ => None,
+    }));
     let mut sums = HashMap::new();
     for &(line, read) in &reads {
         check_content(&parts, &mut sums, line, read, report);
+        check_statements_are_whole(&parts, &recoveries, line, read, report);
         check_visibility(&mut parts, line, read, report);
     }
     check_stamps_of_parts(&parts, report);
@@ -132,13 +138,47 @@ fn check_content(parts: &Parts, sums: &mut Sums, line: usize, read: &Read, repor
     }
 }
 
+/// Checks that an answer has a statement's rows in all the cells that it covers, or in none.
+fn check_statements_are_whole(
+    parts: &Parts,
+    recoveries: &[Recovery],
+    line: usize,
+    Read { question, answer, call }: &Read,
+    report: &mut Report,
+) {
+    let receipts = receipts_of(answer);
+    let may_be_lost = |part: &Part| {
+        let is_between = |it: &Recovery| part.sent <= Some(it.end) && it.start <= call.end;
+        recoveries.iter().any(is_between)
+    };
+    for &lane in &question.scope.lanes {
+        let (mut present, mut absent) = (0_u64, 0_u64);
+        let cells = parts.get(&lane).into_iter().flatten();
+        for (&cell, written) in cells.filter(|(cell, _)| question.scope.covers(**cell)) {
+            let receipts = receipts.get(&(lane, cell)).copied().unwrap_or(0);
+            for (number, _) in written.iter().filter(|(_, part)| !may_be_lost(part)) {
+                present |= receipts & 1 << number;
+                absent |= !receipts & 1 << number;
+            }
+        }
+        if let Some(number) = (present & absent).checked_ilog2() {
+            let evidence = format!("line {line} has write {number} of lane {lane} in some cells");
+            report.add(Violation::TornWrite, evidence);
+        }
+    }
+}
+
+/// For each lane and cell, the set of the statements that the answer has there.
+fn receipts_of(answer: &Answer) -> HashMap<(Lane, Cell), u64> {
+    answer.seen.iter().map(|(lane, cell, seen)| ((*lane, *cell), seen.receipts[0])).collect()
+}
+
 /// Checks which parts a read has against real time, and notes what it tells of their stamps.
 fn check_visibility(parts: &mut Parts, line: usize, read: &Read, report: &mut Report) {
     let Read { question, answer, call } = read;
     let pinned = if let Snapshot::Pinned(stamp) = question.snapshot { Some(stamp) } else { None };
     let at = answer.stamp.or(pinned).map(|stamp| (stamp, line));
-    let receipts: HashMap<_, _> =
-        answer.seen.iter().map(|(lane, cell, seen)| ((*lane, *cell), seen.receipts[0])).collect();
+    let receipts = receipts_of(answer);
     for &lane in &question.scope.lanes {
         let cells = parts.get_mut(&lane).into_iter().flatten();
         for (&cell, written) in cells.filter(|(cell, _)| question.scope.covers(**cell)) {

@@ -32,7 +32,7 @@ pub enum Violation {
     RefusedButVisible,
     /// A row that nobody had sent, or one that came twice.
     StrangeRow,
-    /// Only some of a statement's rows in one partition are visible.
+    /// Only some of a statement's rows are visible.
     TornWrite,
     /// A key has an earlier value than its last visible write gave it.
     CorrectionUndone,

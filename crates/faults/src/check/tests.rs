@@ -121,6 +121,19 @@ fn a_write_is_seen_whole_and_its_correction_stays() {
 }
 
 #[test]
+fn a_statement_is_seen_in_all_its_partitions_or_in_none() {
+    let second = Cell(7, 0);
+    let wide = || [with(write(1..9, 0, 0), |write| write.statement.cells.push(second))];
+    let half = read(2..3, 5, [1, 0]);
+    assert_eq!(violations(wide(), [half.clone()]), [TornWrite]);
+    let one_site = with(half.clone(), |read| read.question.scope.site = Some(0));
+    assert_eq!(violations(wide(), [one_site]), []);
+    let seen = half.answer.seen[0].2.clone();
+    let whole = with(half, |read| read.answer.seen.push((0, second, seen)));
+    assert_eq!(violations(wide(), [whole]), []);
+}
+
+#[test]
 fn ballast_is_all_there_and_has_one_sum() {
     let bulk = || [with(write(1..2, 0, 0), |write| write.statement.ballast = 10)];
     let totals = |ballast| {
