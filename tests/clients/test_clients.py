@@ -235,25 +235,24 @@ def test_a_portal_gives_its_rows_a_few_at_a_time(node):
         assert wire.tags() == b"12TDDsDDsDCZ"
 
 
-def test_a_pipeline_skips_what_follows_an_error(node, connection, table):
+def test_a_pipeline_with_an_error_saves_nothing(node, connection, table):
     with pytest.raises(psycopg.errors.NotNullViolation), connection.pipeline():
         for row in readings.row(0), readings.row(1)._replace(site=None), readings.row(2):
             connection.execute(*readings.insert_statement([row], table))
-    assert readings.read(node, table) == [readings.row(0)]
+    assert readings.read(node, table) == []
     assert connection.execute("SELECT 1").fetchone() == (1,)
 
 
-def test_rollback_after_a_write_is_an_error_and_ends_the_transaction(node, table):
+def test_rollback_undoes_a_write_and_ends_the_transaction(node, table):
     with node.connect(autocommit=False) as connection:
         connection.execute(f"SELECT count(*) FROM {table}")
         assert connection.info.transaction_status == TransactionStatus.INTRANS
         connection.rollback()
 
         connection.execute(*readings.insert_statement([readings.row()], table))
-        with pytest.raises(psycopg.errors.InvalidTransactionState, match="saved"):
-            connection.rollback()
+        connection.rollback()
         assert connection.info.transaction_status == TransactionStatus.IDLE
-    assert readings.read(node, table) == [readings.row()]
+    assert readings.read(node, table) == []
 
 
 def test_a_failed_transaction_takes_only_its_end_and_gives_back_its_settings(node):

@@ -70,15 +70,10 @@ def test_a_savepoint_undoes_an_error_and_a_setting_after_a_write(node, connectio
         "write; SAVEPOINT a; RELEASE a; ROLLBACK",
     ],
 )
-def test_no_rollback_pretends_to_undo_a_write(node, connection, table, steps):
-    *before, last = steps.split("; ")
-    for step in ["BEGIN", *before]:
+def test_a_rollback_undoes_a_write(node, connection, table, steps):
+    for step in ["BEGIN", *steps.split("; "), "COMMIT"]:
         connection.execute(*((insert(table), readings.row()) if step == "write" else (step,)))
-    with pytest.raises(errors.InvalidTransactionState, match="were saved") as raised:
-        connection.execute(last)
-    assert raised.value.sqlstate == "25000"
-    assert connection.execute("COMMIT").statusmessage == "COMMIT"
-    assert readings.read(node, table) == [readings.row()]
+    assert readings.read(node, table) == []
 
 
 #: Each is a conversation whose answers, command tags and SQLSTATEs must be PostgreSQL's.
@@ -180,12 +175,12 @@ def test_a_batch_takes_few_log_entries_and_its_last_row_of_a_key_wins(node, tabl
 
 
 @pytest.mark.parametrize("bad", [{"value": "windy"}, {"sensor": None}, {"time": readings.at(-10**8)}], ids=str)
-def test_a_bad_row_ends_a_batch_and_the_error_counts_the_rows_before_it(node, connection, table, bad):
+def test_a_bad_row_undoes_its_batch(node, connection, table, bad):
     rows = readings.grid(2)
     sent = [*rows[:100], rows[100]._replace(turbine="new", **bad), *rows[101:]]
-    with pytest.raises((errors.DataError, errors.IntegrityError), match="the 100 rows of earlier statements"):
+    with pytest.raises((errors.DataError, errors.IntegrityError)):
         connection.cursor().executemany(insert(table), sent)
-    assert readings.read(node, table) == sorted(rows[:100])
+    assert readings.read(node, table) == []
 
 
 def test_a_pipeline_reads_its_own_inserts_into_several_tables(node, connection, table):
@@ -207,12 +202,14 @@ def pipelined_inserts(table, seconds):
         yield from (message(b"B", bytes(8)), message(b"E", b"\0" + struct.pack("!I", 0)))
 
 
-def test_a_batch_is_saved_when_its_client_pauses(node, table):
+def test_a_batch_is_saved_at_its_sync(node, table):
     with Wire(node) as wire:
-        wire.send(*pipelined_inserts(table, range(3)))
-        wait_until(lambda: len(readings.read(node, table)) == 3, "the rows are saved")
+        wire.send(*pipelined_inserts(table, range(3)), message(b"H"))
+        assert [wire.until(b"C")[-1][1] for _ in range(3)] == [b"INSERT 0 1\0"] * 3
+        assert readings.read(node, table) == []
         wire.send(SYNC)
-        assert wire.tags() == b"12C12C12CZ"
+        assert wire.tags() == b"Z"
+        assert len(readings.read(node, table)) == 3
 
 
 @pytest.mark.parametrize("last", [message(b"H"), SYNC], ids=["flush", "sync"])
@@ -224,10 +221,13 @@ def test_the_last_few_bytes_of_a_batch_that_trickles_in_are_answered(node, table
             readings.read(node, table)
         wire.send(last)
         assert [wire.until(b"C")[-1][1] for _ in range(30)] == [b"INSERT 0 1\0"] * 30
+        if last != SYNC:
+            wire.send(SYNC)
+        wire.until(b"Z")
     assert len(readings.read(node, table)) == 30
 
 
-def test_no_insert_of_a_batch_is_reported_as_done_without_a_majority(cluster):
+def test_no_batch_is_reported_as_saved_without_a_majority(cluster):
     node = cluster.node(1)
     table = new_table(node)
     with Wire(node) as wire:
@@ -236,4 +236,4 @@ def test_no_insert_of_a_batch_is_reported_as_done_without_a_majority(cluster):
         with cluster.node(2).paused(), cluster.node(3).paused():
             # More replies than are usually gathered before they are sent.
             wire.send(*pipelined_inserts(table, range(1, 5000)), SYNC)
-            assert wire.tags() == b"12EZ"
+            assert wire.tags().endswith(b"EZ")

@@ -204,11 +204,11 @@ def test_a_drivers_batches_take_few_log_entries(cluster, driver):
     assert node.value("SELECT max(applied_index) FROM system.replicas WHERE table_name = 'readings'") < count / 50
 
 
-def test_jdbc_is_told_how_much_of_a_failed_batch_was_saved(cluster):
+def test_a_failed_batch_of_jdbc_saves_nothing(cluster):
     cluster.sql(readings.create())
     error = programs.java("Batch.java", jdbc_url(cluster.node(1)), "readings", 100, 70)
-    assert error.startswith("23502 ") and "the 70 rows of earlier statements" in error
-    assert cluster.node(1).value("SELECT count(*) FROM readings") == 70
+    assert error.startswith("23502 ")
+    assert cluster.node(1).value("SELECT count(*) FROM readings") == 0
 
 
 def expanded(sql):

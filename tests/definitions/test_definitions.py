@@ -190,7 +190,7 @@ def test_updates_at_once_lose_nothing_and_a_key_is_inserted_once(shared_cluster,
     def successes(sql, number):
         with shared_cluster.node(number % 3 + 1).connect() as connection:
             for step in range(1, 21):
-                with contextlib.suppress(errors.SerializationFailure, errors.UniqueViolation):
+                with contextlib.suppress(errors.UniqueViolation):
                     yield connection.execute(sql.format(step)).rowcount
 
     def total(sql):
@@ -198,7 +198,7 @@ def test_updates_at_once_lose_nothing_and_a_key_is_inserted_once(shared_cluster,
             return sum(pool.map(lambda number: sum(successes(sql, number)), range(6)))
 
     updates = total("UPDATE counter SET n = n + 1")
-    assert updates >= 20 and node.sql("SELECT n FROM counter") == [(updates,)]
+    assert updates == 120 and node.sql("SELECT n FROM counter") == [(updates,)]
     assert total("INSERT INTO counter VALUES ({}, 1)") == 20
     assert total("DELETE FROM counter WHERE k = {} AND n = 1") == 20
     shared_cluster.verify()
@@ -304,9 +304,9 @@ def test_a_failed_import_warns_that_a_table_without_a_key_would_get_its_rows_twi
     assert "would duplicate" in trefoil("import", "unkeyed", file, "--url", node.url, check=False).stderr
 
 
-def test_a_failed_pipeline_says_that_the_rows_of_its_new_table_are_gone(node):
+def test_a_failed_pipeline_leaves_no_new_table(node):
     with node.connect() as connection:
-        with pytest.raises(errors.DivisionByZero, match="rolled back with them"), connection.pipeline():
+        with pytest.raises(errors.DivisionByZero), connection.pipeline():
             connection.execute("CREATE TABLE fleeting (n int)")
             connection.execute("INSERT INTO fleeting VALUES (%s)", [1])
             connection.execute("SELECT 1 / (count(*) - 1) FROM fleeting")

@@ -141,6 +141,10 @@ def test_a_node_that_is_cut_off_tells_a_dropped_admin_nothing_of_other_users(uns
         ["BEGIN; TABLE dated; SET LOCAL trefoil.max_staleness = 0; {}; COMMIT"],
         ["BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE dated; {}; COMMIT"],
         ["SET default_transaction_isolation = 'repeatable read'", "TABLE dated; {}"],
+        [
+            "SET default_transaction_isolation = 'repeatable read'; PREPARE p AS INSERT INTO dated VALUES ($1)",
+            "TABLE dated; EXECUTE p(now())",
+        ],
     ],
 )
 def test_no_write_is_dated_by_a_stale_snapshot(shared_cluster, steps):

@@ -1,7 +1,7 @@
 """A write changes only the rows and the values that its user may, and its refusals are on record."""
 
 import pytest
-from psycopg.errors import InsufficientPrivilege
+from psycopg.errors import InsufficientPrivilege, SerializationFailure
 
 from harness import wait_until
 from harness.clients import TABLE, WAYS_TO_WRITE, Refused
@@ -41,7 +41,7 @@ def test_nor_does_its_commit_change_one_that_has_come_meanwhile(secure, user):
     with user.postgres() as connection:
         connection.execute(f"BEGIN; DELETE FROM {user.name} WHERE time < '2020-01-01'; {insert('a', 1)}")
         secure.sql(insert("a", 7))
-        with pytest.raises(InsufficientPrivilege):
+        with pytest.raises((InsufficientPrivilege, SerializationFailure)):
             connection.execute("COMMIT")
     assert secure.sql(f"SELECT value FROM {user.name}") == [(7,)]
 

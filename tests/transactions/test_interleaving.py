@@ -71,8 +71,7 @@ def change(connection, rng, table, group):
     assert not [error for error in failures if error.sqlstate in (None, "XX000")]
     if any(error.sqlstate == "40003" for error in failures):
         return [BEFORE, after]
-    owns_up = any(error.sqlstate == "25000" or "earlier statements" in str(error) for error in failures)
-    return [after] if owns_up or (end == "COMMIT" and not failures) else [BEFORE]
+    return [after] if end == "COMMIT" and not failures else [BEFORE]
 
 
 @pytest.mark.parametrize("seed", [1, 2])
@@ -100,7 +99,7 @@ def test_the_rows_are_what_the_replies_said(cluster, seed):
                         connection.execute(step, prepare=False)
                     commits += end == "COMMIT"
                 except psycopg.Error as error:
-                    assert error.sqlstate in ("40001", "25000"), error
+                    assert error.sqlstate in ("40001", "40P01"), error
                     connection.execute("ROLLBACK")
                 if done.wait(0.1) and commits:
                     break

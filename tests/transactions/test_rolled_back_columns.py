@@ -1,6 +1,5 @@
-"""A column whose adding was rolled back leaves its room to another, unless it may have values."""
+"""A column whose adding was rolled back leaves its room to another."""
 
-import psycopg
 import pytest
 
 
@@ -36,10 +35,9 @@ def test_a_new_column_comes_last_and_has_no_values_of_another(db):
     assert shown(db) == [("k", 1), ("a", None)]
 
 
-def test_nor_has_it_those_that_were_saved_before_a_rollback(db):
+def test_nor_has_it_those_that_were_rolled_back(db):
     db.execute("BEGIN; ALTER TABLE widened ADD a int; UPDATE widened SET a = 7")
-    with pytest.raises(psycopg.Error, match="cannot roll back"):
-        db.execute("ROLLBACK")
+    db.execute("TABLE widened; ROLLBACK")
     db.execute("ALTER TABLE widened ADD a int")
     assert shown(db) == [("k", 1), ("a", None)]
 

@@ -1,9 +1,11 @@
-"""`now()` stands still in a transaction, and yet no reading that it dates replaces another."""
+"""`now()` stands still in a transaction, and a reading that it dates replaces no other in silence."""
 
 import contextlib
 
 import pytest
 from psycopg import errors
+
+from harness.steps.transactions import outcome
 
 STATEMENTS = [
     "INSERT INTO t VALUES (now(), 'a', %s)",
@@ -19,11 +21,11 @@ STATEMENTS = [
 ]
 
 
-@pytest.fixture
-def one(shared_cluster):
-    shared_cluster.sql("DROP TABLE IF EXISTS t CASCADE")
-    shared_cluster.sql("CREATE TABLE t (time timestamptz DEFAULT now(), s text, v int, PRIMARY KEY (time, s))")
-    with shared_cluster.connect() as connection:
+@pytest.fixture(params=["", "WITH (shards = 1)"], ids=["refusing", "replacing"])
+def one(shared_cluster, request):
+    shared_cluster.sql("DROP TABLE IF EXISTS t, staging CASCADE")
+    shared_cluster.sql(f"CREATE TABLE t (time timestamptz DEFAULT now(), s text, v int, PRIMARY KEY (time, s)) {request.param}")
+    with contextlib.closing(shared_cluster.connect()) as connection:
         yield connection
 
 
@@ -31,32 +33,86 @@ def values(connection):
     return [v for (v,) in connection.execute("SELECT v FROM t ORDER BY time, s")]
 
 
+BY_NOW = [it for it in STATEMENTS if "clock_" not in it]
+BY_CLOCK = [it for it in STATEMENTS if "clock_" in it]
+
+
+def test_now_stands_still_in_a_transaction_and_the_statements_time_does_not(one):
+    one.execute("CREATE TEMP TABLE u (k int, at timestamptz DEFAULT now()); INSERT INTO t (s, v) VALUES ('a', 1)")
+    times, seen = "SELECT now(), statement_timestamp(), clock_timestamp() FROM t WHERE v = 1", []
+    for _ in range(2):
+        with one.transaction():
+            own = [one.execute(times).fetchone() for _ in range(8)]
+            one.execute("INSERT INTO u (k) VALUES (1); INSERT INTO u VALUES (2, current_timestamp)")
+            assert one.execute("SELECT count(*) FROM u WHERE at = now()").fetchone() == (2,)
+            assert one.execute("SELECT count(*) FROM u WHERE at = timestamptz 'now'").fetchone() == (2,)
+        assert [len(set(column)) for column in zip(*own, strict=True)] == [1, 8, 8]
+        seen.append(own[0][0])
+    assert seen[0] < seen[1] < one.execute(times).fetchone()[0]
+
+
 @pytest.mark.parametrize("begin", ["BEGIN", "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t"])
-@pytest.mark.parametrize("insert", STATEMENTS)
-def test_each_reading_of_a_series_is_kept(one, begin, insert):
-    one.execute(begin)
-    for v in range(3):
-        one.execute(insert, [v])
-    one.execute(f"COMMIT; {begin}")
-    one.cursor().executemany(insert, [[v] for v in range(3, 12)])
-    one.execute("COMMIT")
-    assert values(one) == list(range(12))
-
-
-@pytest.mark.parametrize("rows", ["SELECT max(time), 'a', %s FROM clock", "VALUES ((SELECT time FROM clock), 'a', %s)"])
-def test_so_is_each_that_a_view_dates(one, rows):
+@pytest.mark.parametrize(
+    "insert",
+    [
+        *BY_NOW,
+        "INSERT INTO t SELECT max(time), 'a', %s FROM clock",
+        "INSERT INTO t VALUES ((SELECT time FROM clock), 'a', %s)",
+        "WITH x AS (SELECT now()) INSERT INTO t VALUES ((TABLE x), 'a', %s)",
+    ],
+)
+def test_a_second_reading_of_a_series_at_now_is_refused(one, begin, insert):
     one.execute("CREATE OR REPLACE VIEW clock AS SELECT now() AS time")
-    with one.transaction():
-        one.cursor().executemany(f"INSERT INTO t {rows}", [[0], [1], [2]])
-    assert values(one) == [0, 1, 2]
+    one.execute(begin).execute(insert, [0])
+    with pytest.raises(errors.UniqueViolation), one.transaction():
+        one.execute(insert, [1])
+    one.execute(f"COMMIT; {begin}").execute(insert, [2])
+    one.execute("COMMIT")
+    assert values(one) == [0, 2]
 
 
-def test_so_is_each_that_is_copied(one):
+@pytest.mark.parametrize("insert", BY_NOW)
+def test_so_is_a_batch_or_a_message_with_two(one, insert):
+    with pytest.raises(errors.UniqueViolation):
+        one.cursor().executemany(insert, [[1], [2], [3]])
+    assert outcome(one, "; ".join(insert % it for it in (4, 5))) == "23505"
+    assert values(one) == []
+
+
+@pytest.mark.parametrize("insert", BY_CLOCK)
+def test_each_statement_has_its_own_clock_timestamp(one, insert):
     with one.transaction():
         for v in range(3):
-            with one.cursor().copy("COPY t (s, v) FROM STDIN") as copy:
-                copy.write_row(["a", v])
-    assert values(one) == [0, 1, 2]
+            one.execute(insert, [v])
+        one.cursor().executemany(insert, [[v] for v in range(3, 9)])
+    one.cursor().executemany(insert, [[9], [10]])
+    one.execute("; ".join(insert % it for it in (11, 12)))
+    assert values(one) == list(range(13))
+
+
+@pytest.mark.parametrize(
+    "insert",
+    [
+        "INSERT INTO t (s, v) VALUES ('a', 1), ('a', 2)",
+        "INSERT INTO t (s, v) SELECT 'a', generate_series(1, 2)",
+        "INSERT INTO t VALUES (clock_timestamp(), 'a', 1), (clock_timestamp(), 'a', 2)",
+    ],
+)
+def test_two_readings_at_one_statements_clock_timestamp_are_both_kept_or_refused(one, insert):
+    one.execute("ALTER TABLE t ALTER time SET DEFAULT clock_timestamp()")
+    assert (outcome(one, insert), values(one)) in [("23505", []), ("INSERT 0 2", [1, 2])]
+
+
+def test_a_second_reading_that_is_copied_at_now_is_refused(one):
+    def copy(v):
+        with one.cursor().copy("COPY t (s, v) FROM STDIN") as stream:
+            stream.write_row(["a", v])
+
+    with one.transaction():
+        copy(0)
+        with pytest.raises(errors.UniqueViolation), one.transaction():
+            copy(1)
+    assert values(one) == [0]
 
 
 def test_other_series_and_upserts_have_the_transactions_time(one):
@@ -67,12 +123,10 @@ def test_other_series_and_upserts_have_the_transactions_time(one):
     assert values(one) == [2, 1]
 
 
-def test_so_is_each_that_has_the_time_elsewhere_in_its_key(one):
-    one.execute("DROP TABLE t; CREATE TABLE t (time timestamptz, s timestamptz DEFAULT now(), v int, PRIMARY KEY (time, s))")
-    with one.transaction():
-        for v in range(3):
-            one.execute("INSERT INTO t (time, v) VALUES ('2026-03-01', %s)", [v])
-    assert values(one) == [0, 1, 2]
+def test_so_is_one_that_has_now_elsewhere_in_its_key(one):
+    one.execute("""DROP TABLE t;
+        CREATE TABLE t (time timestamptz, s timestamptz DEFAULT now(), v int, PRIMARY KEY (time, s)) WITH (shards = 1)""")
+    assert outcome(one, "; ".join(f"INSERT INTO t (time, v) VALUES ('2026-03-01', {v})" for v in range(2))) == "23505"
 
 
 def test_a_time_that_comes_back_twice_in_milliseconds_is_refused(one):
@@ -89,12 +143,12 @@ COPY_ON = "INSERT INTO t SELECT time, s, v FROM staging"
 
 
 @pytest.mark.parametrize("between", ["", "COMMIT"])
-@pytest.mark.parametrize("insert", [it for it in STATEMENTS if "clock_" not in it])
+@pytest.mark.parametrize("insert", BY_NOW)
 def test_readings_that_a_staging_table_has_dated_alike_are_refused(one, insert, between):
     one.execute(f"BEGIN; CREATE TEMP {STAGING}")
     one.cursor().executemany(insert.replace("INTO t", "INTO staging"), [[0], [1], [2]])
     one.execute(between)
-    with pytest.raises(errors.UniqueViolation, match="now"):
+    with pytest.raises(errors.UniqueViolation):
         one.execute(COPY_ON)
     one.execute("ROLLBACK")
     assert values(one) == []
@@ -112,7 +166,7 @@ def test_staged_readings_that_updates_have_dated_alike_are_refused(one):
     one.execute(f"BEGIN; CREATE TEMP {STAGING}")
     for v in range(2):
         one.execute(f"INSERT INTO staging VALUES (NULL, 'a', {v}, NULL); UPDATE staging SET time = now() WHERE time IS NULL")
-    with pytest.raises(errors.UniqueViolation, match="now"):
+    with pytest.raises(errors.UniqueViolation):
         one.execute(COPY_ON)
     one.execute("ROLLBACK")
 
@@ -131,7 +185,6 @@ def test_a_resent_reading_is_copied_on_although_its_column_reads_the_clock(one, 
     assert values(one) == [1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a table does not know that its times came from now()")
 def test_staged_readings_that_another_connection_copies_on_are_kept_or_refused(one, shared_cluster):
     with one.transaction():
         one.execute(f"CREATE {STAGING}")
@@ -148,20 +201,12 @@ def test_a_time_that_is_passed_on_twice_is_refused(one, time):
     with pytest.raises(errors.UniqueViolation):
         one.execute(f"EXECUTE p({time}, 2)")
     one.execute("COMMIT")
-    assert values(one) == [1]
-
-
-@pytest.mark.xfail(strict=True, raises=errors.UniqueViolation, reason="an argument is a value, and keeps its time")
-def test_a_second_execute_with_now_gets_its_own_time(one):
-    one.execute("PREPARE p (timestamptz, int) AS INSERT INTO t VALUES ($1, 'a', $2)")
-    one.execute("BEGIN; EXECUTE p(now(), 1)")
-    one.execute("EXECUTE p(now(), 2); COMMIT")
-    assert values(one) == [1, 2]
+    assert values(one) == []
 
 
 def test_no_reading_lies_in_its_transactions_future(one):
     with one.transaction():
-        one.cursor().executemany(STATEMENTS[1], [[1], [2], [3]])
+        one.cursor().executemany("INSERT INTO t (s, v) VALUES (%s, 1)", [["a"], ["b"], ["c"]])
         assert one.execute("SELECT count(*) FROM t WHERE time <= now()").fetchone() == (3,)
 
 
@@ -173,7 +218,7 @@ OLD = "timestamptz '2026-03-01' + i * interval '1 ms'"
     "steps",
     [
         [f"INSERT INTO t SELECT {OLD}, '{s}', 1 {MANY} WHERE {OLD} < now()" for s in "ab"],
-        [f"INSERT INTO t SELECT {OLD}, 'a', {v} FROM generate_series(1, 2) i WHERE {OLD} < now()" for v in (1, 2)],
+        [f"INSERT INTO t SELECT {OLD}, 'a', 1 FROM generate_series(1, 2) i WHERE {OLD} < now()"] * 2,
         [f"INSERT INTO t SELECT now() - i * interval '1 us', '{s}', 1 {MANY}" for s in "ab"],
         [STATEMENTS[0] % 1, "DELETE FROM t WHERE s = 'a'", STATEMENTS[0] % 2],
         [
@@ -183,7 +228,7 @@ OLD = "timestamptz '2026-03-01' + i * interval '1 ms'"
     ],
     ids=["many stored times", "stored times again", "many dated rows", "deleted", "rolled back"],
 )
-def test_it_moves_for_nothing_but_a_reading_that_would_be_replaced(one, steps):
+def test_now_does_not_move_and_refuses_no_reading_that_replaces_none(one, steps):
     with one.transaction():
         began = one.execute("SELECT now()").fetchone()
         for step in steps:
@@ -191,17 +236,15 @@ def test_it_moves_for_nothing_but_a_reading_that_would_be_replaced(one, steps):
         assert one.execute("SELECT now()").fetchone() == began
 
 
-def test_the_last_of_many_dated_readings_is_kept_too(one):
+def test_the_last_of_many_dated_readings_is_not_replaced_either(one):
     with one.transaction():
         one.execute(f"INSERT INTO t SELECT now() - (250000 - i) * interval '1 s', 'a', 1 {MANY}")
-        one.execute(STATEMENTS[0], [2])
-    assert one.execute("SELECT count(*) FROM t").fetchone() == (250_001,)
+        with pytest.raises(errors.UniqueViolation), one.transaction():
+            one.execute(STATEMENTS[0], [2])
+    assert one.execute("SELECT count(*), sum(v) FROM t").fetchone() == (250_000, 250_000)
 
 
-MOVES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="now() has moved")
-
-
-@pytest.mark.parametrize("way", ["transaction", pytest.param("pipeline", marks=MOVES), pytest.param("message", marks=MOVES)])
+@pytest.mark.parametrize("way", ["transaction", "pipeline", "message"])
 @pytest.mark.parametrize(
     "mark",
     ["UPDATE assets SET seen = now() WHERE id = 1", "INSERT INTO assets VALUES (1) ON CONFLICT (id) DO UPDATE SET seen = excluded.seen"],
@@ -219,28 +262,13 @@ def test_a_sweep_keeps_the_rows_that_its_transaction_has_marked(one, mark, way):
     assert one.execute("SELECT id FROM assets WHERE seen < now()").fetchall() == [(1,)]
 
 
-@pytest.mark.parametrize("insert", STATEMENTS)
-def test_each_reading_of_one_message_is_kept(one, insert):
-    one.cursor().executemany(insert, [[1], [2], [3]])
-    one.execute("; ".join(insert % it for it in (4, 5, 6)))
-    assert one.execute("SELECT count(*) FROM t").fetchone() == (6,)
-
-
-@pytest.mark.parametrize("table, rule", [("staging", ""), ("t", "ON CONFLICT DO NOTHING")])
-def test_each_row_of_a_batch_has_its_own_time_without_begin(one, table, rule):
+@pytest.mark.parametrize("table, rule, count", [("staging", "", 5), ("t", "ON CONFLICT DO NOTHING", 1)])
+def test_the_rows_of_a_batch_have_one_time_without_begin(one, table, rule, count):
     one.execute(f"CREATE TEMP {STAGING}")
     one.cursor().executemany(f"INSERT INTO {table} (s, v) VALUES ('a', %s) {rule}", [[v] for v in range(5)])
-    assert one.execute(f"SELECT count(DISTINCT time) FROM {table}").fetchone() == (5,)
+    assert one.execute(f"SELECT count(*), count(DISTINCT time) FROM {table}").fetchone() == (count, 1)
 
 
-def test_each_reading_that_a_cte_dates_is_kept(one):
-    with one.transaction():
-        for v in range(2):
-            one.execute(f"WITH x AS (SELECT now()) INSERT INTO t VALUES ((TABLE x), 'a', {v}), ((TABLE x), 'b', {v})")
-    assert values(one) == [0, 0, 1, 1]
-
-
-@MOVES
 def test_a_sweep_after_two_readings_keeps_the_marked_rows(one):
     one.execute("CREATE TEMP TABLE assets (id int PRIMARY KEY, seen timestamptz); INSERT INTO assets VALUES (1)")
     with contextlib.suppress(errors.UniqueViolation), one.transaction():

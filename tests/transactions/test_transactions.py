@@ -1,6 +1,5 @@
 """A transaction keeps its snapshot if it is told to, and drops no table before it commits."""
 
-import contextlib
 import itertools
 import time
 
@@ -11,7 +10,6 @@ from psycopg import errors
 
 from harness import eventually, wait_until
 from harness.conversation import assert_goes_as_with
-from harness.steps.rollbacks import BULKY, SAVE_EARLY
 
 COLUMNS = "(time timestamptz, k int, PRIMARY KEY (time, k))"
 OTHER_COLUMNS = "(time timestamptz, k int, note text, PRIMARY KEY (time, k))"
@@ -95,45 +93,42 @@ def test_read_committed_sees_each_new_row(connection, other, table):
     assert keys(connection, table) == [1, 2]
 
 
-def test_a_query_sees_its_transactions_writes_or_is_refused(connection, other, table):
+@pytest.mark.parametrize("level", ["REPEATABLE READ", "SERIALIZABLE"])
+def test_a_query_sees_its_transactions_writes_over_its_snapshot(connection, other, table, level):
     copy = new_table(other)
-    connection.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1; {insert(table, 2)}")
+    connection.execute(f"BEGIN ISOLATION LEVEL {level}; SELECT 1; {insert(table, 2)}")
     assert keys(connection, table) == [1, 2]
     other.sql(insert(table, 3))
     connection.execute(f"INSERT INTO {copy} SELECT time, k + 10 FROM {table}")
     connection.execute(insert(copy, f"(SELECT max(k) + 20 FROM {table})"))
-    assert keys(connection, table) == [1, 2]
-    subquery = insert(table, f"(SELECT max(k) FROM {copy})")
-    for sql in [f"TABLE {copy}", subquery, f"DELETE FROM {table}"]:
-        with pytest.raises(errors.FeatureNotSupported), connection.transaction():
-            connection.execute(sql)
+    assert (keys(connection, table), keys(connection, copy)) == ([1, 2], [1, 11, 12, 22])
+    assert connection.execute(f"DELETE FROM {table}").rowcount == 2
+    connection.execute(insert(table, f"(SELECT max(k) FROM {copy})"))
     connection.execute("COMMIT")
-    assert (keys(connection, table), keys(connection, copy)) == ([1, 2, 3], [1, 11, 12, 22])
+    assert (keys(connection, table), keys(connection, copy)) == ([3, 22], [1, 11, 12, 22])
 
 
 @pytest.mark.parametrize("level", ["REPEATABLE READ", "SERIALIZABLE"])
-@pytest.mark.parametrize("rows", ["SELECT time, 5 FROM {}", "VALUES (now(), (SELECT 5 FROM {}))"])
-@pytest.mark.parametrize("fails", [False, True])
-def test_an_insert_that_reads_takes_the_snapshot(connection, other, table, level, rows, fails):
+@pytest.mark.parametrize("rows", ["SELECT time, 5 FROM {}", "VALUES (now(), (SELECT 5 FROM {}))", "VALUES (now(), 5)"])
+@pytest.mark.parametrize("end", ["COMMIT", "ROLLBACK"])
+def test_an_insert_takes_the_snapshot(connection, other, table, level, rows, end):
     archive = new_table(other)
-    connection.execute(f"BEGIN ISOLATION LEVEL {level}")
-    connection.execute(f"INSERT INTO {table} SELECT '2026-03-04', k FROM generate_series(1, 1) k")
-    connection.execute(f"INSERT INTO {archive} {rows.format(table)}")
+    connection.execute(f"BEGIN ISOLATION LEVEL {level}; INSERT INTO {archive} {rows.format(table)}")
     other.sql(insert(table, 2))
     assert keys(connection, table) == [1]
-    with pytest.raises(errors.FeatureNotSupported), contextlib.nullcontext() if fails else connection.transaction():
-        connection.execute(f"DELETE FROM {table}")
+    connection.execute(f"DELETE FROM {table}; {end}")
+    assert (keys(connection, table), keys(connection, archive)) == (([2], [1, 5]) if end == "COMMIT" else ([1, 2], [1]))
+
+
+@pytest.mark.parametrize("level", ["REPEATABLE READ", "SERIALIZABLE"])
+def test_a_held_snapshot_has_its_transactions_definitions(connection, other, table, level):
+    connection.execute(f"BEGIN ISOLATION LEVEL {level}; TABLE {table}")
+    other.sql(insert(table, 2))
+    connection.execute(f"CREATE TABLE {table}copy AS TABLE {table}; {insert(f'{table}copy', 3)}")
+    connection.execute(f"ALTER TABLE {table} ADD w int; UPDATE {table} SET w = 7")
+    assert (keys(connection, f"{table}copy"), connection.execute(f"SELECT k, w FROM {table}").fetchall()) == ([1, 3], [(1, 7)])
     connection.execute("COMMIT")
-    is_undone = fails and level == "SERIALIZABLE"
-    assert (keys(connection, table), keys(connection, archive)) == ([1, 2], [1] if is_undone else [1, 5])
-
-
-def test_serializable_refuses_a_write_after_a_read(connection, table):
-    connection.execute(f"BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE {table}")
-    with pytest.raises(errors.FeatureNotSupported):
-        connection.execute(insert(table, 2))
-    connection.execute("ROLLBACK")
-    assert keys(connection, table) == [1]
+    assert other.sql(f"SELECT k, w FROM {table} ORDER BY k") == [(1, 7), (2, None)]
 
 
 MODES = "SHOW transaction_isolation | SELECT current_setting('transaction_read_only')"
@@ -219,12 +214,11 @@ def test_a_node_that_is_killed_replaces_nothing(cluster):
 
 
 @pytest.mark.parametrize("end", ["ROLLBACK", "COMMIT"])
-def test_a_failure_keeps_the_table_and_owns_up_to_a_write(connection, table, end):
+def test_a_failure_keeps_the_table_and_undoes_a_write(connection, table, end):
     with pytest.raises(errors.DivisionByZero):
         connection.execute(f"BEGIN; {insert(table, 2)}; DROP TABLE {table}; SELECT 1 / 0")
-    with pytest.raises(errors.InvalidTransactionState):
-        connection.execute(end)
-    assert keys(connection, table) == [1, 2]
+    assert connection.execute(end).statusmessage == "ROLLBACK"
+    assert keys(connection, table) == [1]
 
 
 def test_an_admin_who_has_lost_the_role_commits_no_drop(node, connection, table):
@@ -266,14 +260,15 @@ def test_a_pipeline_that_succeeds_truncates_and_drops(node, other, table):
         assert not tables_like(other, table)
 
 
-def test_a_pipeline_that_fails_owns_up_to_a_deletion_that_was_saved_early(node, table):
+def test_a_pipeline_that_fails_after_large_writes_empties_no_table(node, table):
     with node.connect() as connection:
-        connection.execute(BULKY)
-        with pytest.raises(errors.DivisionByZero, match="stay deleted"), connection.pipeline():
+        connection.execute("CREATE TABLE bulky (note text)")
+        with pytest.raises(errors.DivisionByZero), connection.pipeline():
             connection.execute(f"TRUNCATE {table}")
-            for statement in SAVE_EARLY:
-                connection.execute(statement)
+            connection.execute("INSERT INTO bulky SELECT repeat('x', 100000) || g FROM generate_series(1, 180) g")
+            connection.execute("SELECT count(*) FROM bulky")
             connection.execute(f"SELECT 1 / count(*) FROM {table}")
+        assert (keys(connection, table), node.value("SELECT count(*) FROM bulky")) == ([1], 0)
 
 
 def test_a_cursor_with_hold_outlives_its_temporary_table(up):

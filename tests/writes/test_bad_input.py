@@ -241,13 +241,11 @@ def test_a_copy_of_64_mib_is_checked_whole(node):
     assert node.value("SELECT count(*) FROM whole") == 0
 
 
-def test_a_longer_copy_says_how_many_rows_were_saved(node):
+def test_a_longer_copy_with_a_bad_line_saves_nothing(node):
     create_long(node, "longer")
-    with node.connect() as connection, refused("40003", "line 70001") as raised:
+    with node.connect() as connection, refused("22P02", "line 70001"):
         copy_csv(connection, long_lines(70_000), b"nonsense\n", table="longer")
-    saved = int(re.search(r"(\d+) rows were saved", str(raised.value))[1])
-    assert saved > 0
-    assert node.sql("SELECT count(*), max(n) FROM longer") == [(saved, saved - 1)]
+    assert node.value("SELECT count(*) FROM longer") == 0
 
 
 def test_a_long_insert_select_is_checked_whole(node):

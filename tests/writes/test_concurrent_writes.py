@@ -187,30 +187,6 @@ def test_writers_and_the_drop_of_another_column_do_not_fail_one_another(one, oth
     assert other.sql("SELECT * FROM t ORDER BY k") == [(1,), (2,), (3,)]
 
 
-def test_repeatable_read_overwrites_its_own_rows_but_not_anothers(one, other):
-    upsert = "INSERT INTO t VALUES (%s, %s) ON CONFLICT (k) DO UPDATE SET v = excluded.v"
-    one.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM t")
-    other.sql("UPDATE t SET v = 50")
-    one.execute(upsert, [2, 20])
-    one.execute(upsert, [2, 21])
-    with pytest.raises(errors.SerializationFailure):
-        one.execute(upsert, [1, 11])
-    assert other.sql("SELECT k, v FROM t ORDER BY k") == [(1, 50), (2, 21)]
-
-
-@pytest.mark.parametrize("rule", ["", "ON CONFLICT DO NOTHING", "ON CONFLICT (k) DO UPDATE SET v = excluded.v"])
-def test_repeatable_read_writes_its_own_key_again_until_another_has(one, other, rule):
-    upsert = "INSERT INTO t VALUES (2, %s) ON CONFLICT (k) DO UPDATE SET v = excluded.v"
-    one.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t; INSERT INTO t VALUES (2, 20) {rule}")
-    with pytest.raises(errors.UniqueViolation), one.transaction():
-        one.execute("INSERT INTO t VALUES (1, 0)")
-    one.execute(upsert, [21])
-    other.sql("UPDATE t SET v = v + 100")
-    with pytest.raises(errors.SerializationFailure):
-        one.execute(upsert, [22])
-    assert other.value("SELECT v FROM t WHERE k = 2") == 121
-
-
 def test_a_portal_reads_the_snapshot_of_its_binding(one, other):
     with Wire(other) as wire:
         wire.send(query("BEGIN"))
@@ -344,28 +320,13 @@ def write_before_reading(one):
 
 
 @pytest.mark.parametrize("between", ["", "TABLE t"])
-@pytest.mark.parametrize("change", ["UPDATE u SET v = v + 1", "UPDATE u SET v = NULL WHERE k = 1", "DELETE FROM u WHERE k = 7"])
-def test_repeatable_read_shows_no_later_change_of_a_row_that_it_wrote(one, other, change, between):
+def test_repeatable_read_reads_its_own_rows_beside_others_changes_of_other_rows(one, other, between):
     write_before_reading(one)
-    other.sql(change)
+    other.sql("INSERT INTO u VALUES (3, 3)")
     one.execute(between)
-    with pytest.raises(errors.FeatureNotSupported):
-        one.execute("TABLE u")
-
-
-@pytest.mark.parametrize("changed", [1, 8])
-def test_nor_of_one_that_it_added_by_do_nothing(one, other, changed):
-    one.execute("CREATE TABLE u (k int PRIMARY KEY, v int); INSERT INTO u VALUES (1, 0)")
-    one.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO u VALUES (8, 8) ON CONFLICT DO NOTHING")
-    other.sql(f"UPDATE u SET v = 9 WHERE k = {changed}")
-    with pytest.raises(errors.FeatureNotSupported) if changed == 8 else contextlib.nullcontext():
-        assert one.execute("SELECT v FROM u WHERE k = 8").fetchall() == [(8,)]
-
-
-def test_repeatable_read_reads_its_own_rows_beside_others_changes_of_other_rows(one, other):
-    write_before_reading(one)
-    other.sql("UPDATE u SET v = 2 WHERE k = 2; INSERT INTO u VALUES (3, 3)")
-    assert one.execute("SELECT v FROM u ORDER BY k").fetchall() == [(1,), (2,), (3,), (8,)]
+    assert one.execute("SELECT k, v FROM u ORDER BY k").fetchall() == [(1, 1), (2, 0), (7, 8)]
+    one.execute("COMMIT")
+    assert other.sql("SELECT k, v FROM u ORDER BY k") == [(1, 1), (2, 0), (3, 3), (7, 8)]
 
 
 @pytest.mark.parametrize(

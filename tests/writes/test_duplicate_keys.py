@@ -1,4 +1,4 @@
-"""A duplicate key refuses its own statement, whole, and no other."""
+"""A duplicate key refuses its statement whole, and undoes its batch."""
 
 import pytest
 from psycopg import errors
@@ -16,20 +16,21 @@ def test_a_duplicate_key_saves_no_row_in_any_shard(shared_cluster):
 
 @pytest.mark.parametrize("before", [0, 1, 37, 99])
 @pytest.mark.parametrize("is_stored", [False, True])
-def test_a_duplicate_key_in_a_batch_leaves_the_statements_before_it_saved(shared_cluster, before, is_stored):
+def test_a_duplicate_key_in_a_batch_undoes_the_statements_before_it(shared_cluster, before, is_stored):
     shared_cluster.sql("DROP TABLE IF EXISTS batched; CREATE TABLE batched (k int PRIMARY KEY)")
     shared_cluster.sql("INSERT INTO batched VALUES (-1)")
     keys = [*range(before), -1 if is_stored else before - 1, *range(before, 99)]
     with shared_cluster.connect() as connection:
-        with pytest.raises(errors.UniqueViolation, match=f"the {before} rows of earlier" if before else "0 rows"):
+        with pytest.raises(errors.UniqueViolation):
             connection.cursor().executemany("INSERT INTO batched VALUES (%s)", [[key] for key in keys])
-        assert [k for (k,) in connection.execute("SELECT k FROM batched ORDER BY k")] == [*range(-1, before)]
+        assert [k for (k,) in connection.execute("SELECT k FROM batched ORDER BY k")] == [-1]
 
 
 def test_an_insert_with_a_key_twice_after_four_million_rows_saves_nothing(up):
     one = up(1, memory="2GiB").connect()
-    one.execute("CREATE TABLE t (a bigint, b bigint, c bigint, PRIMARY KEY (a))")
-    rows = "SELECT coalesce(nullif(g, 6000000), 5900000), g, g FROM generate_series(1::bigint, 6000000) g"
+    one.execute("CREATE TABLE t (a timestamptz PRIMARY KEY, b bigint, c bigint) WITH (on_duplicate = 'error')")
+    time = "timestamptz '2026-03-01Z' + coalesce(nullif(g, 6000000), 5900000) * interval '1 ms'"
+    rows = f"SELECT {time}, g, g FROM generate_series(1::bigint, 6000000) g"
     with pytest.raises(errors.UniqueViolation):
         one.execute(f"INSERT INTO t {rows}")
     assert one.execute("SELECT count(*) FROM t").fetchone() == (0,)

@@ -460,11 +460,10 @@ def test_one_write_to_many_partitions_cannot_take_the_room_for_series_in_each(sm
     # Each of 100 days gets the same 1,000 series, which take 8 MB in each.
     texts = pa.DictionaryArray.from_arrays(pa.array(rows % 1000, pa.int16()), pa.array([f"{n:0120}" for n in range(1000)]))
     data = pa.table({"time": times(rows // 1000 * -86_400_000_000)} | dict.fromkeys(tags, texts))
-    with pytest.raises(adbc_driver_manager.Error, match="40003"):
+    with pytest.raises(adbc_driver_manager.Error, match="53200"):
         flight.ingest(node, "t", data)
-    saved = node.value("SELECT count(*) FROM t")
-    assert 0 < saved < 30_000
-    assert after_a_restart(small, "SELECT count(*) FROM t") == (saved,)
+    assert node.value("SELECT count(*) FROM t") == 0
+    assert after_a_restart(small, "SELECT count(*) FROM t") == (0,)
 
 
 def test_long_texts_are_aggregated_and_filtered_within_a_nodes_memory(small):

@@ -63,8 +63,7 @@ def test_a_cancel_succeeds_only_if_the_delete_removes_nothing(up):
             assert is_cancelled == has_failed == (left == 1), k
 
 
-def test_an_upload_that_has_saved_rows_is_not_begun_again(up):
-    """A second attempt that was refused at once would be reported as having saved nothing."""
+def test_a_long_upload_that_fails_at_its_end_saves_nothing(up):
     node = up(1).node(1)
     node.sql("CREATE TABLE t (time timestamptz, k int, v float8, PRIMARY KEY (time, k))")
     ones = pa.array(["1." + "0" * 100_000] * 100)
@@ -78,7 +77,7 @@ def test_an_upload_that_has_saved_rows_is_not_begun_again(up):
         # Only an upload that comes whole, just after a snapshot, is ever tried twice.
         node.sql(f"INSERT INTO t VALUES ('2020-01-0{day}', -1, 0)")
         flight.send_at_once(node, frames)
-        assert day < node.value("SELECT count(*) FROM t") == metrics.total([node], "rows_written_total")
+        assert day == node.value("SELECT count(*) FROM t") == metrics.total([node], "rows_written_total")
 
 
 def ask_in_http_1_0(node, sql):
