@@ -12,6 +12,7 @@ import zlib
 from pathlib import Path
 
 import psycopg
+import pyarrow
 
 from .command import has_command, spawn, trefoil
 from .waiting import PATIENCE, wait_until
@@ -82,6 +83,17 @@ class Node:
 
     def log(self):
         return text_of(self.dir / "log")
+
+    def saved_catalog(self):
+        """The bytes of its saved catalog, in which names can be looked for."""
+        saved = (self.data / "catalog").read_bytes()
+        version, body = saved[11], saved[12:]
+        if version < 18:
+            return body
+        # The length of the rest comes first, as a varint. Then follow the plain size, and an LZ4 block.
+        start = 1 + next(at for at, byte in enumerate(body) if byte < 128)
+        size = int.from_bytes(body[start : start + 4], "little")
+        return pyarrow.decompress(body[start + 4 :], size, codec="lz4_raw", asbytes=True)
 
     def is_running(self):
         """A node holds a lock on its data for as long as it lives, even while it is paused."""

@@ -25,7 +25,7 @@ def copy_disks(cluster, nodes):
     mark = f"mark_{nodes[0].number}_{len(nodes)}"
     cluster.sql(f"CREATE SCHEMA {mark}")
     for node in nodes:
-        wait_until(lambda: mark.encode() in (node.data / "catalog").read_bytes(), "the catalog is saved")
+        wait_until(lambda: mark.encode() in node.saved_catalog(), "the catalog is saved")
         back_up(node)
         until_whole(cluster)
 

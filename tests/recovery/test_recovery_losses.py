@@ -100,7 +100,7 @@ def test_a_rehearsal_on_a_removed_machine_that_join_lists_still_name_does_not_en
     later = write(live[0], day(1))
     eventually(lambda: live[0].sql("CREATE TABLE IF NOT EXISTS afterwards (time timestamptz, PRIMARY KEY (time))"))
     for node in live:
-        wait_until(lambda: b"afterwards" in (node.data / "catalog").read_bytes(), f"{node} has saved the removal")
+        wait_until(lambda: b"afterwards" in node.saved_catalog(), f"{node} has saved the removal")
     original.kill(live, signal.SIGTERM)
 
     rehearsal = unstarted(4)
@@ -132,7 +132,7 @@ def test_a_dropped_admin_recovers_no_node_that_is_cut_off(cluster):
     rows = write(cluster, day(0))
     until_whole(cluster)
     first, second, alone = cluster.nodes
-    wait_until(lambda: b"eve" in (alone.data / "catalog").read_bytes(), "node 3 has saved the user")
+    wait_until(lambda: b"eve" in alone.saved_catalog(), "node 3 has saved the user")
     alone.kill()
     eventually(lambda: first.sql("DROP USER IF EXISTS eve"))
     rows += write(first, day(0, second=1))
@@ -506,7 +506,7 @@ def test_a_recovery_keeps_a_window_that_the_survivors_saved_catalog_lacks(up, ta
     cluster, _ = start_with_rows(up, 4)
     until_whole(cluster)
     *lost, survivor = voters_first(cluster)
-    wait_until(lambda: b"readings" in (survivor.data / "catalog").read_bytes(), "it has saved the first table")
+    wait_until(lambda: b"readings" in survivor.saved_catalog(), "it has saved the first table")
     # A node saves its copy of the catalog a little after its log. This one does not get to it.
     obstacle = survivor.data / "catalog.new"
     wait_until(lambda: make_folder(obstacle), "it is not saving its catalog")
@@ -686,14 +686,14 @@ def fork_the_catalog(cluster, one_side=lambda holder: None, other_side=lambda fo
     )
     create(holder, "common")
     for node in cluster.nodes:
-        wait_until(lambda: b"common" in (node.data / "catalog").read_bytes(), f"{node} has saved the first table")
+        wait_until(lambda: b"common" in node.saved_catalog(), f"{node} has saved the first table")
     cluster.kill([ignorant, follower])
     go_back = take_snapshot(forgetful, with_mark=True)
     for name in ("kept", "kept_too", "kept_last"):
         create(holder, name)
     one_side(holder)
     eventually(lambda: holder.sql("CHECKPOINT"))
-    wait_until(lambda: b"kept_last" in (holder.data / "catalog").read_bytes(), "the holder has saved its tables")
+    wait_until(lambda: b"kept_last" in holder.saved_catalog(), "the holder has saved its tables")
     cluster.kill([forgetful, holder])
     go_back()
     for node in (forgetful, ignorant, follower):
@@ -701,7 +701,7 @@ def fork_the_catalog(cluster, one_side=lambda holder: None, other_side=lambda fo
     other_side(follower)
     for number in range(10):
         create(follower, f"given_up_{number}")
-    wait_until(lambda: b"given_up_9" in (follower.data / "catalog").read_bytes(), "it has saved the other side's")
+    wait_until(lambda: b"given_up_9" in follower.saved_catalog(), "it has saved the other side's")
     return forgetful, holder, ignorant, follower
 
 
@@ -775,7 +775,7 @@ def test_every_node_has_saved_a_new_column_before_rows_can_have_it(up):
     *lost, survivor = voters_first(cluster)
     with lost[0].connect() as connection:
         connection.execute("COMMENT ON TABLE t IS 'just saved'")
-        wait_until(lambda: b"just saved" in (survivor.data / "catalog").read_bytes(), "it pauses before the next save")
+        wait_until(lambda: b"just saved" in survivor.saved_catalog(), "it pauses before the next save")
         connection.execute("ALTER TABLE t ADD COLUMN serviced date")
         connection.execute("INSERT INTO t VALUES " + ", ".join(f"({-k}, '2026-03-04')" for k in range(100)))
         cluster.kill([survivor, *lost])

@@ -214,7 +214,7 @@ def test_a_replaced_password_recovers_no_survivors_of_which_one_knows_the_new_on
     with eventually(knowing.connect) as admin:
         eventually(lambda: admin.execute("ALTER USER trefoil PASSWORD 'replaced'"))
         eventually(lambda: admin.execute(TABLE.format("IF NOT EXISTS afterwards")))
-    wait_until(lambda: b"afterwards" in (knowing.data / "catalog").read_bytes(), "the change is saved")
+    wait_until(lambda: b"afterwards" in knowing.saved_catalog(), "the change is saved")
     cluster.kill([*lost, knowing])
 
     away.start()
@@ -242,7 +242,7 @@ def test_a_replaced_password_recovers_no_node_that_has_missed_the_change(up):
         eventually(lambda: boss.execute(TABLE.format("IF NOT EXISTS afterwards")))
         eventually(lambda: boss.execute("INSERT INTO afterwards VALUES ('2026-01-01', 'a', 1)"))
     for node in first, second:
-        wait_until(lambda: b"afterwards" in (node.data / "catalog").read_bytes(), f"{node} has saved the change")
+        wait_until(lambda: b"afterwards" in node.saved_catalog(), f"{node} has saved the change")
     cluster.kill([first, second])
 
     away.start()

@@ -285,6 +285,7 @@ def test_no_password_reaches_an_error_a_system_table_a_log_or_a_disk(unstarted):
         assert secret not in shown
         files = [file for file in listing(cluster.dir, "node-*/**/*") if file.is_file()]
         assert [file for file in files if secret in file.read_bytes()] == []
+        assert not any(secret in node.saved_catalog() for node in cluster.nodes)
 
 
 def test_on_loopback_the_first_user_needs_a_password_once_it_has_one(up):

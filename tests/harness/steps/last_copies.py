@@ -17,7 +17,7 @@ def damage_log(node):
 def until_catalog_is_saved(node, table):
     """A node looks at its earlier disks each time that it has saved its catalog."""
     eventually(lambda: node.sql(f"CREATE TABLE IF NOT EXISTS {table} (k int)"))
-    wait_until(lambda: table.encode() in (node.data / "catalog").read_bytes(), "it has saved its catalog")
+    wait_until(lambda: table.encode() in node.saved_catalog(), "it has saved its catalog")
 
 
 def damage_disk_id(node):

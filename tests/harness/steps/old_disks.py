@@ -103,7 +103,7 @@ def lose_writes_to_two_bad_disks(cluster, copy):
 def restart_without_a_join_list(founder, env=None):
     """Makes it like one that has grown in format 12, which needed no list."""
     peers = [f":{node.peer_port}".encode() for node in founder._cluster.nodes]
-    wait_until(lambda: all(it in (founder.data / "catalog").read_bytes() for it in peers), "it has saved its peers")
+    wait_until(lambda: all(it in founder.saved_catalog() for it in peers), "it has saved its peers")
     founder.kill(signal.SIGTERM)
     founder.configure(join=None)
     founder.start(env=env)
