@@ -14,7 +14,8 @@ from adbc_driver_flightsql import DatabaseOptions
 from .readings import at
 from .waiting import PATIENCE
 
-TABLE = "CREATE TABLE {} (time timestamptz, tag text, value float8, PRIMARY KEY (time, tag)) WITH (shards = 1)"
+TABLE_WITH = "CREATE TABLE {} (time timestamptz, tag text, value float8, PRIMARY KEY (time, tag)) WITH ({})"
+TABLE = TABLE_WITH.format("{}", "on_duplicate = 'replace'")
 
 
 class Refused(Exception):

@@ -10,7 +10,7 @@ import pyarrow as pa
 import pytest
 
 from harness import eventually, flight, trefoil, wait_until
-from harness.clients import TABLE
+from harness.clients import TABLE, TABLE_WITH
 from harness.relays import Relays
 from harness.wire import Wire, message
 
@@ -21,7 +21,7 @@ def test_late_copies_of_changes_undo_no_later_ones(unstarted):
     cluster = unstarted()
     with Relays(cluster, "--keep-free", 0) as relays:
         for table in "altered", "dropped":
-            cluster.sql(TABLE.format(table) + " WITH (retention = '90 days')")
+            cluster.sql(TABLE_WITH.format(table, "retention = '90 days'"))
             cluster.sql(f"INSERT INTO {table} VALUES (now() - interval '20 days', 'a', 1)")
         leader = cluster.catalog_leader()
         asked, other = [node for node in cluster.nodes if node is not leader]
@@ -56,7 +56,7 @@ def test_changes_to_one_table_from_every_node_at_once_all_succeed(shared_cluster
 
 def test_the_catalog_outlives_a_restart_of_all_after_each_voter_has_left_and_come_back(up):
     cluster = up(nodes=4)
-    cluster.sql(TABLE.format("t") + " WITH (shards = 1)")
+    cluster.sql(TABLE_WITH.format("t", "shards = 1"))
     cluster.sql("INSERT INTO t VALUES (now(), 'a', 1)")
     voters = [row.node for row in cluster.sql("SELECT node FROM system.nodes WHERE catalog_voter")]
     for number in sorted(range(1, 5), key=lambda number: number not in voters):
@@ -84,7 +84,7 @@ def test_an_upload_does_not_go_to_a_table_that_has_just_been_set_aside(shared_cl
                 cursor.adbc_ingest(table, pa.table(row), mode="append")
 
             for table in [f"uploaded{nth}" for nth in range(5)]:
-                admin.execute(TABLE.format(table) + " WITH (shards = 1)")
+                admin.execute(TABLE_WITH.format(table, "shards = 1"))
                 upload(table, "before"), upload(table, "before")
                 set_aside(admin, table)
                 upload(table, "after")
@@ -98,7 +98,7 @@ def test_a_pipelined_insert_does_not_follow_earlier_ones_into_a_table_that_was_s
 
     with shared_cluster.connect() as admin, Wire(shared_cluster.node(2)) as wire:
         for table in [f"pipelined{nth}" for nth in range(5)]:
-            admin.execute(TABLE.format(table) + " WITH (shards = 1)")
+            admin.execute(TABLE_WITH.format(table, "shards = 1"))
             setting_aside = threading.Timer(0.05, set_aside, [admin, table])
             setting_aside.start()
             # The batch stays open for as long as the client does not pause.

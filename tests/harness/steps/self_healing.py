@@ -1,11 +1,11 @@
 """Steps of `cluster/test_self_healing.py` that other tests share."""
 
 from harness import eventually, trefoil
-from harness.clients import TABLE
+from harness.clients import TABLE_WITH
 
 
 def fill(through, table="t", shards=4, rows=100):
-    eventually(lambda: through.sql(TABLE.format(f"IF NOT EXISTS {table}") + f" WITH (shards = {shards})"))
+    eventually(lambda: through.sql(TABLE_WITH.format(f"IF NOT EXISTS {table}", f"shards = {shards}")))
     insert = f"INSERT INTO {table} SELECT '2026-01-01', 'tag' || n, n FROM generate_series(1, {rows}) AS g(n)"
     eventually(lambda: through.sql(insert))
 
