@@ -7,7 +7,6 @@ Independent tests saw each of these once, or read it in the code. None was repea
 - `ADD COLUMN` on a table from an older backup made a restored aggregate's sums null.
 - An aggregate that `CASCADE` dropped had one day in the trash, and its table seven.
 - A view got `42P01` on its own table, from a backup before an `ADD COLUMN`.
-- A round trip through Parquet turned the `numeric` 100 into 100.0. `migrate` dropped the precision of a `timestamptz(0)`.
 - At a host's load of over 80, rolling restarts gave `53000` on other nodes. One write stalled for 6.6 s while large packets were dropped.
 - On a busy host, a node once took 14.8 s to exit, and a write got `40001` with "column c0 was dropped or changed meanwhile".
 - `SERIALIZABLE` got `40001` with no other client, after reading a continuous aggregate. Its refresh may count as a writer.

@@ -54,7 +54,7 @@ class Siege:
     def __init__(self, cluster, patience):
         self.cluster, self.node, self.patience = cluster, cluster.node(1), patience
         for name, more in {"r": "", "written": "", "notes": "note text,"}.items():
-            cluster.sql(f"CREATE TABLE {name} (time timestamptz, k text, v float8, {more} PRIMARY KEY (time, k))")
+            cluster.sql(f"CREATE TABLE {name} (time timestamptz, k text, v float8, {more} PRIMARY KEY (time, k)) WITH (on_duplicate = 'replace')")
         cluster.sql(f"""
             INSERT INTO r SELECT now() - (n::text || ' milliseconds')::interval, 'k' || (n % 4)::text, n
             FROM generate_series(1, {ROWS}) AS g(n)""")

@@ -83,7 +83,7 @@ class Load:
     def definition(self):
         tags, texts = self.names()
         columns = [f"{name} text" for name in tags + texts] + [f"v{n} float8" for n in range(self.numbers)]
-        return f"CREATE TABLE {self.table} (time timestamptz, {', '.join(columns)}, PRIMARY KEY (time, {', '.join(tags)}))"
+        return f"CREATE TABLE {self.table} (time timestamptz, {', '.join(columns)}, PRIMARY KEY (time, {', '.join(tags)})) WITH (on_duplicate = 'replace')"
 
     def tag(self, row):
         return f"{row % self.series:0{self.tag_length}}"
@@ -191,7 +191,7 @@ def send_structured(node, rng):
 def attack(cluster, seed):
     """Sends the messages and the load of one seed to a cluster of one node, and says how the load ended."""
     node, load = cluster.node(1), Load(seed)
-    node.sql("CREATE TABLE structured (time timestamptz, k int, note text, v float8, n int8, PRIMARY KEY (time, k))")
+    node.sql("CREATE TABLE structured (time timestamptz, k int, note text, v float8, n int8, PRIMARY KEY (time, k)) WITH (on_duplicate = 'replace')")
     saved = send_structured(node, random.Random(seed))
     node.sql(load.definition())
     acknowledged, refusal = 0, None

@@ -144,7 +144,7 @@ WORKLOADS = {
 def load(cluster: Cluster, workload: Workload) -> None:
     rows, time, tags, values, _ = workload
     columns = ", ".join([*(f"{tag} int" for tag in tags), *(f"{value} float8" for value in values)])
-    cluster.sql(f"CREATE TABLE t (time timestamptz, {columns}, PRIMARY KEY (time, {', '.join(tags)}))")
+    cluster.sql(f"CREATE TABLE t (time timestamptz, {columns}, PRIMARY KEY (time, {', '.join(tags)})) WITH (on_duplicate = 'replace')")
     cells = ", ".join([f"timestamptz '{START}' + {time}", *tags.values(), *values.values()])
     for first in range(0, rows, 250_000):
         cluster.sql(f"INSERT INTO t SELECT {cells} FROM generate_series({first}::bigint, {first + 249_999}) n")

@@ -102,7 +102,7 @@ def trefoil(dir):
 
 def load_trefoil(cluster, dir):
     cluster.sql(f"CREATE TABLE tags (id int, {columns(TAGS, 'text')}, added timestamptz, PRIMARY KEY (added, id)) WITH (shards = 1)")
-    cluster.sql(f"CREATE TABLE cpu (time timestamptz, tags_id int, {columns(VALUES, 'float8')}, PRIMARY KEY (time, tags_id))")
+    cluster.sql(f"CREATE TABLE cpu (time timestamptz, tags_id int, {columns(VALUES, 'float8')}, PRIMARY KEY (time, tags_id)) WITH (on_duplicate = 'replace')")
     tags = pq.read_table(dir / "tags.parquet")
     tags = tags.append_column("added", pa.array([1451606400 * 10**6] * len(tags), pa.timestamp("us", "UTC")))
     with flight.connect(cluster.node(1)) as connection, connection.cursor() as cursor:

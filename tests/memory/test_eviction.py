@@ -173,7 +173,7 @@ def test_a_partition_cannot_outgrow_the_room_for_series_by_resting_in_between(up
 @pytest.mark.peak_memory
 def test_overwriting_a_wide_table_stays_within_the_budget(up):
     cluster = up(1, memory=MEMORY)
-    cluster.sql(f"CREATE TABLE t ({KEY}, {', '.join(f'v{n} float8' for n in range(254))})")
+    cluster.sql(f"CREATE TABLE t ({KEY}, {', '.join(f'v{n} float8' for n in range(254))}) WITH (on_duplicate = 'replace')")
     for version in range(12):
         rows = f"SELECT timestamptz '2026-06-01' + g * interval '1 ms', 0, {version} FROM generate_series(1, 160000) g"
         # It may be held back, and refused half way.
@@ -187,7 +187,7 @@ def test_overwriting_a_wide_table_stays_within_the_budget(up):
 def test_small_overwrites_of_a_wide_table_are_all_saved_within_the_budget(up, filled, rows, versions, days):
     cluster = up(1, memory=MEMORY)
     columns = [f"v{n}" for n in range(254)]
-    cluster.sql(f"CREATE TABLE t ({KEY}, {', '.join(f'{name} float8' for name in columns)})")
+    cluster.sql(f"CREATE TABLE t ({KEY}, {', '.join(f'{name} float8' for name in columns)}) WITH (on_duplicate = 'replace')")
     for version in range(versions):
         # Each statement is small, so that the peak is that of the replaced rows and not of one load.
         for day, first in itertools.product(range(days), range(0, rows, 4000)):

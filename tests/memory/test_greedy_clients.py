@@ -22,7 +22,7 @@ from harness.command import BINARY, environment
 from harness.container import MIB, check_peaks
 from harness.wire import Wire, message, query
 
-TABLE = "CREATE TABLE t (time timestamptz, k int, v float8, note text, PRIMARY KEY (time, k))"
+TABLE = "CREATE TABLE t (time timestamptz, k int, v float8, note text, PRIMARY KEY (time, k)) WITH (on_duplicate = 'replace')"
 SYNC = message(b"S")
 #: Kinds of frame in HTTP/2.
 DATA, HEADERS, SETTINGS, PING, WINDOW_UPDATE = 0, 1, 4, 6, 8

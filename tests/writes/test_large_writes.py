@@ -22,7 +22,7 @@ from harness.fsync import Fsyncs
 from harness.steps.large_writes import KEY, NOTES, copy
 
 START = 1_780_272_000_000_000
-WIDE = f"CREATE TABLE t ({KEY}, {', '.join(f'v{n} float8' for n in range(254))})"
+WIDE = f"CREATE TABLE t ({KEY}, {', '.join(f'v{n} float8' for n in range(254))}) WITH (on_duplicate = 'replace')"
 
 
 def times(micros):

@@ -8,7 +8,7 @@ import pyarrow as pa
 import pytest
 from psycopg.errors import UniqueViolation
 
-from harness import flight, wait_until
+from harness import eventually, flight, wait_until
 from harness.steps.backup import backup, restore
 from harness.steps.collectors import send
 from harness.steps.migrate import migrate
@@ -199,3 +199,48 @@ def test_readings_that_another_connection_copies_from_a_staging_table_do_not_rep
     shared_cluster.sql(f"INSERT INTO {staging} (kw) VALUES (1), (2)")
     with pytest.raises(UniqueViolation):
         shared_cluster.sql(f"INSERT INTO {table} SELECT date_trunc('second', time), 'T1', 'north', kw FROM {staging}")
+
+
+@pytest.mark.parametrize("options", ["", "on_duplicate = 'error'"])
+def test_a_transaction_is_held_to_its_own_rows(shared_cluster, options):
+    table = create(shared_cluster, options)
+    with shared_cluster.connect() as connection, connection.transaction():
+        connection.execute(insert(table, "east", "T2"))
+        for turbine in "T1", "T2":
+            with pytest.raises(UniqueViolation), connection.transaction():
+                connection.execute(insert(table, "west", turbine))
+        with connection.transaction(force_rollback=True):
+            connection.execute(insert(table, "gone", "T3"))
+        connection.execute(insert(table, "west", "T3"))
+        connection.execute(f"DELETE FROM {table} WHERE turbine = 'T1'")
+        connection.execute(insert(table, "south"))
+    assert sites(shared_cluster, table) == ["south", "east", "west"]
+
+
+def test_a_transaction_does_not_replace_a_row_that_another_has_added_meanwhile(shared_cluster):
+    table = create(shared_cluster)
+    with shared_cluster.node(1).connect() as connection:
+        connection.execute(f"BEGIN; {insert(table, 'east', 'T2')}")
+        shared_cluster.node(2).sql(insert(table, "west", "T2"))
+        with pytest.raises((UniqueViolation, psycopg.errors.SerializationFailure)):
+            connection.execute("COMMIT")
+    assert sites(shared_cluster, table) == ["north", "west"]
+
+
+@pytest.mark.parametrize("options", ["on_duplicate = 'match'", "on_duplicate = 'replace'"])
+def test_a_duplicate_in_a_later_batch_and_another_partition_saves_nothing(shared_cluster, options):
+    table = create(shared_cluster, f"{options}, shards = 3")
+    with shared_cluster.connect() as connection:
+        connection.execute("SET trefoil.transaction_buffer = '64kB'")
+        with pytest.raises(UniqueViolation):
+            connection.execute(f"""INSERT INTO {table} SELECT timestamptz '1970-01-03' + n % 40000 * interval '1 ms', 'T' || n % 10,
+                repeat(md5(n::text), 20) FROM generate_series(0, 40000) n""")
+    assert sites(shared_cluster, table) == ["north"]
+
+
+def test_the_rule_holds_after_a_node_is_lost(cluster):
+    table = create(cluster)
+    cluster.node(1).kill()
+    for number in 2, 3:
+        eventually(lambda number=number: cluster.node(number).sql(insert(table, "north")))
+        assert not replaces(cluster.node(number), table)

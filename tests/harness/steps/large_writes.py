@@ -1,7 +1,7 @@
 """Steps of `writes/test_large_writes.py` that other tests share."""
 
 KEY = "time timestamptz, k int, PRIMARY KEY (time, k)"
-NOTES = f"CREATE TABLE t ({KEY}, note text)"
+NOTES = f"CREATE TABLE t ({KEY}, note text) WITH (shards = 1)"
 
 
 def copy(node, target, text):
