@@ -39,7 +39,11 @@ def upgrade(cluster, release=current, how=signal.SIGTERM):
     with release():
         for node in nodes:
             node.start()
-        command.trefoil("status", "--wait", "--url", cluster.url)
+        # One or two nodes can never spare one, which is what `status` waits for.
+        if len(nodes) < 3:
+            wait_until(lambda: cluster.value("SELECT trefoil_snapshot()"), "it serves")
+        else:
+            command.trefoil("status", "--wait", "--url", cluster.url)
 
 
 def until_current_format(cluster):
