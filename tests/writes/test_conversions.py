@@ -318,7 +318,7 @@ def test_flight_jdbc_rounds_no_long_decimal_to_a_short_one(node):
     assert texts(node, table) in ([], [sent])
 
 
-@pytest.mark.parametrize("key", ["", "PRIMARY KEY"])
+@pytest.mark.parametrize("key", ["", ", PRIMARY KEY (at, code)"])
 @pytest.mark.parametrize("values", ["(code) VALUES (?)", "VALUES (?, now())"])
 def test_a_flight_batch_with_a_bad_row_and_a_computed_default_saves_nothing(node, key, values):
     node.sql(f"CREATE TABLE {(table := next(_names))} (code smallint, at timestamptz DEFAULT now() {key})")
@@ -327,7 +327,16 @@ def test_a_flight_batch_with_a_bad_row_and_a_computed_default_saves_nothing(node
             cursor.executemany(f"INSERT INTO {table} {values}", [(1,), (2,), (70000,)])
         assert node.sql(f"SELECT code FROM {table}") == []
         cursor.executemany(f"INSERT INTO {table} {values}", [(1,), (2,), (3,)])
-    assert node.sql(f"SELECT code FROM {table} ORDER BY 1") == [(1,), (2,), (3,)]
+    assert node.sql(f"SELECT array_agg(code ORDER BY code) FROM {table} GROUP BY at") == [([1, 2, 3],)]
+
+
+@pytest.mark.parametrize("options", ["", "WITH (on_duplicate = 'replace')"])
+@pytest.mark.parametrize("values", ["(code) VALUES (?)", "VALUES (?, now())"])
+def test_nor_does_one_whose_rows_have_one_key_by_now(node, options, values):
+    node.sql(f"CREATE TABLE {(table := next(_names))} (code smallint, at timestamptz DEFAULT now() PRIMARY KEY) {options}")
+    with flight.connect(node) as connection, connection.cursor() as cursor, pytest.raises(adbc.Error, match="23505"):
+        cursor.executemany(f"INSERT INTO {table} {values}", [(1,), (2,), (3,)])
+    assert node.sql(f"SELECT code FROM {table}") == []
 
 
 @pytest.mark.parametrize("values", ["(code) VALUES (?)", "VALUES (?, now())", "VALUES (?, (SELECT now() FROM unnest('{1}'::int[])))"])
@@ -345,10 +354,10 @@ def test_nor_does_one_with_a_duplicate_key_or_a_bad_row_in_a_later_message(node,
             send(bad)
         assert node.sql(f"SELECT code FROM {table}") == [(9,)]
         send(4)
-    assert node.sql(f"SELECT code FROM {table} ORDER BY at, code DESC") == [(9,), (1,), (2,), (3,), (4,)]
+    assert node.sql(f"SELECT code FROM {table} ORDER BY at, code") == [(9,), (1,), (2,), (3,), (4,)]
 
 
-def test_a_flight_batch_that_looks_values_up_is_one_write_unless_it_reads_its_own_rows(node):
+def test_a_flight_batch_that_looks_values_up_is_one_transaction_and_reads_its_own_rows(node):
     node.sql("CREATE TABLE looked_up AS SELECT 7 AS n; CREATE TABLE looking (code smallint, n bigint)")
     node.sql("CREATE VIEW looked_at AS TABLE looking")
     insert = "INSERT INTO looking VALUES (?, (SELECT count(*) FROM {}))".format
@@ -361,7 +370,6 @@ def test_a_flight_batch_that_looks_values_up_is_one_write_unless_it_reads_its_ow
     assert node.sql("TABLE looking ORDER BY 1, 2") == [(0, 1), (0, 1), (1, 2), (1, 3), (2, 4), (2, 5)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each row is saved so that the next can read it")
 @pytest.mark.parametrize("source", ["{}", "of_{}"])
 def test_a_flight_batch_that_reads_its_own_rows_saves_all_or_nothing(node, source):
     node.sql(f"CREATE TABLE {(table := next(_names))} (code smallint, n bigint); CREATE VIEW of_{table} AS TABLE {table}")
