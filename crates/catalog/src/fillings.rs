@@ -13,7 +13,10 @@ use trefoil_model::{
     TimeSet,
 };
 
-use crate::{Catalog, Change, Partition, Phase, Redefinition, TableEntry, Window, WriteWatermarks};
+use crate::{
+    Catalog, Change, Partition, PartitionKey, Phase, Redefinition, TableEntry, Window,
+    WriteWatermarks,
+};
 
 /// What the catalog counts on in one partition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -210,6 +213,15 @@ impl Catalog {
         }
     }
 
+    /// Has the tables of these partitions refuse queries, until an operator gives up what the partitions lack.
+    pub fn note_short(&mut self, partitions: impl IntoIterator<Item = PartitionKey>) {
+        for key in partitions {
+            if let Some(entry) = self.tables.get_mut(&key.table()) {
+                Arc::make_mut(entry).lineage.fillings.short.insert(key.id());
+            }
+        }
+    }
+
     fn has_replaced_none(&self, entry: &TableEntry, earlier: &Self) -> bool {
         let mut all = self.tables.values().chain(earlier.tables.values());
         let had_name = |it: &TableEntry| {
@@ -307,7 +319,7 @@ impl TableEntry {
         let (noun, name) = (self.table.noun(), &self.table.name);
         Err(ErrorKind::NotPopulated
             .error(format!(
-                "{noun} \"{name}\" has come through a forced recovery without some of the rows that it was filled with"
+                "{noun} \"{name}\" has come through a forced recovery without some of the rows that it was filled with, or with a part of a transaction"
             ))
             .with_hint(format!(
                 "Empty it or make it anew, or drop it and restore an earlier one from the trash. To read what is left, \

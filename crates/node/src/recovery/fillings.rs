@@ -26,7 +26,8 @@ pub(super) fn do_without(
         empty.extend(holders.is_empty().then_some(partition.id));
         let noted = catalog.tables[&partition.table].filling(partition.id);
         let is_short = |filling| {
-            !losses.partitions.contains(&partition.id) && !is_held(filling, partition, holders, all)
+            !losses.partitions.contains(&partition.id)
+                && !is_held(filling, (partition, catalog), holders, all)
         };
         let present =
             partition.replicas.iter().filter(|it| all.iter().any(|one| one.member == it.member));
@@ -66,12 +67,16 @@ fn presume(
 }
 
 /// A filling's last stamp may be that of no write that was logged, so there are two more ways to show it.
-fn is_held(filling: Filling, partition: &Partition, holders: &[Holder], all: &[Holdings]) -> bool {
+fn is_held(
+    filling: Filling,
+    (partition, latest): (&Partition, &Catalog),
+    holders: &[Holder],
+    all: &[Holdings],
+) -> bool {
     let disk_of = |node| all.iter().find(|it| it.member.node == node);
-    let Some(&(node, source)) = holders.first() else {
+    let Some(&(_, source)) = holders.first() else {
         return filling.last_write == Stamp::default();
     };
-    let last_write = disk_of(node).and_then(|it| it.last_writes.get(&partition.id));
     let is_later = |&&(node, holding): &&Holder| {
         disk_of(node).is_some_and(|Holdings { member, catalog, .. }| {
             let mut then =
@@ -81,7 +86,7 @@ fn is_held(filling: Filling, partition: &Partition, holders: &[Holder], all: &[H
                 && then.any(|it| it.member == *member)
         })
     };
-    last_write.copied().unwrap_or_default() >= filling.last_write
+    latest.last_write_after_publishing(partition.id, &source.writes) >= filling.last_write
         || partition.seal().is_some_and(|fence| source.end() >= (fence.term, fence.index))
         || holders.iter().filter(is_later).count() * 2 > partition.replicas.len()
 }

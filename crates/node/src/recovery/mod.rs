@@ -22,6 +22,7 @@ mod permit;
 mod plan;
 mod sides;
 mod survey;
+mod transactions;
 mod waiting;
 
 use std::sync::Arc;

@@ -12,9 +12,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use trefoil_catalog::{Action, Catalog, Change, Partition, Step};
+use trefoil_catalog::{Action, Catalog, Change, Partition, Step, SurvivingWrites};
 use trefoil_log::{Group, Outline, Status};
-use trefoil_model::{ErrorKind, LogPosition, MemberId, NodeId, PartitionId, Result, Stamp};
+use trefoil_model::{ErrorKind, LogPosition, MemberId, NodeId, PartitionId, Result};
 
 use super::party::{Losses, Party};
 use super::sides;
@@ -57,13 +57,13 @@ impl Call for Survey {
     const TIMEOUT: Duration = Duration::from_secs(40);
 }
 
-/// Asks whether a replica has a write with this stamp or a later one, if only in its log.
+/// Asks which writes a replica has, if only in its log.
 #[derive(Serialize, Deserialize)]
-struct Reaches(PartitionId, Stamp);
+struct WritesOf(PartitionId);
 
-impl Call for Reaches {
-    type Reply = bool;
-    const NAME: &'static str = "reaches-write";
+impl Call for WritesOf {
+    type Reply = SurvivingWrites;
+    const NAME: &'static str = "surviving-writes";
     const TIMEOUT: Duration = Survey::TIMEOUT;
 }
 
@@ -98,7 +98,7 @@ pub(super) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
         };
         blocking(move || all.into_iter().map(judge).collect()).await
     });
-    handlers.serve(local, |local, Reaches(id, stamp)| blocking(move || local.reaches(id, stamp)));
+    handlers.serve(local, |local, WritesOf(id)| blocking(move || local.surviving_writes(id)));
     handlers.serve(local, |local, Force { group, revision }| async move {
         let stopped = || ErrorKind::Unavailable.error(format!("group {group} is not running"));
         let found = local.groups().into_iter().find(|&(id, _)| id == group);
@@ -134,7 +134,9 @@ pub(super) async fn recover(
         match survivors.verdict(partition)? {
             Verdict::Unharmed => {}
             Verdict::Force(..) if has_moved(partition) => survivors.stuck.push(partition.id),
-            Verdict::Force(node, _) if survivors.is_short(partition, node, peers).await? => {
+            Verdict::Force(node, _)
+                if survivors.is_short((partition, &now), node, peers).await? =>
+            {
                 survivors.stuck.push(partition.id);
             }
             Verdict::Force(node, last) => forced.push((partition, node, last)),
@@ -154,6 +156,11 @@ pub(super) async fn recover(
     let mut done = Vec::new();
     for (partition, node, last) in forced {
         let (group, revision) = (partition.id, partition.revision);
+        // Until the barrier was raised, a transaction could still commit parts that only the lost disks have.
+        if survivors.is_short((partition, &client.copy.get()), node, peers).await? {
+            survivors.stuck.push(group);
+            continue;
+        }
         match peers.call(node, &Force { group, revision }).await? {
             Ok(()) => done.push(format!(
                 "partition {group} carries on from node {node}, at entry {}",
@@ -224,19 +231,25 @@ impl Survivors<'_> {
         self.lost.contains(&member.node) || !self.catalog.is_current(member)
     }
 
-    /// Whether a survivor may lack rows that the catalog counts on. Only a plan can [do without](super::fillings) those.
+    /// Whether a survivor may lack rows that a catalog counts on. Only a plan can [do without](super::fillings) those.
     async fn is_short(
         &self,
-        partition: &Partition,
+        (partition, catalog): (&Partition, &Catalog),
         node: NodeId,
         peers: &Arc<Peers>,
     ) -> Result<bool> {
-        match self.catalog.tables[&partition.table].filling(partition.id) {
-            Some(it) if !it.is_only_renamed && !self.losses.partitions.contains(&partition.id) => {
-                Ok(!peers.call(node, &Reaches(partition.id, it.last_write)).await?)
-            }
-            _ => Ok(false),
+        let (id, key) = (partition.id, partition.key());
+        let filling = catalog.tables.get(&partition.table).and_then(|entry| entry.filling(id));
+        let filling = filling.filter(|it| !it.is_only_renamed);
+        if self.losses.partitions.contains(&id)
+            || filling.is_none() && !catalog.counts_on_commits(key)
+        {
+            return Ok(false);
         }
+        let writes = peers.call(node, &WritesOf(id)).await?;
+        Ok(catalog.lacks_a_commit(key, &writes)
+            || filling
+                .is_some_and(|it| catalog.last_write_after_publishing(id, &writes) < it.last_write))
     }
 
     /// A step for each partition of `catalog` that lists both a lost replica and a surviving one.
@@ -320,7 +333,7 @@ impl Survivors<'_> {
 #[cfg(test)]
 mod tests {
     use trefoil_catalog::{Phase, Placement};
-    use trefoil_model::{TableId, TimeRange};
+    use trefoil_model::{Stamp, TableId, TimeRange};
 
     use super::*;
 

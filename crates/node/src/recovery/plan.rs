@@ -25,7 +25,7 @@ use trefoil_model::{
 
 use super::party::Losses;
 use super::survey::{Holding, Holdings};
-use super::{fillings, sides};
+use super::{fillings, sides, transactions};
 use crate::replica::holding::Fitness;
 
 /// Several times the catalog's voters, without most of whom an old cluster cannot serve.
@@ -117,6 +117,8 @@ impl Plan {
         }));
         losses.check_has(&catalog, lacking, &details)?;
         let left_out = &left_out((&catalog, &known), all, &holders) | &estranged;
+        let torn = transactions::torn(&catalog, (all, &holders), losses);
+        catalog.note_short(torn);
         fillings::do_without(&mut catalog, (all, &holders), losses);
         let basis = all.iter().map(|it| it.basis).max().unwrap_or_default();
         // Any change that was committed is on some disk of each majority.
@@ -279,7 +281,7 @@ impl Holding {
     }
 
     /// Whether its store and the log of a `damaged` one together give all the rows of that one.
-    fn can_supply(&self, damaged: &Self) -> bool {
+    pub(super) fn can_supply(&self, damaged: &Self) -> bool {
         self.fitness == Fitness::Whole
             && self.reaches >= damaged.rests_on
             && self.log.can_follow(&damaged.log)
@@ -468,7 +470,6 @@ mod tests {
             catalog_log: Outline::default(),
             clock: 0,
             replicas: BTreeMap::new(),
-            last_writes: BTreeMap::new(),
         }
     }
 
@@ -520,6 +521,7 @@ mod tests {
                 reaches: last,
                 rests_on: LogIndex::default(),
                 values: Vec::new(),
+                writes: Default::default(),
             };
             let holders = [(disk.member.node, &holding)];
             refound(&mut partition, &holders, std::slice::from_ref(&disk), term);
@@ -537,6 +539,7 @@ mod tests {
             reaches: last.index,
             rests_on: base.index,
             values: Vec::new(),
+            writes: Default::default(),
         };
         let source = holding(at(96, FORCED_TERMS), at(108, FORCED_TERMS));
         let witness = holding(at(67, 1), at(108, FORCED_TERMS));

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trefoil_catalog::{Applicant, Basis, Catalog};
+use trefoil_catalog::{Applicant, Basis, Catalog, SurvivingWrites};
 use trefoil_log::{Log, Outline};
 use trefoil_model::{Column, LogIndex, MemberId, PartitionId, Result, Stamp, Term};
 
@@ -38,8 +38,6 @@ pub(super) struct Holdings {
     /// What its wall clock says.
     pub clock: i64,
     pub replicas: BTreeMap<PartitionId, Holding>,
-    /// The stamp of the last write in each one's store or log.
-    pub last_writes: BTreeMap<PartitionId, Stamp>,
 }
 
 /// What a node holds of one partition.
@@ -53,6 +51,8 @@ pub(super) struct Holding {
     pub rests_on: LogIndex,
     /// The value columns that its store and its log have, some perhaps without names.
     pub values: Vec<Column>,
+    /// The writes and the staged parts that they have.
+    pub writes: SurvivingWrites,
 }
 
 pub(super) async fn take(parts: &Parts, suspension: Suspension) -> Result<Holdings> {
@@ -77,7 +77,6 @@ pub(super) async fn take(parts: &Parts, suspension: Suspension) -> Result<Holdin
         catalog_log: Outline::default(),
         clock: voter.times().0,
         replicas: BTreeMap::new(),
-        last_writes: BTreeMap::new(),
     };
     let (log, disk) = (log.clone(), parts.disk.clone());
     blocking(move || {
@@ -123,6 +122,7 @@ impl Holdings {
         for index in (store.meet_log(outline.base.index).0..=last.0).map(LogIndex) {
             store.foresee(&log.saved_entry(id, index)?);
         }
+        let writes = store.writes();
         let Stored { reach, fitness, .. } = store;
         let mut rests_on = outline.base.index;
         if fitness != Fitness::Whole {
@@ -134,8 +134,8 @@ impl Holdings {
             }
         }
         self.ceiling = self.ceiling.max(reach.last_write.unwrap_or_default());
-        self.last_writes.extend(reach.last_write.map(|stamp| (id, stamp)));
-        let holding = Holding { log: outline, fitness, reaches, rests_on, values: reach.values };
+        let holding =
+            Holding { log: outline, fitness, reaches, rests_on, values: reach.values, writes };
         self.replicas.insert(id, holding);
         Ok(())
     }

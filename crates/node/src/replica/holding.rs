@@ -5,8 +5,11 @@ use std::path::Path;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use trefoil_catalog::SurvivingWrites;
 use trefoil_log::Entry;
-use trefoil_model::{Column, LogIndex, PartitionId, Result, Stamp};
+use trefoil_model::{
+    Column, EncodedRows, LogIndex, PartChange, PartitionId, Result, Stamp, TransactionId,
+};
 use trefoil_store::{Owner, Reach};
 
 use super::backup::STAGED;
@@ -35,6 +38,8 @@ pub(crate) struct Stored {
     pub fitness: Fitness,
     /// Whether it has fetched the files of a backup.
     has_staged: bool,
+    /// The value columns of the rows that each transaction stages in those entries. Only a commit adds them to the store.
+    staged_values: BTreeMap<TransactionId, Vec<Column>>,
 }
 
 impl Stored {
@@ -47,7 +52,15 @@ impl Stored {
             (false, Some(_)) => Fitness::Damaged,
             (false, None) => Fitness::Hollow,
         };
-        Self { flushed: reach.position.index, reach, committed: None, fitness, has_staged }
+        let staged_values = BTreeMap::new();
+        Self {
+            flushed: reach.position.index,
+            reach,
+            committed: None,
+            fitness,
+            has_staged,
+            staged_values,
+        }
     }
 
     /// Notes that its log begins after `base`, and returns the first entry that it has yet to be shown.
@@ -62,13 +75,36 @@ impl Stored {
     pub fn foresee(&mut self, entry: &Entry) {
         let Ok(command) = postcard::from_bytes(&entry.data) else { return };
         let stamp = match command {
-            Command::Verify | Command::Stage { .. } | Command::Discard { .. } => return,
-            Command::Publish { stamp, .. } => stamp,
+            Command::Verify => return,
+            Command::Stage { transaction, parts } => {
+                let numbers = self.reach.staged.entry(transaction).or_default();
+                numbers.extend(parts.iter().map(|part| part.number));
+                for part in &parts {
+                    if let PartChange::Rows(rows) = &part.change {
+                        add_values(self.staged_values.entry(transaction).or_default(), rows);
+                    }
+                }
+                return;
+            }
+            Command::Discard { transaction } => {
+                self.reach.staged.remove(&transaction);
+                self.staged_values.remove(&transaction);
+                return;
+            }
+            Command::Publish { transaction, stamp, parts, tables } => {
+                let staged = self.reach.staged.remove(&transaction).unwrap_or_default();
+                let values = self.staged_values.remove(&transaction).unwrap_or_default();
+                if Some(stamp) > self.reach.last_write
+                    && parts.iter().all(|it| staged.contains(&it))
+                {
+                    let known = self.reach.values.len();
+                    self.reach.values.extend(values.into_iter().skip(known));
+                    self.reach.last_commits.extend(tables.into_iter().map(|table| (table, stamp)));
+                }
+                stamp
+            }
             Command::Write { id: _, stamp, rows } => {
-                let part = rows.first().and_then(|part| part.decode().ok());
-                let values = part.map(|rows| rows.values).unwrap_or_default();
-                let added = values.iter().skip(self.reach.values.len());
-                self.reach.values.extend(added.map_while(|it| Column::unnamed(it.data_type())));
+                rows.first().inspect(|part| add_values(&mut self.reach.values, part));
                 stamp
             }
             Command::Delete { stamp, .. } | Command::DeleteAsCounted { stamp, .. } => stamp,
@@ -81,6 +117,18 @@ impl Stored {
         };
         self.reach.last_write = self.reach.last_write.max(Some(stamp));
     }
+
+    pub fn writes(&self) -> SurvivingWrites {
+        let Reach { last_write, staged, last_commits, .. } = self.reach.clone();
+        SurvivingWrites { last_write: last_write.unwrap_or_default(), staged, last_commits }
+    }
+}
+
+/// Adds the value columns that some rows have beyond the `known` ones.
+fn add_values(known: &mut Vec<Column>, rows: &EncodedRows) {
+    let values = rows.decode().map(|rows| rows.values).unwrap_or_default();
+    let added = values.iter().skip(known.len());
+    known.extend(added.map_while(|it| Column::unnamed(it.data_type())));
 }
 
 impl LocalReplicas {
@@ -113,10 +161,9 @@ impl LocalReplicas {
         self.stored_up_to(partition, Stamp::default()).map_or(Fitness::Hollow, |it| it.fitness)
     }
 
-    /// Whether such a replica has every write up to a stamp, in its store or its log. Blocks.
-    pub fn reaches(&self, partition: PartitionId, write: Stamp) -> bool {
-        let stored = self.stored_up_to(partition, write);
-        stored.is_some_and(|it| it.reach.last_write.unwrap_or_default() >= write)
+    /// What such a replica has in its store and its log. Blocks.
+    pub fn surviving_writes(&self, partition: PartitionId) -> SurvivingWrites {
+        self.stored_up_to(partition, Stamp(i64::MAX)).map(|it| it.writes()).unwrap_or_default()
     }
 
     fn stored_up_to(&self, partition: PartitionId, write: Stamp) -> Option<Stored> {
@@ -168,9 +215,50 @@ pub(crate) fn needs_files(entry: &Entry) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use trefoil_model::{Content, Deletion, WriteId};
+    use trefoil_model::{Content, Deletion, Part, WriteId};
 
     use super::*;
+
+    fn empty() -> Stored {
+        Stored::new(Path::new("/nonexistent"), true, || Ok(Reach::default()))
+    }
+
+    #[test]
+    fn a_survey_finds_the_parts_that_stay_staged_and_the_commits_that_took_effect() {
+        let transaction = TransactionId { began: Stamp(1), node: trefoil_model::NodeId(1) };
+        let (stamp, table) = (Stamp(7), trefoil_model::TableId(1));
+        let stage = |number| {
+            let (rows, counted) = (Deletion::of_nothing(), Default::default());
+            let part = Part { number, change: PartChange::Deletion { rows, counted }, guard: None };
+            Command::Stage { transaction, parts: vec![part] }
+        };
+        let publish = || Command::Publish {
+            transaction,
+            stamp,
+            parts: (0..2).collect(),
+            tables: vec![table],
+        };
+        let none = SurvivingWrites::default;
+        let published = SurvivingWrites { last_write: stamp, ..none() };
+        for (commands, expected) in [
+            (
+                vec![stage(0), stage(2)],
+                SurvivingWrites { staged: [(transaction, [0, 2].into())].into(), ..none() },
+            ),
+            (vec![stage(0), Command::Discard { transaction }], none()),
+            (vec![stage(0), stage(2), publish()], published.clone()),
+            (
+                vec![stage(0), stage(1), stage(2), publish()],
+                SurvivingWrites { last_commits: [(table, stamp)].into(), ..published },
+            ),
+        ] {
+            let mut stored = empty();
+            for command in commands {
+                stored.foresee(&Entry { position: Default::default(), data: command.encode() });
+            }
+            assert_eq!(stored.writes(), expected);
+        }
+    }
 
     #[test]
     fn a_survey_takes_in_every_kind_of_entry() {
@@ -184,9 +272,7 @@ mod tests {
             (Command::Install { stamp, content }, true, (Some(stamp), Fitness::Whole)),
             (Command::Install { stamp, content }, false, (Some(stamp), Fitness::Hollow)),
         ] {
-            let (reach, fitness) = (Reach::default(), Fitness::Whole);
-            let flushed = LogIndex::default();
-            let mut stored = Stored { reach, flushed, committed: None, fitness, has_staged };
+            let mut stored = Stored { has_staged, ..empty() };
             stored.foresee(&Entry { position: Default::default(), data: command.encode() });
             assert_eq!((stored.reach.last_write, stored.fitness), expected);
         }
