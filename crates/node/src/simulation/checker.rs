@@ -6,6 +6,9 @@
 //!   ends with a read of every replica, so this also says that no saved write is lost.
 //! - No stamp has a write without one that was acknowledged before it was sent, in any partition.
 //! - A write takes effect once: the register moves only to a write that has just appeared.
+//! - Transactions have [further promises](commits).
+
+mod commits;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
@@ -15,6 +18,7 @@ use rand::seq::IndexedRandom;
 use trefoil_catalog::{Catalog, Epoch};
 use trefoil_model::{ErrorKind, NodeId, Result, SnapshotId, Stamp};
 
+pub use self::commits::Terms;
 use super::ambient;
 
 /// How often each kind of thing happened, to show that a run tested something.
@@ -46,6 +50,7 @@ pub struct Answer {
 
 struct Write {
     cells: Vec<Cell>,
+    terms: Terms,
     sent: Instant,
     acknowledged: Option<Instant>,
     is_refused: bool,
@@ -77,6 +82,10 @@ struct History {
     late: Vec<(i64, Instant)>,
     /// The last forced recovery before the disaster, and the writes that had been read in each cell by then.
     read_before: (Stamp, BTreeSet<(i64, Cell)>),
+    /// The first write that no forced recovery can have torn.
+    whole_from: i64,
+    /// Where and when to read at the end, besides what the clients have read.
+    to_audit: BTreeSet<(Cell, Stamp)>,
     tally: Tally,
 }
 
@@ -96,10 +105,21 @@ impl Checker {
 
     /// Numbers a write that is about to be sent.
     pub fn sent(&self, cells: Vec<Cell>) -> i64 {
+        self.sent_on(Terms::default(), cells)
+    }
+
+    /// Numbers a write whose rows must never show.
+    pub fn never_sent(&self, cell: Cell) -> i64 {
+        let number = self.sent(vec![cell]);
+        self.0.lock().writes[number as usize].is_refused = true;
+        number
+    }
+
+    pub fn sent_on(&self, terms: Terms, cells: Vec<Cell>) -> i64 {
         let writes = &mut self.0.lock().writes;
-        tracing::debug!("write {} goes to {cells:?}", writes.len());
+        tracing::debug!("write {} goes to {cells:?}, with {terms:?}", writes.len());
         let (sent, given_up) = (Instant::now(), BTreeMap::new());
-        writes.push(Write { cells, sent, acknowledged: None, is_refused: false, given_up });
+        writes.push(Write { cells, terms, sent, acknowledged: None, is_refused: false, given_up });
         writes.len() as i64 - 1
     }
 
@@ -150,8 +170,9 @@ impl Checker {
     }
 
     pub fn stamps_read(&self, cell: Cell) -> BTreeSet<Stamp> {
-        let answers = &self.0.lock().answers;
-        answers.iter().filter(|answer| answer.cell == cell).map(|answer| answer.stamp).collect()
+        let History { answers, to_audit, .. } = &*self.0.lock();
+        let all = answers.iter().map(|it| (it.cell, it.stamp)).chain(to_audit.iter().copied());
+        all.filter(|it| it.0 == cell).map(|it| it.1).collect()
     }
 
     pub fn answered(&self, answer: Answer) {
@@ -170,7 +191,7 @@ impl Checker {
 
     /// Checks what can only be judged in hindsight.
     pub fn finish(&self) -> Tally {
-        let History { writes, answers, tally, .. } = &mut *self.0.lock();
+        let History { writes, answers, whole_from, tally, .. } = &mut *self.0.lock();
         answers.sort_by_key(|answer| (answer.cell, answer.stamp));
         // For each write, the highest stamp that lacks some of it and the lowest that has some.
         let mut bounds = vec![(Stamp(i64::MIN), Stamp(i64::MAX)); writes.len()];
@@ -184,6 +205,9 @@ impl Checker {
                 before = (answer.stamp, &answer.content);
             }
         }
+        let unacknowledged = commits::check(writes, *whole_from, &bounds, answers);
+        *tally.entry("unacknowledged writes that took effect".into()).or_default() +=
+            unacknowledged;
         for (first, (earlier, &(lacking, _))) in writes.iter().zip(&bounds).enumerate() {
             for (second, (later, &(_, having))) in writes.iter().zip(&bounds).enumerate() {
                 assert!(
@@ -220,7 +244,8 @@ impl Checker {
 
     /// Forgets all answers, and takes the writes before `first` for ones of unknown outcome.
     pub fn set_aside(&self, first: i64) -> Past {
-        let History { writes, answers, .. } = &mut *self.0.lock();
+        let History { writes, answers, to_audit, .. } = &mut *self.0.lock();
+        to_audit.clear();
         let acknowledged = writes[..first as usize].iter_mut().map(|it| it.acknowledged.take());
         Past { acknowledged: acknowledged.collect(), answers: std::mem::take(answers) }
     }
@@ -287,11 +312,13 @@ fn appeared((stamp, before): (Stamp, &Content), answer: &Answer, writes: &[Write
         assert!(!write.is_refused, "a refused write is visible: {number} in {}", place());
     }
 
+    let setting = new.iter().copied().filter(|&it| !writes[it as usize].terms.spares_registers);
+    let setting = Vec::from_iter(setting);
     let may_be_last = |last: i64| {
         let follows = |&other: &i64| writes[last as usize].precedes(writes[other as usize].sent);
-        new.contains(&last) && !new.iter().any(follows)
+        setting.contains(&last) && !setting.iter().any(follows)
     };
-    let is_right = match new.is_empty() || *cell == Cell::Catalog {
+    let is_right = match setting.is_empty() || *cell == Cell::Catalog {
         true => content.register == before.register,
         false => content.register.is_some_and(may_be_last),
     };

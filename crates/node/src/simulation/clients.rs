@@ -38,7 +38,7 @@ const REGISTER: i64 = -1;
 const LAST_STAMP: Stamp = Stamp(i64::MAX - 1);
 const CLIENTS: usize = 6;
 /// A client leaves a call to itself after this long, so that one slow node does not idle them all.
-const IMPATIENCE: Duration = Duration::from_millis(400);
+pub const IMPATIENCE: Duration = Duration::from_millis(400);
 /// A new leader starts at the old one's ceiling, so stamps may be a little ahead of good clocks.
 const STAMPS_AHEAD: Duration = Duration::from_secs(5);
 
@@ -73,9 +73,13 @@ pub fn table(name: &str) -> Table {
 }
 
 /// The partitions, as their windows' first microseconds and their shards.
-fn partitions() -> impl Iterator<Item = (i64, u32)> {
+pub fn partitions() -> impl Iterator<Item = (i64, u32)> {
     let windows = (0..WINDOWS).map(|window| window * WINDOW.as_micros() as i64);
     windows.flat_map(|window| (0..SHARDS).map(move |shard| (window, shard)))
+}
+
+pub fn window_of(time: i64) -> i64 {
+    time - time % WINDOW.as_micros() as i64
 }
 
 pub fn rows(table: &Table, partitions: &[(i64, u32)], number: i64) -> Result<Rows> {
@@ -104,6 +108,7 @@ impl Clients {
     pub fn start(self, tasks: &mut JoinSet<()>) {
         let (rest, new_tables) = (ms(any(&[60, 200])), any(&[0.01, 0.01, 0.15]));
         (0..CLIENTS).for_each(|_| _ = tasks.spawn(self.keep_working(rest, new_tables)));
+        super::transactions::start(self, tasks);
     }
 
     async fn keep_working(self, rest: Duration, new_tables: f64) {
@@ -193,7 +198,7 @@ impl Clients {
         self.on(self.0.any_machine().id, write).await
     }
 
-    fn look_for_a_recovery(self) {
+    pub fn look_for_a_recovery(self) {
         for node in self.0.machines.iter().filter_map(|machine| machine.node()) {
             self.0.checker.note_recovery(node.cluster.catalog().recovered);
         }
@@ -250,7 +255,7 @@ impl Clients {
                 let read = |replica: Arc<RunningNode>| async move {
                     let view = replica.cluster.view(id, Some(threshold)).await.ok()?;
                     checker.count_if(view.unfinished_write().is_some(), "views within a write");
-                    let content = scan(&view, stamp)?;
+                    let content = scan_at(&view, stamp, !matches!(recency, Recency::Pinned(_)))?;
                     let all = || {
                         failing_calls::suspended(|| scan(&view, LAST_STAMP))
                             .expect("it is above any horizon")
@@ -265,7 +270,7 @@ impl Clients {
                         for stamp in
                             checker.stamps_read(cell).into_iter().filter(|&old| old < stamp)
                         {
-                            let Some(content) = scan(&view, stamp) else { continue };
+                            let Some(content) = scan_at(&view, stamp, false) else { continue };
                             checker.answered(Answer { cell, stamp, began: None, node, content });
                         }
                     }
@@ -283,13 +288,15 @@ impl Clients {
 }
 
 pub fn scan(view: &View, at: Stamp) -> Option<Content> {
+    scan_at(view, at, true)
+}
+
+fn scan_at(view: &View, at: Stamp, was_issued: bool) -> Option<Content> {
     let morsels = match view.scan(at, &Filter::default(), &[2, 3]) {
         // Wild clocks can move the horizon by years.
         Err(error) if error.kind == ErrorKind::SnapshotTooOld => return None,
         // A number that was never issued may lie within a write.
-        Err(error) if error.kind == ErrorKind::InvalidParameter && super::parts::are_wanted() => {
-            return None;
-        }
+        Err(error) if error.kind == ErrorKind::InvalidParameter && !was_issued => return None,
         Err(error) if failing_calls::explain(&error.message) => return None,
         morsels => morsels.expect("a view can be scanned"),
     };

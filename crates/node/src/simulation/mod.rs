@@ -7,7 +7,8 @@
 //!
 //! In storms of another kind, an operator is `replacing` disks as soon as the cluster says that it is safe.
 //! In a third kind there are `failing_calls` on files too. In a fourth, writes come in `parts`.
-//! In a fifth, whole `zones` are lost. In a sixth, tables keep getting other `layouts`.
+//! In a fifth, whole `zones` are lost. In a sixth, tables keep getting other `layouts`. In a seventh, the coordinators of
+//! `transactions` crash.
 //!
 //! | replaced | by |
 //! | --- | --- |
@@ -45,6 +46,7 @@ mod proxies;
 mod recoveries;
 mod replacing;
 mod restores;
+mod transactions;
 mod weather;
 mod world;
 mod zones;
@@ -65,7 +67,7 @@ pub(crate) use self::recoveries::{check_is_no_last_copy, note_removal};
 pub(crate) use self::zones::pretend_sizes;
 
 /// What the storms must have brought about, and how often in ten of them at the least.
-const COVERAGE: [(&str, u64); 16] = [
+const COVERAGE: [(&str, u64); 28] = [
     ("writes saved", 500),
     ("writes refused", 1),
     ("writes of unknown outcome", 1),
@@ -82,6 +84,18 @@ const COVERAGE: [(&str, u64); 16] = [
     ("checkpoints asked for", 5),
     ("orders carried out", 20),
     ("late copies of petitions", 20),
+    ("commits: Blind", 20),
+    ("commits: Insert", 20),
+    ("commits: Update", 20),
+    ("commits: RepeatableRead", 10),
+    ("commits: Serializable", 10),
+    ("commits with definitions", 10),
+    ("commits that met a conflict", 10),
+    ("transactions given up", 10),
+    ("statements rolled back", 20),
+    ("own rows deleted", 20),
+    ("branches read", 20),
+    ("unacknowledged writes that took effect", 2),
 ];
 const SEEDS_BY_DEFAULT: Range<u64> = 0..60;
 

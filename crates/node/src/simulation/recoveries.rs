@@ -23,7 +23,7 @@ use parking_lot::Mutex;
 use rand::seq::{IndexedRandom, SliceRandom};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
-use trefoil_catalog::{Basis, Catalog, Epoch, Partition, REPLICAS};
+use trefoil_catalog::{Basis, Catalog, Change, Epoch, Partition, REPLICAS};
 use trefoil_cluster::Cluster;
 use trefoil_log::SimulatedDisk;
 use trefoil_model::{Deletion, Error, ErrorKind, MemberId, NodeId, PartitionId, SnapshotId, Stamp};
@@ -49,7 +49,9 @@ const STORM: Duration = Duration::from_secs(4);
 const PATIENCE: Duration = Duration::from_secs(120);
 /// Long enough for every request that was under way to have landed or been given up.
 const QUIET: Duration = Duration::from_secs(20);
-const COVERAGE: [&str; 13] = [
+const COVERAGE: [&str; 15] = [
+    "torn transactions that made a table refuse queries",
+    "recoveries that left every transaction whole",
     "tables restored",
     "restored tables that were recovered",
     "columns added",
@@ -70,6 +72,9 @@ static EXPENDABLE: Mutex<BTreeSet<NodeId>> = Mutex::new(BTreeSet::new());
 
 /// The replicas that their own nodes have begun to remove since the last disaster, and in which period.
 static REMOVED: Mutex<BTreeMap<(NodeId, PartitionId), Period>> = Mutex::new(BTreeMap::new());
+
+/// The partitions that the operator has named as lost since the last disaster.
+static GIVEN_UP: Mutex<BTreeSet<PartitionId>> = Mutex::new(BTreeSet::new());
 
 /// What tells the time between two forced recoveries from any other.
 type Period = (u64, Stamp);
@@ -175,6 +180,7 @@ pub async fn tell(world: &'static World, clients: Clients, weather: Weather) {
     let story: &Story = Box::leak(Box::new(Story { world, clients, backups: Mutex::default() }));
     alterations::prepare(clients).await;
     let mut baseline: Option<Baseline> = None;
+    let mut whole_from = 0;
     for round in 0..ROUNDS {
         story.storm(round, weather).await;
         let before = story.latest_catalog();
@@ -202,7 +208,11 @@ pub async fn tell(world: &'static World, clients: Clients, weather: Weather) {
             world.checker.set_aside(first_write);
             world.laggards.forget();
             let owed = Vec::from_iter(owed.into_iter().map(Debt::due));
-            baseline = Some(story.take_stock(&absent, &owed, pin).await);
+            let stock = story.take_stock(&absent, &owed, pin).await;
+            story.check_transactions(&absent, whole_from, &stock.receipts).await;
+            whole_from = stock.first_write;
+            world.checker.note_partial_before(first_write);
+            baseline = Some(stock);
             let kept = baseline.iter().flat_map(|it| it.receipts.values().flatten()).collect();
             let lost = history.saved().filter(|number| !BTreeSet::contains(&kept, number));
             world.checker.count("writes lost in a recovery", lost.count() as u64);
@@ -441,6 +451,7 @@ impl Story {
         let present = Vec::from_iter(self.present(absent));
         let give_up = async |emptied: Vec<PartitionId>| {
             let lost = absent.to_vec();
+            GIVEN_UP.lock().extend(&emptied);
             let recover = |node: Arc<RunningNode>| async move {
                 let done = node.cluster.recover(&lost, &emptied).await;
                 Some(done.inspect_err(|error| tracing::info!("recover: {error}")))
@@ -557,6 +568,30 @@ impl Story {
             assert!(!(is_logged && is_from_before), "a count from before a recovery was deleted");
         }
         Baseline { receipts, first_write: checker.next_write(), stamp }
+    }
+
+    /// If a write from `first` on must stay whole and has not, its table must refuse queries. The operator then accepts the loss.
+    async fn check_transactions(&self, absent: &[NodeId], first: i64, receipts: &Receipts) {
+        let (checker, catalog) = (&self.world.checker, self.latest_catalog_without(absent));
+        let entry = catalog.table_at(clients::TABLE, catalog.changed).expect("it has been read");
+        let given_up = std::mem::take(&mut *GIVEN_UP.lock());
+        let mut receipts = receipts.clone();
+        for partition in entry.partitions() {
+            let cell = Cell::Partition((partition.time.first, partition.shard));
+            if given_up.contains(&partition.id) {
+                receipts.remove(&cell);
+            }
+        }
+        let (torn, short) = (checker.torn(first, &receipts), entry.short_partitions());
+        assert!(torn.is_empty() || !short.is_empty(), "a recovery has torn {torn:?} in silence");
+        checker.count("torn transactions that made a table refuse queries", torn.len() as u64);
+        checker.count_if(short.is_empty(), "recoveries that left every transaction whole");
+        let give_up = |node: Arc<RunningNode>| {
+            let change = Change::GiveUpFillings(short.clone());
+            async move { node.cluster.change(change).await.ok() }
+        };
+        let asked = self.present(absent).next().expect("some machine is present");
+        self.until("the loss to be accepted", || self.clients.on(asked.id, give_up)).await;
     }
 
     /// Starts the absent machines while clients work, and waits until the cluster is whole.

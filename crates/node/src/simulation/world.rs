@@ -23,7 +23,7 @@ use super::machine::Machine;
 use super::network::Link;
 use super::orders::Orders;
 use super::weather::{Setup, Weather, ms};
-use super::{ambient, failing_calls, overdue, replacing, zones};
+use super::{ambient, failing_calls, overdue, replacing, transactions, zones};
 use crate::report::Report;
 
 /// As fine as tokio's timers.
@@ -155,6 +155,7 @@ impl World {
         tracing::info!("a storm begins: {:?}, {weather:?}", self.setup);
         *self.weather.lock() = weather;
         self.machines.iter().for_each(|machine| _ = self.spawn(self.keep_watching(machine)));
+        self.machines.iter().for_each(|it| _ = self.spawn(transactions::keep_noting_commits(it)));
         super::layouts::start(self, clients);
         if super::recoveries::are_wanted() {
             super::recoveries::tell(self, clients, weather).await;
@@ -196,6 +197,7 @@ impl World {
         self.insist("a write after a restart of all", || clients.write_everywhere()).await;
         self.insist("a read after a restart of all", || clients.read_everywhere()).await;
         self.insist("the operator's last order", || orders.check()).await;
+        transactions::check_tidy(self, clients).await;
         self.count_what_the_catalog_shows(&self.machines[0].node()?.cluster.catalog());
         Some(())
     }
