@@ -3,6 +3,8 @@
 //! A real group of one voter elects this node. Nothing applies its log, so a test decides what the
 //! leader has applied, and when.
 
+mod commits;
+
 use futures::FutureExt;
 use tokio::runtime::Handle;
 use trefoil_catalog::Lapse;
