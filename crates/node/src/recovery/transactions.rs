@@ -18,7 +18,10 @@ pub(super) fn torn(
     let is_clone = all.iter().any(|it| it.basis == Basis::Clone);
     let lacks_a_commit = |partition: &Partition, holders: &[Holder]| {
         let Some(&(_, source)) = holders.first() else {
-            return !is_clone && catalog.counts_on_commits(partition.key());
+            // An operator who names most of its nodes is told that it begins empty. Otherwise it is younger than their copies.
+            let named = partition.nodes().filter(|&it| losses.has_disk_of(it, catalog)).count();
+            let is_given_up = is_clone || named * 2 >= partition.replicas.len();
+            return !is_given_up && catalog.counts_on_commits(partition.key());
         };
         // A damaged source may have only its log, and get its store from another.
         let suppliers = holders.iter().map(|it| it.1).filter(|it| it.can_supply(source));

@@ -12,6 +12,7 @@
 //!   snapshots from before, and a write that it has lost never comes back.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
@@ -209,7 +210,7 @@ pub async fn tell(world: &'static World, clients: Clients, weather: Weather) {
             world.laggards.forget();
             let owed = Vec::from_iter(owed.into_iter().map(Debt::due));
             let stock = story.take_stock(&absent, &owed, pin).await;
-            story.check_transactions(&absent, whole_from, &stock.receipts).await;
+            story.check_transactions(&absent, whole_from..first_write, &stock.receipts).await;
             whole_from = stock.first_write;
             world.checker.note_partial_before(first_write);
             baseline = Some(stock);
@@ -570,19 +571,21 @@ impl Story {
         Baseline { receipts, first_write: checker.next_write(), stamp }
     }
 
-    /// If a write from `first` on must stay whole and has not, its table must refuse queries. The operator then accepts the loss.
-    async fn check_transactions(&self, absent: &[NodeId], first: i64, receipts: &Receipts) {
+    /// If one of these writes must stay whole and has not, its table must refuse queries. The operator then accepts the loss.
+    async fn check_transactions(&self, absent: &[NodeId], writes: Range<i64>, receipts: &Receipts) {
         let (checker, catalog) = (&self.world.checker, self.latest_catalog_without(absent));
         let entry = catalog.table_at(clients::TABLE, catalog.changed).expect("it has been read");
         let given_up = std::mem::take(&mut *GIVEN_UP.lock());
         let mut receipts = receipts.clone();
         for partition in entry.partitions() {
             let cell = Cell::Partition((partition.time.first, partition.shard));
-            if given_up.contains(&partition.id) {
+            // An operator who names a partition's nodes is told that it begins empty.
+            let is_emptied = !absent.is_empty() && receipts[&cell].range(..writes.end).count() == 0;
+            if is_emptied || given_up.contains(&partition.id) {
                 receipts.remove(&cell);
             }
         }
-        let (torn, short) = (checker.torn(first, &receipts), entry.short_partitions());
+        let (torn, short) = (checker.torn(writes.start, &receipts), entry.short_partitions());
         assert!(torn.is_empty() || !short.is_empty(), "a recovery has torn {torn:?} in silence");
         checker.count("torn transactions that made a table refuse queries", torn.len() as u64);
         checker.count_if(short.is_empty(), "recoveries that left every transaction whole");
