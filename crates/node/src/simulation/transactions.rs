@@ -31,7 +31,7 @@ use super::world::{World, world};
 use super::{ambient, endure_some};
 
 /// Set in a process whose seed is to be a storm in which coordinators crash.
-const WANTED: &str = "TREFOIL_SIMULATED_COORDINATORS";
+const WANTED: &str = "TREFOIL_SIMULATED_CRASHING_COORDINATORS";
 const SEEDS: std::ops::Range<u64> = 0..24;
 /// No transaction has so many parts in one partition.
 const MOST_PARTS: i64 = 32;
@@ -123,13 +123,16 @@ struct Open {
 async fn run(clients: Clients, node: Arc<RunningNode>) -> Option<()> {
     use Kind::*;
     let kind = any(&[Blind, Insert, Insert, Update, Update, RepeatableRead, Serializable]);
-    let places = clients::partitions().choose_multiple(&mut rand::rng(), any(&[1, 2, 2, 3]));
+    // Other clients keep the first window so busy that few guarded registers stay as they were read.
+    let avoids_writers = !matches!(kind, Blind | Insert) && rand::random_bool(0.8);
+    let places = clients::partitions().filter(|&(window, _)| window > 0 || !avoids_writers);
+    let places = places.choose_multiple(&mut rand::rng(), any(&[1, 2, 2, 3]));
     let defines = rand::random_bool(0.1);
     let open = Open::begin(clients, node, kind, (&places, defines)).await?;
     let outcome = async {
         for &place in &places {
             open.write_to(place).await?;
-            sleep(up_to(ms(any(&[0, 0, 0, 30, 700])))).await;
+            sleep(up_to(ms(any(&[0, 0, 0, 0, 0, 0, 30, 700])))).await;
         }
         if rand::random_bool(0.3) {
             open.read_own_rows(clients).await?;
