@@ -31,13 +31,16 @@ use super::local::ReplicaContext;
 use super::pace::Meter;
 use crate::catalog::inventories::GetDiskSummary;
 use crate::disk::remove_dir_if_present;
-use crate::net::call::NoReply;
+use crate::net::call::{Call, NoReply};
 use crate::runtime::threads::blocking;
 
 const STAGING: &str = "from-node-";
 /// How long to wait for a silent peer, rather than give up on the files that it has sent.
 const SOURCE_PATIENCE: Duration = Duration::from_secs(15);
 const RETRY_AFTER: Duration = Duration::from_millis(500);
+/// For how long a chunk whose call was lost is asked for again under the same lease. Each new round may need
+/// other files, so over lossy links a copy of many files would never end if one lost call ended its round.
+const CHUNK_PATIENCE: Duration = Duration::from_secs(5);
 /// A round that took this long is followed by another, for what has been written meanwhile.
 const LONG_ROUND: Duration = Duration::from_secs(10);
 const MAX_ROUNDS: usize = 4;
@@ -323,15 +326,27 @@ impl<'a> Transfer<'a> {
         }
     }
 
+    async fn call_for_chunk(&self, fetch: &Fetch) -> Result<<Fetch as Call>::Reply, NoReply> {
+        let began = Instant::now();
+        loop {
+            match self.context.peers.call(self.peer, fetch).await {
+                Err(_) if began.elapsed() < CHUNK_PATIENCE => {
+                    tokio::time::sleep(RETRY_AFTER / 5).await
+                }
+                reply => return reply,
+            }
+        }
+    }
+
     async fn fetch(&mut self, lease: u64, name: &str, length: u64) -> Result<()> {
-        let ReplicaContext { peers, receiving, .. } = self.context;
+        let receiving = &self.context.receiving;
         let path = self.staging.join(name);
         let file = Arc::new(blocking(move || create_anew(&path)).await?);
         let mut offset = 0;
         while offset < length {
             let bytes = (length - offset).min(receiving.chunk_bytes());
             let fetch = Fetch { lease, name: name.to_owned(), offset, bytes };
-            let chunk = from_source(peers.call(self.peer, &fetch).await)?;
+            let chunk = from_source(self.call_for_chunk(&fetch).await)?;
             let (file, bytes) = (file.clone(), chunk.len() as u64);
             blocking(move || (&*file).write_all(&chunk)).await?;
             (offset, self.last_heard) = (offset + bytes, Instant::now());
