@@ -14,13 +14,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use parking_lot::Mutex;
 use rand::seq::IteratorRandom;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use trefoil_catalog::{Change, TRANSACTION_LEASE, TableEntry};
 use trefoil_cluster::{Cluster, Commit, Snapshot, Transaction};
 use trefoil_model::{
-    Author, Deletion, ErrorKind, OnConflict, Result, Rows, Sender, Stamp, TimeRange,
+    Author, Deletion, ErrorKind, NodeId, OnConflict, Result, Rows, Sender, Stamp, TimeRange,
 };
 
 use super::checker::{Cell, Terms};
@@ -307,26 +308,31 @@ pub async fn check_tidy(world: &'static World, clients: Clients) {
     };
     world.checker.count("staged parts left by the dead", staged().unwrap_or(0));
 
-    // This one's coordinator stands still until after its lease, so it may commit only if none of its parts has gone.
-    let outlast = |node: Arc<RunningNode>| async move {
-        let places = Vec::from_iter(clients::partitions());
-        let open = Open::begin(clients, node, Kind::Blind, (&places, false)).await?;
-        for &place in &places {
-            open.write_to(place).await.ok()?;
+    let held = Arc::new(Mutex::new(None));
+    let stage = |node: Arc<RunningNode>| {
+        let held = held.clone();
+        async move {
+            let places = Vec::from_iter(clients::partitions());
+            let open = Open::begin(clients, node, Kind::Blind, (&places, false)).await?;
+            for &place in &places {
+                open.write_to(place).await.ok()?;
+            }
+            open.transaction.own_writes().await.ok()?;
+            *held.lock() = Some(open);
+            Some(())
         }
-        open.transaction.own_writes().await.ok()?;
-        ambient::advance(TRANSACTION_LEASE + Duration::from_secs(1));
-        sleep(up_to(ms(any(&[0, 5000])))).await;
+    };
+    world.insist("a transaction to stage its parts", || clients.on(NodeId(1), stage)).await;
+    // Its coordinator stands still until after its lease, and some or all of its parts may be gone by its commit.
+    ambient::advance(TRANSACTION_LEASE + Duration::from_secs(1));
+    sleep(up_to(ms(any(&[0, 200, 5000])))).await;
+    let open = held.lock().take().expect("it has staged its parts");
+    let commit = |_| async move {
         let outcome = open.commit(false).await;
         world.checker.count_if(outcome.is_err(), "commits refused after their lease");
-        world.checker.ended(open.number, outcome);
-        Some(())
+        world.checker.ended(open.number, outcome)
     };
-    world
-        .insist("a transaction to outlast its lease", || {
-            clients.on(world.any_machine().id, outlast)
-        })
-        .await;
+    clients.on(NodeId(1), commit).await;
     world.insist("staged parts to be discarded", async || (staged()? == 0).then_some(())).await;
     world.insist("a read after the leases", || clients.read_everywhere()).await;
 }
