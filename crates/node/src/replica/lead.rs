@@ -538,9 +538,7 @@ impl Replica {
                 match request {
                     Request::Write(write) => writes.push(write),
                     Request::Fence(ticket) => {
-                        let fence =
-                            |term| self.group.fence_after(term, publisher.publish_all(term));
-                        let _ = ticket.send(term.clone().map(fence));
+                        let _ = ticket.send(term.clone().map(|term| publisher.fence(term)));
                     }
                     Request::Publish => term.iter().for_each(|&it| _ = publisher.publish_all(it)),
                     Request::Discard(transaction, ticket) => discards.push((transaction, ticket)),

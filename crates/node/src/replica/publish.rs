@@ -9,10 +9,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, join_all};
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared, join_all};
 use serde::{Deserialize, Serialize};
 use trefoil_log::{Failure, Prerequisites, for_the_reserve};
-use trefoil_model::{LogIndex, PartitionId, Result, Stamp, Term, TransactionId};
+use trefoil_model::{Fence, LogIndex, PartitionId, Result, Stamp, Term, TransactionId};
 
 use super::lead::Request;
 use super::local::LocalReplicas;
@@ -47,11 +48,14 @@ pub(super) struct Publisher<'a> {
     /// The term of the proposals, and the stamp of the last.
     proposed: (Term, Stamp),
     prerequisites: Prerequisites,
+    /// Resolves once the last proposal is committed, and with it all the others.
+    last: Option<Shared<BoxFuture<'static, Result<LogIndex, Failure>>>>,
 }
 
 impl<'a> Publisher<'a> {
     pub fn new(replica: &'a Replica, catalog: &'a Arc<CatalogClient>) -> Self {
-        Self { replica, catalog, proposed: Default::default(), prerequisites: Default::default() }
+        let (proposed, prerequisites, last) = Default::default();
+        Self { replica, catalog, proposed, prerequisites, last }
     }
 
     /// Proposes every commit that the copy of the catalog has. No write may be waiting with a stamp.
@@ -64,6 +68,7 @@ impl<'a> Publisher<'a> {
     pub fn publish_below(&mut self, term: Term, stamp: Stamp) -> &Prerequisites {
         if self.proposed.0 != term || self.prerequisites.have_failed() {
             (self.proposed, self.prerequisites) = ((term, Stamp::default()), Default::default());
+            self.last = None;
         }
         let (catalog, replica) = (self.catalog.copy.get(), self.replica);
         let mut last = None;
@@ -81,7 +86,8 @@ impl<'a> Publisher<'a> {
             replica.inbox.staged_series.forget(transaction);
             replica.inbox.note_activity();
         }
-        if let Some(proposal) = last {
+        if let Some(proposal) = last.map(FutureExt::shared) {
+            self.last = Some(proposal.clone());
             let (catalog, partition, stamp) = (self.catalog.clone(), replica.id, self.proposed.1);
             tokio::spawn(async move {
                 if proposal.await.is_ok() {
@@ -90,6 +96,20 @@ impl<'a> Publisher<'a> {
             });
         }
         &self.prerequisites
+    }
+
+    /// Places a fence behind every commit that the copy of the catalog has.
+    ///
+    /// A replica passes a fence also by applying any entry of a later term, since a write that was lost with the leader was
+    /// never saved. But a lost `Publish` is of a commit that holds, and the next leader logs it only after its own first
+    /// entry. So the fence is given out only once those entries are committed.
+    pub fn fence(&mut self, term: Term) -> BoxFuture<'static, Result<Fence, Failure>> {
+        let fence = self.replica.group.fence_after(term, self.publish_all(term));
+        let Some(published) = self.last.clone() else { return fence };
+        Box::pin(async move {
+            let fence = fence.await?;
+            published.await.map(|_| fence).map_err(|_| Failure::NotLeader)
+        })
     }
 
     /// Proposes that a transaction's parts are dropped, after its commit if it has one.
