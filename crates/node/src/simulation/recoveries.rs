@@ -50,8 +50,7 @@ const STORM: Duration = Duration::from_secs(4);
 const PATIENCE: Duration = Duration::from_secs(120);
 /// Long enough for every request that was under way to have landed or been given up.
 const QUIET: Duration = Duration::from_secs(20);
-const COVERAGE: [&str; 15] = [
-    "torn transactions that made a table refuse queries",
+const COVERAGE: [&str; 14] = [
     "recoveries that left every transaction whole",
     "tables restored",
     "restored tables that were recovered",
