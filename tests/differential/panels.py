@@ -12,7 +12,7 @@ from .queries import bound
 from .scalars import instant
 from .sql import Expr, as_group, commas, either, order_by, ours, quoted
 from .table import Table
-from .trial import LAYOUTS, Trial
+from .trial import LAYOUTS, OVERFLOWS, Trial
 
 PANELS, REFRESHES = 8, 12
 QUERIES_IN_A_TRIAL = PANELS * REFRESHES
@@ -299,8 +299,11 @@ class PanelTrial(Trial):
         ways = [usual | {"layout": layout} for layout in [None, *layouts]]
         ways.append(ways[-1] | dict(self.plain))
         expected = self.oracle.ask(stamp, panel.zone, query.oracle_sql) if query.oracle else None
+        overflows = self.outcome.counts[OVERFLOWS]
         if problem := self.check(query, expected, stamp, ways):
             return self.report(name, panel.zone, query, problem)
+        if self.outcome.counts[OVERFLOWS] > overflows:
+            return None
 
         [(_, scanned), (plan, read)] = self.clients[panel.node].ask(
             f"SELECT plan, blocks FROM system.queries WHERE sql LIKE '%FROM {self.table.name} %' "

@@ -26,6 +26,7 @@ from .table import LAYOUTS, Table
 
 QUERIES_IN_A_TRIAL = 200
 LARGEST = {"double precision": sys.float_info.max, "real": 3.4028234663852886e38}
+OVERFLOWS = "answers refused for a sum that overflows"
 ROUNDS = 4
 #: Most tables are small. Some pass DataFusion's batches of 8,192 rows, and blocks of the usual size.
 SIZES = [300] * 12 + [1000] * 20 + [2000] * 7 + [20_000]
@@ -211,7 +212,7 @@ class Trial:
                     raise
                 if not self.is_due_overflow(query, error):
                     return f"Trefoil failed: {error}\n  asked with {way}"
-                counts["answers refused for a sum that overflows"] += 1
+                counts[OVERFLOWS] += 1
                 ways = [it for it in ways if it is not way]
                 continue
             counts["answers"] += 1
