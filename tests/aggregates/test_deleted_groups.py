@@ -76,7 +76,7 @@ def test_a_refresh_that_fails_midway_leaves_no_row_counted_twice(db, gone):
     with pytest.raises(psycopg.errors.DivisionByZero):
         db.execute(REFRESH)
     run(db, "DROP TABLE r CASCADE", "RESTORE TABLE daily")
-    assert rows(db, "SELECT k, sum(n) FROM daily GROUP BY 1 ORDER BY 1") == [(k, 100) for k in range(len(gone), 10)]
+    assert rows(db, "SELECT k, sum(n) FROM daily GROUP BY 1 ORDER BY 1") == [(k, 100) for k in range(10)]
 
 
 @pytest.mark.parametrize("keys", ["k", "k, status", "status, v"])
@@ -89,7 +89,6 @@ def test_groups_go_before_between_and_after_those_that_stay(db, keys):
         assert Counter(map(tuple, db.execute("TABLE daily"))) == Counter(map(tuple, db.execute(query)))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a job stores one piece at a time")
 def test_a_refresh_that_fails_midway_counts_a_series_that_has_moved_once(db):
     store(db, put(1, 1000), keys="k")
     run(db, "UPDATE r SET v = 0 WHERE k = 0", "INSERT INTO r SELECT time, -1, status, v FROM r WHERE k = 5", "DELETE FROM r WHERE k = 5")
@@ -106,3 +105,26 @@ def test_a_bucket_that_is_stored_again_keeps_no_group_or_value_that_has_gone(db)
         run(db, change, REFRESH)
         assert not rows(db, "SELECT 1 FROM system.continuous_aggregates WHERE state = 'computed' AND range_start < '2021-01-01'")
         assert rows(db) == rows(db, query)
+
+
+def test_a_backup_during_a_refresh_has_each_bucket_whole(db, node, tmp_path):
+    def refresh():
+        with node.connect() as other:
+            while not stop.is_set():
+                # Each series becomes another, so a bucket that is stored in part has too many rows or too few.
+                other.execute("BEGIN; INSERT INTO r SELECT time, k + 10, status, v FROM r; DELETE FROM r WHERE k < (SELECT min(k) + 10 FROM r); COMMIT")
+                other.execute(REFRESH)
+
+    store(db, put(1, 200), keys="k")
+    stop, totals = threading.Event(), []
+    with ThreadPoolExecutor() as pool:
+        refreshing = pool.submit(refresh)
+        try:
+            for number in range(12):
+                trefoil("backup", tmp_path / "backups", "--url", node.url)
+                trefoil("restore", tmp_path / "backups", "--url", node.url, "--table", "daily", "--as", f"copy{number}")
+                totals += rows(db, f"SELECT sum(n) FROM copy{number}")
+        finally:
+            stop.set()
+        refreshing.result()
+    assert set(totals) == {(200,)}

@@ -255,7 +255,10 @@ impl Catalog {
             }
             Change::Audit(events) => events.iter().for_each(|it| self.audit.record(it.clone())),
             Change::Expire => self.expire(stamp),
-            Change::Upkeep(step) => self.keep_up(stamp, step),
+            Change::Upkeep(step) => {
+                self.check_upkeep(step)?;
+                self.keep_up(stamp, step);
+            }
             Change::Filled(writes, change) => {
                 self.make(stamp, change)?;
                 self.note_fillings(stamp, writes);

@@ -38,6 +38,8 @@ pub enum Upkeep {
     KeepFinal(TableId, TimeSet),
     /// Opens the buckets within some time that an aggregate has [kept](Holdings::keep), for a refresh.
     Release(TableId, TimeRange),
+    /// Changes nothing, but fails unless a job still has all the buckets of some time. It is committed with their rows.
+    Expect(TableId, u64, TimeRange),
 }
 
 /// Where a write or a deletion falls.
@@ -100,7 +102,7 @@ impl Catalog {
     pub fn check_footprint(&self, table: TableId, write: &Footprint, stamp: Stamp) -> Result<()> {
         if let Some(own) = self.tables.get(&table).and_then(|it| it.table.continuous())
             && !write.times.is_empty()
-            && !write.read.is_some_and(|read| own.holdings.may_store(&write.times, read, stamp))
+            && write.read.is_some_and(|read| !own.holdings.may_delete(&write.times, read, stamp))
         {
             return Err(buckets_have_changed());
         }
@@ -186,8 +188,17 @@ impl Catalog {
         })
     }
 
+    /// Fails if a step may not be taken.
+    pub(crate) fn check_upkeep(&self, step: &Upkeep) -> Result<()> {
+        let Upkeep::Expect(id, job, time) = *step else { return Ok(()) };
+        let aggregate = self.tables.get(&id).and_then(|it| it.table.continuous());
+        let is_filling = aggregate.is_some_and(|it| it.holdings.is_filled_by(job, time));
+        if is_filling { Ok(()) } else { Err(buckets_have_changed()) }
+    }
+
     pub(crate) fn keep_up(&mut self, stamp: Stamp, step: &Upkeep) {
         match *step {
+            Upkeep::Expect(..) => {}
             Upkeep::Reopen(raw, ref times) => {
                 for id in Vec::from_iter(self.aggregates_of(raw).map(|it| it.0.id)) {
                     self.change_aggregate(id, |this, it| match this.replays_before(17) {

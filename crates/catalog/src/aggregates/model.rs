@@ -27,7 +27,6 @@ enum Flaw {
     None,
     OpenNowIsEnough,
     JobsAreNotFenced,
-    JobsDoNotLook,
 }
 
 enum Pending {
@@ -40,11 +39,11 @@ enum Pending {
         time: TimeRange,
         next: i64,
     },
-    /// A job's write. The job goes on after it, unless it has given up waiting.
+    /// A job's commit of a bucket that it has computed at a stamp. The job goes on after it, unless it has given up waiting.
     Store {
+        number: u64,
         bucket: i64,
         read: Stamp,
-        stamp: Option<Stamp>,
         then: Option<Box<Pending>>,
     },
 }
@@ -127,27 +126,17 @@ impl World {
                 None
             }
             Pending::Job { number, time, next } => {
-                let holdings = &self.catalog.tables[&VIEW].table.continuous()?.holdings;
-                (flaw == Flaw::JobsDoNotLook || holdings.is_filled_by(number, time))
-                    .then_some(())?;
                 let then = rng
                     .random_bool(0.8)
                     .then(|| Pending::Job { number, time, next: next + 1 }.into());
-                Some(Pending::Store { bucket: next, read: self.stamp(), stamp: None, then })
+                Some(Pending::Store { number, bucket: next, read: self.stamp(), then })
             }
-            Pending::Store { bucket, read, stamp: None, then } => {
-                Some(Pending::Store { bucket, read, stamp: Some(self.stamp()), then })
-            }
-            Pending::Store { bucket, read, stamp: Some(stamp), then } => {
-                let write = Footprint {
-                    times: time_of(bucket).into(),
-                    read: Some(read),
-                    ..Footprint::default()
-                };
-                let is_taken = self.catalog.check_footprint(VIEW, &write, stamp).is_ok();
-                (is_taken || flaw == Flaw::JobsAreNotFenced).then_some(())?;
-                // A job that gives up may have got only as far as to delete.
-                self.stored.insert((stamp, bucket, if then.is_some() { read } else { Stamp(0) }));
+            Pending::Store { number, bucket, read, then } => {
+                let expect = Change::Upkeep(Upkeep::Expect(VIEW, number, time_of(bucket)));
+                let stamp = self.stamp();
+                (self.catalog.apply(stamp, &expect).is_ok() || flaw == Flaw::JobsAreNotFenced)
+                    .then_some(())?;
+                self.stored.insert((stamp, bucket, read));
                 then.map(|job| *job)
             }
         }
@@ -247,7 +236,7 @@ fn every_bucket_equals_all_the_rows_that_were_ever_saved_for_it() {
 
 #[test]
 fn each_rule_is_needed() {
-    for flaw in [Flaw::OpenNowIsEnough, Flaw::JobsAreNotFenced, Flaw::JobsDoNotLook] {
+    for flaw in [Flaw::OpenNowIsEnough, Flaw::JobsAreNotFenced] {
         assert!((0..2000).any(|seed| history(seed, flaw).is_err()), "{flaw:?}");
     }
 }

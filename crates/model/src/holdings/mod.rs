@@ -203,30 +203,22 @@ impl Holdings {
         times.without(&self.buckets.times_where(|it| it.0.is_open())).without(&self.finals())
     }
 
-    /// Whether a write to its own partitions may have this stamp, given the one at which it was worked out. That
-    /// keeps out the late writes of a job whose buckets another has taken over.
-    pub fn may_store(&self, times: &TimeSet, read: Stamp, stamp: Stamp) -> bool {
+    /// Whether a deletion from its own partitions may have this stamp, given the one at which it was worked out.
+    /// That keeps a client's late deletion from buckets that have become live again.
+    pub fn may_delete(&self, times: &TimeSet, read: Stamp, stamp: Stamp) -> bool {
         let is_free = |(state, since)| match state {
             Bucket::Open | Bucket::Outdated => since < stamp,
             Bucket::Filling(_) => since < read,
             Bucket::Held | Bucket::Shelved | Bucket::Kept => false,
         };
         let others = times.without(&self.buckets.times_where(is_free));
-        let may_delete = |it: &Self| others.without(&it.deletable()).is_empty();
-        self.remembers(read) && may_delete(self) && self.as_of(read).iter().all(may_delete)
+        let are_final = |it: &Self| others.without(&it.deletable()).is_empty();
+        self.remembers(read) && are_final(self) && self.as_of(read).iter().all(are_final)
     }
 
-    /// Whether a job still has some of its buckets, and no other job has had any of them.
+    /// Whether a job still has all the buckets of some time, so that their raw rows are as they were when it began.
     pub fn is_filled_by(&self, job: u64, time: TimeRange) -> bool {
-        let mut closed = self.buckets.within(time).filter(|it| !it.1.0.is_open()).peekable();
-        closed.peek().is_some() && closed.all(|it| it.1.0 == Bucket::Filling(job))
-    }
-
-    /// The same, or whether writes have outdated them all. The job cannot hold those, but must not leave them half stored.
-    pub fn may_go_on(&self, job: u64, time: TimeRange) -> bool {
-        self.is_filled_by(job, time)
-            || self.buckets.within(time).all(|it| it.1.0 == Bucket::Outdated)
-                && self.finals().intersect(&time.into()).is_empty()
+        self.buckets.within(time).all(|it| it.1.0 == Bucket::Filling(job))
     }
 
     /// The buckets that a job still has.

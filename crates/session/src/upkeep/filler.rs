@@ -1,10 +1,10 @@
 //! Computes and stores buckets of one continuous aggregate.
 //!
-//! A *job* has the catalog give it some buckets, and stores its query's rows a piece at a time. Each piece may have a
+//! A *job* has the catalog give it some buckets, and computes its query's rows a piece at a time. Each piece may have a
 //! snapshot of its own, since a write in between takes its bucket from the job.
 //!
-//! The stored rows are all that an aggregate has if it is parted from its table. So a job writes over them, and
-//! after each piece [deletes](super::sweep) just the groups that have gone.
+//! The stored rows are all that an aggregate has without its table. So a bucket's rows are replaced by one commit,
+//! which fails unless the job still has the bucket.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -12,19 +12,18 @@ use std::time::{Duration, Instant};
 use datafusion::common::ScalarValue;
 use futures::TryStreamExt;
 use trefoil_catalog::{Change, TableEntry, Upkeep};
-use trefoil_cluster::{Answer, Counted, Distribute, Settings, Snapshot, recency};
+use trefoil_cluster::{Answer, Commit, Distribute, Settings, Snapshot, Transaction, recency};
 use trefoil_model::{
-    AggregatePart, Buckets, Deletion, Error, ErrorKind, GroupKey, MAX_TAG_BYTES, Result, Table,
-    TableId, TimeRange, TimeSet,
+    AggregatePart, Author, Buckets, Deletion, ErrorKind, GroupKey, MAX_TAG_BYTES, Result, Sender,
+    Table, TableId, TimeRange, TimeSet,
 };
 use trefoil_query::Engine;
 use trefoil_scalar::quote_name;
 use trefoil_sql::Query;
 use trefoil_sql::failure::from_datafusion;
 
-use super::sweep::Unswept;
 use crate::Budget;
-use crate::write::{StoredKeys, store_buckets};
+use crate::write::store_buckets;
 
 /// A job takes more of the raw table's windows than the last, if that was quicker than this.
 const QUICK_JOB: Duration = Duration::from_secs(1);
@@ -32,38 +31,33 @@ const MAX_WINDOWS: usize = 64;
 /// About how many rows a piece should have, and the most buckets that it may.
 const PIECE_ROWS: usize = 64 << 10;
 const PIECE_BUCKETS: i64 = 4096;
-const JOB_TRIES: usize = 8;
+/// The most raw rows whose buckets share a commit.
+const COMMIT_ROWS: usize = 4 << 20;
+const BUFFER_BYTES: usize = 16 << 20;
+const COMMIT_TRIES: usize = 8;
 /// A time that would take more pieces has its raw rows counted first, since most may be empty.
 const MANY_PIECES: i64 = 16;
 
 /// The first and the last value of a key.
-pub(super) type Values<'a> = Option<(GroupKey, [&'a ScalarValue; 2])>;
+type Values<'a> = Option<(GroupKey, [&'a ScalarValue; 2])>;
 
 /// Works on one aggregate.
 pub(crate) struct Filler {
-    pub(super) engine: Arc<Engine>,
+    engine: Arc<Engine>,
     loads: Budget,
-    pub(super) id: TableId,
-}
-
-/// What is done with the groups of each piece.
-pub(super) enum Work<'a> {
-    /// Stores them where there are no rows.
-    Store(Job),
-    /// Stores them in the place of the rows that there are, and adds their number to this.
-    Replace(Job, &'a mut u64),
+    id: TableId,
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct Job {
+struct Job {
     number: u64,
     time: TimeRange,
 }
 
 /// A fresh snapshot, with the aggregate and its raw table in it.
-pub(super) struct Look {
-    pub snapshot: Snapshot,
-    pub aggregate: Arc<Table>,
+struct Look {
+    snapshot: Snapshot,
+    aggregate: Arc<Table>,
     raw: Arc<TableEntry>,
 }
 
@@ -114,26 +108,13 @@ impl Filler {
             // Short buckets end faster than jobs do, so the pass must not take in new ones.
             *left =
                 left.intersect(TimeRange { first: time.last + 1, ..wanted.hull().unwrap_or(time) });
-            let mut tries = 1..JOB_TRIES;
-            while let Err(error) = Box::pin(self.run(job)).await
-                && error != taken_over()
-                && self.look_for(job).await.err() != Some(taken_over())
-            {
-                // A late row that opens one of its buckets fails a write that is under way.
-                if error.kind == ErrorKind::Conflict && tries.next().is_some() {
-                    continue;
-                }
-                match self.look().await {
-                    Ok(Some(look)) if look.left_to(job).is_empty() => break,
-                    _ => return Err(error),
-                }
-            }
+            Box::pin(self.run(job)).await?;
             windows = if began.elapsed() < QUICK_JOB { MAX_WINDOWS.min(2 * windows) } else { 1 };
         }
         Ok(())
     }
 
-    pub(super) async fn look(&self) -> Result<Option<Look>> {
+    async fn look(&self) -> Result<Option<Look>> {
         let snapshot = self.engine.cluster().snapshot(None).await?;
         let Snapshot { stamp, catalog } = &snapshot;
         let live = catalog.tables.get(&self.id).filter(|it| it.dropped.is_none());
@@ -143,87 +124,79 @@ impl Filler {
         Ok(aggregate.zip(raw).map(|(aggregate, raw)| Look { snapshot, aggregate, raw }))
     }
 
-    /// What is worked out at a later snapshot would pass for the work of a job that has taken over by then.
+    /// Fails unless a job still has all its buckets.
     async fn look_for(&self, job: Job) -> Result<Look> {
-        let is_own = |look: &Look| {
-            let aggregate = look.aggregate.continuous();
-            aggregate.is_some_and(|it| it.holdings.may_go_on(job.number, job.time))
-        };
-        self.look().await?.filter(is_own).ok_or_else(taken_over)
+        let is_own = |look: &Look| look.left_to(job) == job.time.into();
+        self.look().await?.filter(is_own).ok_or_else(|| {
+            ErrorKind::Conflict.error("the buckets have been written or stored by others")
+        })
     }
 
+    /// Stores those of a job's buckets that it does not lose meanwhile.
     async fn run(&self, job: Job) -> Result<()> {
-        let mut left = vec![job.time];
+        let (mut left, mut tries) = (vec![job.time], 1..COMMIT_TRIES);
         while let Some(time) = left.pop() {
-            left.extend(self.replace(Job { time, ..job }).await?.iter());
+            let part = Job { time, ..job };
+            let error = match self.store_or_split(part).await {
+                Ok(halves) => {
+                    left.extend(halves);
+                    continue;
+                }
+                Err(error) => error,
+            };
+            let Some(look) = self.look().await? else { return Ok(()) };
+            let own = look.left_to(part);
+            if own == time.into() && (error.kind != ErrorKind::Conflict || tries.next().is_none()) {
+                return Err(error);
+            }
+            left.extend(own.iter());
         }
         self.engine.cluster().change(Change::Upkeep(Upkeep::Finish(self.id, job.number))).await
     }
 
-    /// Stores a job's buckets, and returns those of its own that may still have rows of a group that has gone.
-    async fn replace(&self, job: Job) -> Result<TimeSet> {
-        let cluster = self.engine.cluster();
-        let mut old = self.stored(&self.look_for(job).await?, job).await?;
-        if old.total() > 0 && old.mends.is_empty() {
-            let mut written = 0;
-            self.in_pieces(&mut Work::Replace(job, &mut written), job.time).await?;
-            let look = self.look_for(job).await?;
-            // Other jobs may have written to the buckets that it has lost, so the count would show nothing.
-            let own = look.left_to(job);
-            if own != job.time.into() {
-                return Ok(own);
-            }
-            old = self.stored(&look, job).await?;
-            if old.total() == written {
-                return Ok(TimeSet::default());
-            }
+    /// Replaces the stored rows of a job's buckets in one commit. If they are too many, it returns their two halves instead.
+    async fn store_or_split(&self, job: Job) -> Result<Vec<TimeRange>> {
+        let look = self.look_for(job).await?;
+        if let Some((rows, hull)) = self.count(&look, job.time, None).await?
+            && let cut = look.grid().bucket(hull.last).first
+            && rows > COMMIT_ROWS
+            && hull.first < cut
+        {
+            let last = look.grid().bucket(hull.first.midpoint(cut - 1)).last;
+            return Ok(vec![
+                TimeRange { first: last + 1, ..job.time },
+                TimeRange { last, ..job.time },
+            ]);
         }
-        cluster.delete(old).await?;
-        self.in_pieces(&mut Work::Store(job), job.time).await?;
-        Ok(TimeSet::default())
-    }
-
-    async fn stored(&self, look: &Look, job: Job) -> Result<Counted> {
+        let sender = Sender::new(Author(rand::random()));
+        let transaction = &*self.engine.cluster().begin(sender, BUFFER_BYTES)?;
         let rows = Deletion { time: job.time, ..Deletion::default() };
-        self.engine.cluster().count_to_delete(&look.snapshot, self.id, rows).await
-    }
-
-    async fn look_at(&self, work: &Work<'_>) -> Result<Look> {
-        match *work {
-            Work::Store(job) | Work::Replace(job, _) => self.look_for(job).await,
+        let (old, count) = transaction.count_to_delete(&look.snapshot, self.id, rows).await?;
+        if count > 0 {
+            transaction.delete(self.id, old).await?;
         }
+        self.in_pieces(transaction, job).await?;
+        if !transaction.is_empty() {
+            let change = Some(Change::Upkeep(Upkeep::Expect(self.id, job.number, job.time)));
+            transaction.commit(Commit { change, ..Commit::default() }).await?;
+        }
+        Ok(Vec::new())
     }
 
-    /// Computes the groups of some buckets, a few at a time.
-    pub(super) async fn in_pieces(&self, work: &mut Work<'_>, time: TimeRange) -> Result<()> {
-        let look = self.look_at(work).await?;
+    /// Computes the groups of a job's buckets, a few at a time, and adds them to a transaction.
+    async fn in_pieces(&self, transaction: &dyn Transaction, job: Job) -> Result<()> {
+        let look = self.look_for(job).await?;
         let key = look.key_to_cut_by();
-        let census = self.census(&look, time, key).await?;
-        if census.is_empty() {
-            return self.sweep_rest(work, &mut Unswept { time, values: None }).await;
-        }
-        let (mut left, mut at_once, mut above) = (&census[..], 1, None);
+        let census = self.census(&look, job.time, key).await?;
+        let (mut left, mut at_once) = (&census[..], 1);
         while !left.is_empty() {
             let some = left.split_off(..at_once.min(left.len())).expect("there are as many");
-            let times = TimeSet::from_iter(some.iter().map(|it| it.1)).hull().unwrap_or(time);
+            let times = TimeSet::from_iter(some.iter().map(|it| it.1)).hull().unwrap_or(job.time);
             let values = key.map(|key| (key, [&some[0].0, &some[some.len() - 1].0]));
-            let reach = (!left.is_empty()).then_some(&some[some.len() - 1].0);
-            let unswept = &mut Unswept { time, values: key.map(|key| (key, [above, reach])) };
-            let most = self.pieces_of(work, times, values, unswept).await?;
-            self.sweep_rest(work, unswept).await?;
-            above = reach;
+            let most = self.pieces_of(transaction, job, times, values).await?;
             at_once = (at_once * PIECE_ROWS / most).clamp(1, 16 * at_once);
         }
         Ok(())
-    }
-
-    /// Deletes the stored rows that come after the last piece.
-    async fn sweep_rest(&self, work: &Work<'_>, rest: &mut Unswept<'_>) -> Result<()> {
-        let TimeRange { first, last } = rest.time;
-        if !matches!(work, Work::Replace(..)) || first > last {
-            return Ok(());
-        }
-        Box::pin(self.sweep(&self.look_at(work).await?, (rest, last), &StoredKeys::default())).await
     }
 
     /// The values of a key among the raw rows of some time, in order, each with the times of its rows. Without a key, there is one for all.
@@ -251,22 +224,23 @@ impl Filler {
         Ok(rows_of(answer).await?.into_iter().filter_map(value).collect())
     }
 
-    /// Works on the groups of the raw rows of some time, and returns how many the largest piece had, or 1.
+    /// Adds the groups of the raw rows of some time, and returns how many the largest piece had, or 1.
     async fn pieces_of(
         &self,
-        work: &mut Work<'_>,
+        transaction: &dyn Transaction,
+        job: Job,
         time: TimeRange,
         values: Values<'_>,
-        unswept: &mut Unswept<'_>,
     ) -> Result<usize> {
-        let grid = self.look_at(work).await?.grid().clone();
+        let grid = self.look_for(job).await?.grid().clone();
         let (mut left, mut most) = (vec![time], 1);
         while let Some(mut time) = left.pop() {
             let mut length =
                 (grid.bucket(time.first).length() as i64).saturating_mul(PIECE_BUCKETS);
             let mut is_piece = true;
             if (time.last - time.first) / MANY_PIECES > length {
-                let Some((rows, hull)) = self.count(work, time, values).await? else { continue };
+                let look = self.look_for(job).await?;
+                let Some((rows, hull)) = self.count(&look, time, values).await? else { continue };
                 (time, is_piece) = (hull, rows <= PIECE_ROWS);
                 length = time.last - grid.bucket(time.first).first + 1;
                 length -= if is_piece { 0 } else { length / 2 };
@@ -276,17 +250,8 @@ impl Filler {
             left.extend((last < time.last).then(|| TimeRange { first: last + 1, ..time }));
             match is_piece {
                 true => {
-                    let (look, time) = (self.look_at(work).await?, TimeRange { first, last });
-                    most = most.max(match work {
-                        Work::Store(_) => self.store_piece(&look, time, values, None).await?,
-                        Work::Replace(_, written) => {
-                            let keys = &mut StoredKeys::default();
-                            let rows = self.store_piece(&look, time, values, Some(keys)).await?;
-                            Box::pin(self.sweep(&look, (unswept, last), keys)).await?;
-                            **written += rows as u64;
-                            rows
-                        }
-                    });
+                    let (look, time) = (self.look_for(job).await?, TimeRange { first, last });
+                    most = most.max(self.store_piece(transaction, &look, time, values).await?);
                 }
                 false => left.push(TimeRange { first, last }),
             }
@@ -297,12 +262,11 @@ impl Filler {
     /// The number and the times of some raw rows, if there are any.
     async fn count(
         &self,
-        work: &Work<'_>,
+        look: &Look,
         time: TimeRange,
         values: Values<'_>,
     ) -> Result<Option<(usize, TimeRange)>> {
         use ScalarValue::{Int64, TimestampMicrosecond as Time};
-        let look = self.look_at(work).await?;
         let raw = &look.raw.table_as_of(look.snapshot.stamp);
         let (table, at) = (sql_name(raw), column_name(raw, raw.time));
         let mut sql = format!(
@@ -325,10 +289,10 @@ impl Filler {
     /// Stores the groups of some buckets whose key lies between two values, and returns how many there are.
     async fn store_piece(
         &self,
+        transaction: &dyn Transaction,
         look: &Look,
         time: TimeRange,
         values: Values<'_>,
-        saved: Option<&mut StoredKeys>,
     ) -> Result<usize> {
         let table = &look.snapshot.catalog.tables[&self.id].table_as_of(look.snapshot.stamp);
         let keys = table.continuous().iter().flat_map(|it| it.keys.clone()).collect::<Vec<_>>();
@@ -348,13 +312,12 @@ impl Filler {
         let settings = Settings { aggregate_part, ..look.settings() };
         let answer = self.engine.run(&Query::new(&sql), parameters, &settings).await?;
         let target = (&look.snapshot, self.id, table);
-        store_buckets(&**self.engine.cluster(), self.loads.reservation(), target, answer, saved)
-            .await
+        store_buckets(transaction, self.loads.reservation(), target, answer).await
     }
 }
 
 impl Look {
-    pub fn grid(&self) -> &Buckets {
+    fn grid(&self) -> &Buckets {
         &self.aggregate.continuous().expect("only aggregates are looked at").holdings.grid
     }
 
@@ -365,14 +328,14 @@ impl Look {
     }
 
     /// The first range of some buckets, as far as so many windows of the raw table reach.
-    pub fn first_job(&self, buckets: &TimeSet, windows: usize) -> Option<TimeRange> {
+    fn first_job(&self, buckets: &TimeSet, windows: usize) -> Option<TimeRange> {
         let time = buckets.iter().next()?;
         let ends = self.raw.windows.values().map(|it| self.grid().bucket(it.time.last).last);
         let end = ends.filter(|&end| end >= time.first).take(windows).last()?;
         Some(TimeRange { last: end.min(time.last), ..time })
     }
 
-    pub fn settings(&self) -> Settings {
+    fn settings(&self) -> Settings {
         let (snapshot, distribute) = (Some(self.snapshot.id()), Distribute::Off);
         // Nobody will ask for the same again.
         Settings { snapshot, distribute, plan_cache: false, tiles: false, ..Settings::default() }
@@ -387,13 +350,9 @@ impl Look {
 }
 
 /// The first and the last time, as parameters.
-pub(super) fn ends_of(time: TimeRange) -> Vec<ScalarValue> {
+fn ends_of(time: TimeRange) -> Vec<ScalarValue> {
     let value = |it| ScalarValue::TimestampMicrosecond(Some(it), Some("+00:00".into()));
     vec![value(time.first), value(time.last)]
-}
-
-fn taken_over() -> Error {
-    ErrorKind::Conflict.error("the buckets have been written or stored by others")
 }
 
 /// A table's name, as a query writes it.
@@ -401,7 +360,7 @@ pub(crate) fn sql_name(table: &Table) -> String {
     format!("{}.{}", quote_name(table.schema()), quote_name(table.own_name()))
 }
 
-pub(super) fn column_name(table: &Table, at: usize) -> String {
+fn column_name(table: &Table, at: usize) -> String {
     quote_name(&table.declared_at(at).expect("the columns of a key are never dropped").name)
         .to_string()
 }

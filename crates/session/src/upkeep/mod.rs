@@ -6,7 +6,6 @@
 
 mod consequences;
 mod filler;
-mod sweep;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;

@@ -39,7 +39,7 @@ use std::time::{Duration, Instant};
 
 pub(super) use batch::Batch;
 pub use batch::BatchOutcome;
-pub(crate) use buckets::{StoredKeys, delete_other_groups, store_buckets};
+pub(crate) use buckets::store_buckets;
 use chrono::DateTime;
 pub use conform::convert;
 pub use copy::CopyIn;
