@@ -86,6 +86,7 @@ Why things are as they are, with what was tried and what failed.
 - [Real transactions, as a connection sees them](real-transactions.md)
 - [One snapshot for a transaction, and a drop that waits for its commit](transactions.md) (superseded)
 - [Continuous aggregates](continuous-aggregates.md)
+- [A frozen trash, and views that hold their tables by id](frozen-trash.md)
 - [Answering queries of pg_catalog](pg-catalog.md)
 
 ### Writes, clients and rights

@@ -1,5 +1,7 @@
 # Continuous aggregates
 
+[A later entry](frozen-trash.md) supersedes what this says of the trash, and of fencing a job's writes.
+
 ## The problem
 
 Raw rows live for 90 days, and a turbine for 25 years. Ten-minute statistics must outlive the rows, and yet equal the query on them at every snapshot.

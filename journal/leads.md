@@ -3,19 +3,12 @@
 Independent tests saw each of these once, or read it in the code. None was repeated with a control, so none is among the [known issues](../docs/known-issues.md).
 
 - In `REPEATABLE READ`, a write that is sent to its partition twice may carry too late a stamp, and so miss another's update.
-- An aggregate showed a returning row that its transaction had deleted, until the commit.
-- `ADD COLUMN` on a table from an older backup made a restored aggregate's sums null.
-- An aggregate that `CASCADE` dropped had one day in the trash, and its table seven.
-- A view got `42P01` on its own table, from a backup before an `ADD COLUMN`.
 - At a host's load of over 80, rolling restarts gave `53000` on other nodes. One write stalled for 6.6 s while large packets were dropped.
 - On a busy host, a node once took 14.8 s to exit, and a write got `40001` with "column c0 was dropped or changed meanwhile".
 - `SERIALIZABLE` got `40001` with no other client, after reading a continuous aggregate. Its refresh may count as a writer.
 - A `SELECT DISTINCT` of 243 columns got `53200` while changes waited. So did a `row_number()` over 2 million wide rows on a node of 512 MiB.
 - An `UPDATE ... FROM` of 345,000 wide rows spilled over 3 GB, and failed.
 - In `REPEATABLE READ`, a second `UPDATE ... FROM (VALUES ...)` gets `0A000` if a column has the name of a table.
-- A backup that is taken while an aggregate is refreshed may lack those buckets, if the aggregate is restored alone.
-- A bucket beyond its aggregate's own retention was shown from a part of its rows. Three aggregates whose histories began on 0.2.0 differed from a model.
-- A view that was restored before its table, and dropped again, lost its grants.
 - With 10 ms for each read of a segment, `CHECKPOINT` on nodes of one thread and 512 MiB failed for up to 90 s, as "too far behind its log".
 
 On 1ac9af65, three of the seeds 2703000 to 2703499 failed the simulations of zones, and are untraced. Each ended before its history was checked.

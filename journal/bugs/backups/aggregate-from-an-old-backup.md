@@ -13,3 +13,5 @@
 **What stays.** A sealed partition has no stamp, and a backup's files name no partition. So with no such witness the buckets are only compared: taking a later one with a stray row for the original would wipe out its buckets.
 
 **Test.** `test_an_aggregate_from_a_backup_of_the_previous_release_follows_later_corrections`.
+
+**Ended in format 18** by [the frozen trash and views by id](../../frozen-trash.md): an aggregate that is restored alone follows no table, until `COMPUTE FROM` names one and a time.

@@ -9,3 +9,5 @@
 **What failed.** Taking back all windows that expired while it was away mended this. But an independent test showed that some had taken a deletion in the trash. Every aggregate of the table then lost those final buckets, even one that had never been dropped. That was worse than the bug, and was taken out.
 
 **Test.** `test_an_aggregate_gets_the_late_rows_that_came_and_expired_while_it_was_away` is expected to fail.
+
+**Ended in format 18** by [the frozen trash and views by id](../../frozen-trash.md): an aggregate follows its table from the trash, and holds up its expiry. The test passes.

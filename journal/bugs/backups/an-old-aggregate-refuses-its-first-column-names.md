@@ -9,3 +9,5 @@
 **Open.** Going by the first names sums the wrong column where a name has been used again. The refusal loses nothing, and a rename of the new table's column ends it.
 
 **Test.** `test_an_aggregate_of_the_previous_format_follows_a_new_table_with_the_names_from_before_a_rename` is expected to fail.
+
+**Ended in format 18** by [the frozen trash and views by id](../../frozen-trash.md): no column is matched by its name any more. `COMPUTE FROM` takes a query that names them (`test_the_query_names_the_table_and_its_columns`).

@@ -9,3 +9,5 @@
 **Why it stays.** Nothing was built. The restore would have to tell the very windows from their copies out of an earlier backup, which may have fewer rows. A mistake there loses final buckets, while these only keep what the backup had.
 
 **Test.** `test_an_aggregate_from_a_backup_follows_its_own_windows_that_have_come_back` is expected to fail.
+
+**Ended in format 18** by [the frozen trash and views by id](../../frozen-trash.md): an aggregate that is restored alone follows no table, until `COMPUTE FROM` names one and a time. The test now asserts that.

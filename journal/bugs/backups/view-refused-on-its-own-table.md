@@ -11,3 +11,5 @@
 **Open.** Otherwise nothing tells the table from one that was made anew with exchanged names, since a backup does not record a plain view's tables.
 
 **Test.** `test_a_view_is_restored_onto_its_own_table_whose_column_was_replaced_before_the_backup`, whose last case is expected to fail.
+
+**Ended in format 18** by [the frozen trash and views by id](../../frozen-trash.md): a view from a backup finds its own table by the identity that the backup records. The test passes.

@@ -14,3 +14,5 @@
 `test_a_time_that_is_set_back_by_itself_brings_back_no_row_that_a_deletion_has_passed_over` shows it, and is expected to fail.
 
 **Test.** tests/retention/test_returning_windows.py.
+
+**Ended in format 18** by [the frozen trash and views by id](../../frozen-trash.md): a window that has missed a deletion returns for no cause, not even when the time is set back.

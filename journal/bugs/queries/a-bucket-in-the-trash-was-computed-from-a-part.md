@@ -11,3 +11,5 @@
 **Open.** So a bucket with a time that never had a window keeps its last stored rows too. Telling the two apart needs a new stored state.
 
 **Test.** `tests/aggregates/test_deleted_groups.py`. `test_a_week_with_empty_days_gets_the_rows_that_it_failed_to_store_before_its_drop` is expected to fail.
+
+**Ended in format 18** by [the frozen trash and views by id](../../frozen-trash.md): no window expires behind an aggregate in the trash. The test of the week with empty days passes.

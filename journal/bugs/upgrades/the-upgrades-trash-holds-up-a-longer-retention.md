@@ -9,3 +9,5 @@
 **Open.** Format 15 has no record of copies, and guessing the other way loses rows. It ends when those windows are purged or restored.
 
 **Test.** `test_a_deletion_after_the_upgrade_reaches_the_older_trash_of_a_table_that_was_never_copied` is expected to fail.
+
+**Ended in format 18** by [the frozen trash and views by id](../../frozen-trash.md): the old trash is outdated, and a longer retention leaves it where it is.

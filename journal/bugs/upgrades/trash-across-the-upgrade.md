@@ -11,3 +11,5 @@
 **Open.** Counting them all as having missed a deletion too would refuse every longer retention for up to a week, although few have. So those rows come back, as in 0.2.0 (`test_rows_that_were_deleted_before_the_upgrade_do_not_come_back_after_it`).
 
 **Test.** `test_rows_that_a_copy_before_the_upgrade_has_missed_are_kept_after_it`.
+
+**Ended in format 18** by [the frozen trash and views by id](../../frozen-trash.md): the old trash is outdated, so it brings back no deleted row.
