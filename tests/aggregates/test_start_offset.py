@@ -3,7 +3,7 @@
 import pytest
 
 from harness import trefoil
-from harness.steps.final_buckets import DAYS, LATE, READINGS, assert_live, assert_refused, create, expire, refreshed, rows, run, states
+from harness.steps.final_buckets import DAYS, LATE, QUERY, READINGS, assert_live, assert_refused, create, expire, refreshed, rows, run, states
 
 POLICY = """SELECT add_continuous_aggregate_policy('daily', start_offset => interval '3 days',
     end_offset => interval '1 hour', schedule_interval => interval '1 hour')"""
@@ -108,3 +108,26 @@ def test_a_second_policy_replaces_the_first_unless_told_not_to(db):
     db.execute(longer, ["1 month", False])
     refreshed(db)
     assert_live(db)
+
+
+@pytest.mark.parametrize("older_than", ["interval '5 days'", "older_than => now() - interval '5 days', verbose => true"])
+def test_drop_chunks_empties_whole_windows_and_keeps_their_buckets(db, older_than):
+    before = create(db)
+    [(day, windows)] = rows(db, """SELECT min(d), count(DISTINCT time_bucket('1 day', time))
+        FROM r, (SELECT time_bucket('1 day', now() - interval '5 days')) a (d) WHERE time < d""")
+    run(db, "BEGIN", f"SELECT drop_chunks('r', {older_than})", "ROLLBACK")
+    assert rows(db, DAYS) == before
+    assert len(rows(db, f"SELECT drop_chunks('r', {older_than})")) == windows
+    assert rows(db, DAYS) == [row for row in before if row[0] >= day]
+    assert rows(db) == before
+
+
+def test_drop_chunks_spares_the_windows_of_a_bucket_that_has_not_ended(db):
+    [(origin,)] = rows(db, "SELECT (now() - interval '10 days')::text")
+    run(db, f"{READINGS} WITH (time_window = '1 day')", LATE)
+    bucket = f"'20 days', time, timestamptz '{origin}'"
+    db.execute(f"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS {QUERY.format(bucket)}")
+    assert db.execute("SELECT drop_chunks('r', %s::timestamptz)", ["2999-01-01"]).fetchall() == []
+    assert rows(db, "SELECT n FROM daily") == [(1,)]
+    for call, code in [("'daily', now()", "42809"), ("'r', NULL", "22023"), ("'r', newer_than => now()", "42883")]:
+        assert_refused(db, f"SELECT drop_chunks({call})", code)

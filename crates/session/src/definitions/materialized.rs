@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::{ArrayRef, Int32Array};
+use arrow::array::{ArrayRef, Int32Array, StringArray};
 use datafusion::common::ScalarValue;
 use trefoil_catalog::{Change, Recomputation, Redefinition, TableEntry, Upkeep};
 use trefoil_cluster::{Answer, Settings, Snapshot};
@@ -29,8 +29,19 @@ const LONGEST_WINDOW: Duration = Duration::from_secs(360 * 86_400);
 const OF_THE_CONNECTION: [&str; 6] =
     ["current_user", "session_user", "current_role", "user", "current_schema", "current_setting"];
 
+const DROP_CHUNKS: &str = "drop_chunks";
+
+/// A row for each window that has been emptied, with its start in UTC.
+fn chunks_answer(starts: &[i64]) -> Answer {
+    let text = |&start: &i64| chrono::DateTime::from_timestamp_micros(start).map(|it| it.to_string());
+    answer_of([(DROP_CHUNKS, Arc::new(StringArray::from_iter(starts.iter().map(text))) as ArrayRef)])
+}
+
 /// What a function that adds or removes a policy returns. In TimescaleDB that is the number of a job.
 pub(crate) fn policy_answer(function: &str) -> Answer {
+    if function == DROP_CHUNKS {
+        return chunks_answer(&[]);
+    }
     let job = Int32Array::from(vec![function.starts_with("add").then_some(1000)]);
     answer_of([(function, Arc::new(job) as ArrayRef)])
 }
@@ -79,8 +90,13 @@ impl Session {
             Materialization::Recompute { from, query } => {
                 let (entry, row) = (aggregate(self)?, self.row_of(from, parameters).await?);
                 let changes =
-                    self.recomputation(snapshot, &entry, time_in(&row[0]), query.as_ref()).await?;
+                    self.recomputation(snapshot, &entry, required_time(&row[0])?, query.as_ref()).await?;
                 self.redefine(changes.into()).await?;
+            }
+            Materialization::DropChunks(query) => {
+                let (entry, row) = (self.find_as(snapshot, name, None)?, self.row_of(query, parameters).await?);
+                let starts = self.drop_chunks(snapshot, &entry, required_time(&row[0])?).await?;
+                return Ok(Outcome::Rows(chunks_answer(&starts)));
             }
             Materialization::Policy { function, retention, arguments } => {
                 let row = match arguments {
@@ -138,11 +154,9 @@ impl Session {
         &self,
         snapshot: &Snapshot,
         entry: &TableEntry,
-        from: Option<i64>,
+        from: i64,
         query: Option<&Query>,
     ) -> Result<Vec<Redefinition>> {
-        let from =
-            from.ok_or_else(|| ErrorKind::InvalidParameter.error("the time cannot be null"))?;
         let recompute =
             |query| Redefinition::Recompute(entry.id, Recomputation { from, query }.into());
         let Some(query) = query else { return Ok(vec![recompute(None)]) };
@@ -278,6 +292,10 @@ fn cannot_be_temporary() -> trefoil_model::Error {
 
 fn time_in(value: &ScalarValue) -> Option<i64> {
     if let ScalarValue::TimestampMicrosecond(time, _) = *value { time } else { None }
+}
+
+fn required_time(value: &ScalarValue) -> Result<i64> {
+    time_in(value).ok_or_else(|| ErrorKind::InvalidParameter.error("the time cannot be null"))
 }
 
 /// A policy's `start_offset`, given its microseconds. Null stands for none.

@@ -39,7 +39,7 @@ impl Session {
     }
 
     /// The change that has an aggregate keep those of some buckets which a deletion's time meets. It stores them first.
-    pub(crate) async fn keeping(
+    pub(super) async fn keeping(
         &self,
         aggregate: TableId,
         buckets: &TimeSet,

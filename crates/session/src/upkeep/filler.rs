@@ -350,7 +350,7 @@ impl Look {
 }
 
 /// The first and the last time, as parameters.
-fn ends_of(time: TimeRange) -> Vec<ScalarValue> {
+pub(super) fn ends_of(time: TimeRange) -> Vec<ScalarValue> {
     let value = |it| ScalarValue::TimestampMicrosecond(Some(it), Some("+00:00".into()));
     vec![value(time.first), value(time.last)]
 }
@@ -360,7 +360,7 @@ pub(crate) fn sql_name(table: &Table) -> String {
     format!("{}.{}", quote_name(table.schema()), quote_name(table.own_name()))
 }
 
-fn column_name(table: &Table, at: usize) -> String {
+pub(super) fn column_name(table: &Table, at: usize) -> String {
     quote_name(&table.declared_at(at).expect("the columns of a key are never dropped").name)
         .to_string()
 }

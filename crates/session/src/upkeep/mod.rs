@@ -4,6 +4,7 @@
 //! makes queries cheap, and lets raw rows expire. So it waits until a bucket's late rows are likely to have come.
 //! One of the catalog's voters does it. If two believe that they should, the catalog keeps them apart.
 
+mod chunks;
 mod consequences;
 mod filler;
 

@@ -16,6 +16,7 @@ const POLICIES: &[&str] = &[
     "remove_continuous_aggregate_policy",
     "add_retention_policy",
     "remove_retention_policy",
+    "drop_chunks",
 ];
 /// The other arguments of a refresh policy. An aggregate that is always current has no use for most of them.
 const OF_REFRESHES: [&str; 10] = [
@@ -50,6 +51,8 @@ pub enum Materialization {
         /// The aggregate's new query, after `AS`.
         query: Option<Query>,
     },
+    /// `SELECT drop_chunks`, with a query for its `older_than`.
+    DropChunks(Query),
     /// `SELECT` of a function that adds or removes a policy.
     Policy {
         /// Its name.
@@ -206,7 +209,7 @@ fn check_is_moot(option: &str) -> Result<()> {
     }
 }
 
-/// Reads the name of a function for policies, if it is being called.
+/// Reads the name of a function for policies or chunks, if it is being called.
 fn policy(lexer: &mut Lexer) -> Option<&'static str> {
     let mut ahead = *lexer;
     let Token::Word(word) = ahead.next().ok()? else { return None };
@@ -220,6 +223,11 @@ fn policy_call(
     lexer: &mut Lexer,
     allowance: &mut Allowance,
 ) -> Result<(TableName, Materialization)> {
+    if function == "drop_chunks" {
+        let ([name, older_than], _) = arguments(lexer, ["relation", "older_than"], ["verbose"])?;
+        let query = allowance.parse(&format!("SELECT {}", time(older_than)))?;
+        return Ok((relation(name)?, Materialization::DropChunks(query)));
+    }
     let mut query = |if_not_exists: Option<&str>, offset: Option<&str>| {
         let (keeps, offset) = (if_not_exists.unwrap_or("false"), offset.unwrap_or("NULL"));
         let micros =

@@ -110,7 +110,7 @@ impl Definition {
             Self::CreateTableAs { query, .. }
             | Self::Materialize {
                 action:
-                    Materialization::Store(query)
+                    Materialization::Store(query) | Materialization::DropChunks(query)
                     | Materialization::Recompute { from: query, .. }
                     | Materialization::Policy { arguments: Some(query), .. },
                 ..
@@ -125,6 +125,7 @@ impl Definition {
             Self::Materialize { action: Materialization::Policy { function, .. }, .. } => {
                 Some(function)
             }
+            Self::Materialize { action: Materialization::DropChunks(_), .. } => Some("drop_chunks"),
             _ => None,
         }
     }
@@ -135,7 +136,7 @@ impl Definition {
         if let Self::CreateTableAs { query, .. }
         | Self::Materialize {
             action:
-                Materialization::Store(query)
+                Materialization::Store(query) | Materialization::DropChunks(query)
                 | Materialization::Recompute { from: query, .. }
                 | Materialization::Policy { arguments: Some(query), .. },
             ..
@@ -164,7 +165,7 @@ impl Definition {
                 Materialization::Refresh(_) => "REFRESH MATERIALIZED VIEW",
                 Materialization::Store(_) => "CALL",
                 Materialization::Recompute { .. } => "ALTER MATERIALIZED VIEW",
-                Materialization::Policy { .. } => "SELECT",
+                Materialization::Policy { .. } | Materialization::DropChunks(_) => "SELECT",
             },
             Self::Comment { .. } => "COMMENT",
             Self::CreateSchema { .. } => "CREATE SCHEMA",
