@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from harness import releases, trefoil, wait_until
+from harness import releases, wait_until
 from harness.steps.final_buckets import (
     LATE,
     QUERY,

@@ -3,7 +3,19 @@
 import pytest
 
 from harness import trefoil
-from harness.steps.final_buckets import DAYS, LATE, READINGS, assert_live, assert_refused, create, expire, refreshed, rows, run, states
+from harness.steps.final_buckets import (
+    DAYS,
+    LATE,
+    READINGS,
+    assert_live,
+    assert_refused,
+    create,
+    expire,
+    refreshed,
+    rows,
+    run,
+    states,
+)
 
 SWAP = ["DROP TABLE r CASCADE", "ALTER TABLE r2 RENAME TO r", "RESTORE TABLE daily"]
 NEW = READINGS.replace("TABLE r", "TABLE r2")

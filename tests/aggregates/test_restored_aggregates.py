@@ -7,7 +7,20 @@ import psycopg
 import pytest
 
 from harness import trefoil, wait_until
-from harness.steps.final_buckets import DAYS, LATE, QUERY, READINGS, assert_live, assert_refused, create, expire, refreshed, rows, run, states
+from harness.steps.final_buckets import (
+    DAYS,
+    LATE,
+    QUERY,
+    READINGS,
+    assert_live,
+    assert_refused,
+    create,
+    expire,
+    refreshed,
+    rows,
+    run,
+    states,
+)
 
 DAILY = f"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS {DAYS}"
 FRESH = "INSERT INTO r VALUES (now(), 'T1', 100)"

@@ -3,7 +3,20 @@
 import pytest
 
 from harness import trefoil
-from harness.steps.final_buckets import DAYS, LATE, QUERY, READINGS, assert_live, assert_refused, create, expire, refreshed, rows, run, states
+from harness.steps.final_buckets import (
+    DAYS,
+    LATE,
+    QUERY,
+    READINGS,
+    assert_live,
+    assert_refused,
+    create,
+    expire,
+    refreshed,
+    rows,
+    run,
+    states,
+)
 
 POLICY = """SELECT add_continuous_aggregate_policy('daily', start_offset => interval '3 days',
     end_offset => interval '1 hour', schedule_interval => interval '1 hour')"""

@@ -6,7 +6,7 @@ from harness import eventually, readings, wait_until
 from harness.clocks import RIGHT, Clocks
 from harness.known_issues import StillBroken, known_issue
 from harness.readings import grid
-from harness.steps.clocks import DAY, count
+from harness.steps.clocks import DAY, DAYS, assert_time_is, count, fill
 from harness.steps.old_disks import write_in_turn
 from harness.steps.resumed_machines import start_with_a_clock_that_has_lost
 

@@ -4,7 +4,19 @@ import pytest
 
 from harness import releases, trefoil
 from harness.steps import expired_deletions as windows
-from harness.steps.final_buckets import DAYS, LATE, QUERY, READINGS, assert_live, create, expire, refreshed, rows, run, states
+from harness.steps.final_buckets import (
+    DAYS,
+    LATE,
+    QUERY,
+    READINGS,
+    assert_live,
+    create,
+    expire,
+    refreshed,
+    rows,
+    run,
+    states,
+)
 
 RECOMPUTE = f"ALTER MATERIALIZED VIEW daily COMPUTE FROM '2000-01-01' AS {DAYS}"
 
@@ -12,7 +24,7 @@ RECOMPUTE = f"ALTER MATERIALIZED VIEW daily COMPUTE FROM '2000-01-01' AS {DAYS}"
 @pytest.fixture(params=[releases.of_format_15, releases.previous], ids=["15", "17"])
 def old(request, up):
     with request.param():
-        cluster = up(1, keep_free="0")
+        cluster = up(keep_free="0")
     cluster.release = request.param
     return cluster
 
@@ -93,7 +105,7 @@ def test_an_aggregate_from_a_backup_follows_later_corrections_once_it_is_told_it
 
 def test_the_upgrade_computes_the_live_buckets_of_an_aggregate_of_format_15_again(up):
     with releases.of_format_15():
-        old = up(1, keep_free="0")
+        old = up(keep_free="0")
     with old.connect() as db:
         before = create(db)
         assert "stored" in states(db)

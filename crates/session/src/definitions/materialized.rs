@@ -33,8 +33,12 @@ const DROP_CHUNKS: &str = "drop_chunks";
 
 /// A row for each window that has been emptied, with its start in UTC.
 fn chunks_answer(starts: &[i64]) -> Answer {
-    let text = |&start: &i64| chrono::DateTime::from_timestamp_micros(start).map(|it| it.to_string());
-    answer_of([(DROP_CHUNKS, Arc::new(StringArray::from_iter(starts.iter().map(text))) as ArrayRef)])
+    let text =
+        |&start: &i64| chrono::DateTime::from_timestamp_micros(start).map(|it| it.to_string());
+    answer_of([(
+        DROP_CHUNKS,
+        Arc::new(StringArray::from_iter(starts.iter().map(text))) as ArrayRef,
+    )])
 }
 
 /// What a function that adds or removes a policy returns. In TimescaleDB that is the number of a job.
@@ -89,12 +93,14 @@ impl Session {
             }
             Materialization::Recompute { from, query } => {
                 let (entry, row) = (aggregate(self)?, self.row_of(from, parameters).await?);
-                let changes =
-                    self.recomputation(snapshot, &entry, required_time(&row[0])?, query.as_ref()).await?;
+                let changes = self
+                    .recomputation(snapshot, &entry, required_time(&row[0])?, query.as_ref())
+                    .await?;
                 self.redefine(changes.into()).await?;
             }
             Materialization::DropChunks(query) => {
-                let (entry, row) = (self.find_as(snapshot, name, None)?, self.row_of(query, parameters).await?);
+                let (entry, row) =
+                    (self.find_as(snapshot, name, None)?, self.row_of(query, parameters).await?);
                 let starts = self.drop_chunks(snapshot, &entry, required_time(&row[0])?).await?;
                 return Ok(Outcome::Rows(chunks_answer(&starts)));
             }

@@ -22,11 +22,14 @@ impl Session {
             return Err(ErrorKind::WrongObjectType.error(message));
         }
         let aggregates = Vec::from_iter(snapshot.catalog.aggregates_of(entry.id));
-        let ends = aggregates.iter().map(|it| it.1.grid.bucket(older_than.min(snapshot.now())).first);
+        let ends =
+            aggregates.iter().map(|it| it.1.grid.bucket(older_than.min(snapshot.now())).first);
         let end = ends.fold(older_than, i64::min);
         let windows = entry.windows.values().map(|it| it.time).take_while(|it| it.last < end);
         let windows = Vec::from_iter(windows);
-        let Some((first, last)) = windows.first().zip(windows.last()) else { return Ok(Vec::new()) };
+        let Some((first, last)) = windows.first().zip(windows.last()) else {
+            return Ok(Vec::new());
+        };
         let time = TimeRange { first: first.first, last: last.last };
 
         for (aggregate, holdings) in aggregates {
@@ -34,7 +37,8 @@ impl Session {
             self.define_unchecked(Vec::from_iter(keep));
         }
         let (name, at) = (sql_name(table), column_name(table, table.time));
-        let deletion = Statement::parse_all(&format!("DELETE FROM {name} WHERE {at} BETWEEN $1 AND $2"))?;
+        let deletion =
+            Statement::parse_all(&format!("DELETE FROM {name} WHERE {at} BETWEEN $1 AND $2"))?;
         let Command::Modify(deletion) = &*deletion[0].0 else { unreachable!("it is a DELETE") };
         Box::pin(self.modify(deletion, ends_of(time))).await?;
         self.commit_if_alone().await?;

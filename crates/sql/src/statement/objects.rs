@@ -110,7 +110,8 @@ impl Definition {
             Self::CreateTableAs { query, .. }
             | Self::Materialize {
                 action:
-                    Materialization::Store(query) | Materialization::DropChunks(query)
+                    Materialization::Store(query)
+                    | Materialization::DropChunks(query)
                     | Materialization::Recompute { from: query, .. }
                     | Materialization::Policy { arguments: Some(query), .. },
                 ..
@@ -136,7 +137,8 @@ impl Definition {
         if let Self::CreateTableAs { query, .. }
         | Self::Materialize {
             action:
-                Materialization::Store(query) | Materialization::DropChunks(query)
+                Materialization::Store(query)
+                | Materialization::DropChunks(query)
                 | Materialization::Recompute { from: query, .. }
                 | Materialization::Policy { arguments: Some(query), .. },
             ..
