@@ -6,7 +6,6 @@ from psycopg import errors
 from harness import releases, trefoil, wait_until
 
 BUCKETS = "SELECT time_bucket('1 day', time, '+02:00') AS day, time_bucket('1 week', time::date) AS week FROM t"
-GRANTS = "SELECT table_name FROM information_schema.table_privileges WHERE grantee = 'eve'"
 
 
 @pytest.fixture
@@ -36,7 +35,10 @@ def test_a_view_that_was_dropped_before_keeps_its_grants_with_its_own_table(old)
     releases.upgrade(old)
     for name in "alone", "both", "both_t", "swapped":
         old.sql(f'RESTORE TABLE "{name}"')
-    assert sorted(old.sql(GRANTS)) == [("alone",), ("both",), ("early",)]
+    with old.connect(user="eve", password="a long phrase") as eve:
+        assert [len(eve.execute(f'TABLE "{it}"').fetchall()) for it in ("early", "alone", "both")] == [1] * 3
+        with pytest.raises(errors.UndefinedTable):
+            eve.execute("TABLE swapped")
 
 
 def test_views_that_were_restored_onto_a_dropped_column_hold_up_no_expiry_and_no_restore(old, up, tmp_path):
@@ -99,6 +101,6 @@ def test_a_view_that_came_back_first_keeps_its_grants_only_for_its_own_table(up,
             cluster.sql("RESTORE TABLE t")
             assert eve.execute("TABLE v").fetchall() == [(7,)]
             return
-        with pytest.raises(errors.InsufficientPrivilege):
-            cluster.sql("CREATE TABLE t AS SELECT 8 AS k")
+        cluster.sql("CREATE TABLE t AS SELECT 8 AS k")
+        with pytest.raises(errors.UndefinedTable):
             eve.execute("TABLE v")

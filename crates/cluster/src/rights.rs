@@ -116,7 +116,10 @@ impl Limits {
 fn tables_behind(view: &Arc<Table>, catalog: &Catalog, stamp: Stamp) -> BTreeSet<Option<TableId>> {
     let (mut views, mut seen) = (vec![view.clone()], BTreeSet::new());
     while let Some(view) = views.pop() {
-        for source in view.query().iter().flat_map(|it| &it.sources) {
+        // The catalog locks a stored view whose table has row security and is out of its reach.
+        for source in
+            view.query().iter().flat_map(|it| &it.sources).filter(|it| !it.table.is_empty())
+        {
             let entry = catalog.table_at(&source.table, stamp);
             if seen.insert(entry.map(|it| it.id)) {
                 views.extend(entry.map(|it| it.table_as_of(stamp)));

@@ -112,7 +112,9 @@ impl Job<'_> {
                     original.map(|it| &*it.table),
                 ));
             }
-            ties = part_from_sources(&mut backup.tables[0].table, |name| {
+            let any_is_guarded =
+                catalog.tables.values().any(|it| it.table.declaration.rights.has_row_security);
+            ties = part_from_sources(&mut backup.tables[0].table, any_is_guarded, |name| {
                 catalog.find_original(*originals.get(name)?)
             });
         }
@@ -376,15 +378,21 @@ fn originals(backup: &Backup) -> BTreeMap<String, Original> {
 
 /// Takes the names of its tables and its grants from a view that is restored alone. Returns those of its own
 /// tables that this cluster has, as `find` gives them. An aggregate gets none, since it has missed their writes.
+/// A stored view that lacks one of its tables is locked if any table here is guarded, since that may be a copy.
 fn part_from_sources(
     view: &mut Arc<Table>,
+    any_is_guarded: bool,
     find: impl Fn(&str) -> Option<TableId>,
 ) -> BTreeMap<usize, TableId> {
     let Some(query) = view.query() else { return BTreeMap::new() };
     let sources = query.sources.iter().enumerate().filter(|_| view.continuous().is_none());
     let ties = sources.filter_map(|(at, it)| Some((at, find(&it.table)?))).collect();
     let mut parted = view.with_source_names(|_, _| Some(String::new()));
-    Arc::make_mut(&mut Arc::make_mut(&mut parted.declaration).rights).grants.clear();
+    let rights = Arc::make_mut(&mut Arc::make_mut(&mut parted.declaration).rights);
+    rights.grants.clear();
+    rights.has_row_security |= any_is_guarded
+        && view.materialized().is_some()
+        && query.sources.iter().any(|it| find(&it.table).is_none());
     *view = parted.into();
     ties
 }
