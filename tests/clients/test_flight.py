@@ -121,6 +121,7 @@ def test_a_primary_key_is_found_in_any_schema_unless_one_is_named(node):
     found = flight.primary_keys(node, "keyed").select(["db_schema_name", "column_name", "key_sequence"])
     assert [tuple(row.values()) for row in found.to_pylist()] == [("assets", "site", 1), ("assets", "id", 2)]
     assert flight.primary_keys(node, "keyed", schema="public").num_rows == 0
+    node.sql("DROP SCHEMA assets CASCADE")
 
 
 def test_settings_come_as_headers(node, table):

@@ -19,7 +19,7 @@ ROWS, NOTE_BYTES = 1000, 20_000
 
 
 def one_partition(cluster):
-    cluster.sql(f"{NOTES} WITH (shards = 1)")
+    cluster.sql(NOTES)
     eventually(lambda: cluster.sql("INSERT INTO t VALUES ('2026-06-01', 1, '')"))
     cluster.settle()
 

@@ -183,7 +183,7 @@ def test_a_scan_goes_on_after_megabytes_of_text_that_it_must_not_see(up, change,
 
 def test_the_writes_of_one_large_copy_do_not_overload_the_log_for_one_another(small):
     rows = 100_000
-    small.sql(f"{NOTES} WITH (shards = 16)")
+    small.sql(NOTES.replace("shards = 1", "shards = 16"))
     copy(small.node(1), "t", "".join(f"2026-06-01 00:00:00.{n:06}\t{n % 1000}\t{base64.b64encode(os.urandom(420)).decode()}\n" for n in range(rows)))
     assert eventually(lambda: small.value("SELECT count(*) FROM t")) == rows
 
