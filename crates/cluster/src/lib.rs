@@ -29,5 +29,5 @@ pub use recency::Recency;
 pub use report::{NodeReport, NodeStatus, ReplicaStatus};
 pub use rights::{Clearance, holder, require, require_on};
 pub use service::{EngineOptions, QueryService, STACK_BYTES, WorkerUsage};
-pub use settings::{Distribute, Settings, Unsaved};
+pub use settings::{Distribute, Settings};
 pub use transaction::{Commit, OwnWrites, Savepoint, Transaction};

@@ -52,8 +52,6 @@ pub struct Settings {
     pub uncommitted: Vec<Redefinition>,
     /// What its transaction has done to users, without their passwords. Each has the number of its request.
     pub uncommitted_users: Vec<(u64, trefoil_catalog::UserChange)>,
-    /// Its transaction's changes of rows that have yet to be saved, in the tables that the statement may read.
-    pub unsaved: Vec<Unsaved>,
     /// Its transaction's uncommitted changes of rows.
     pub own_writes: Arc<std::collections::BTreeMap<trefoil_model::TableId, crate::OwnWrites>>,
     /// In the server's own queries, what the first use of this continuous aggregate stands for.
@@ -66,17 +64,6 @@ pub struct Settings {
     pub clearance: Clearance,
     /// The version of the catalog that says so, and the stamp of its last change.
     pub cleared_at: trefoil_catalog::Revision,
-}
-
-/// The changes to one table that wait for their transaction's end.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Unsaved {
-    /// The table.
-    pub table: trefoil_model::TableId,
-    /// What is deleted first.
-    pub series: Option<trefoil_model::Deletion>,
-    /// What follows, in order.
-    pub parts: Vec<trefoil_model::EncodedRows>,
 }
 
 impl Settings {
@@ -166,7 +153,6 @@ impl Default for Settings {
             inventory: Vec::new(),
             uncommitted: Vec::new(),
             uncommitted_users: Vec::new(),
-            unsaved: Vec::new(),
             own_writes: Arc::default(),
             aggregate_part: None,
             trashed_windows: None,

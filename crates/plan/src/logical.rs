@@ -191,11 +191,6 @@ impl<'a> Planner<'a> {
         self.settings?.own_writes.get(&table)
     }
 
-    /// See [`Settings::unsaved`].
-    pub(super) fn unsaved(&self, table: TableId) -> Option<&'a trefoil_cluster::Unsaved> {
-        self.settings?.unsaved.iter().find(|it| it.table == table && self.is_to_run)
-    }
-
     /// What the names that were met so far call for, even if planning then failed.
     pub fn needs(&self) -> Needs {
         self.needs.get()

@@ -285,7 +285,6 @@ impl Engine {
             running.enter(Phase::Planning);
             let statement = Arc::new(Statement::new(self.clone(), settings.clone(), run));
             let may_share = settings.plan_cache
-                && settings.unsaved.is_empty()
                 // A continuous aggregate's plan depends on which buckets the transaction has changed.
                 && !settings.own_writes.keys().any(|&it| self.cluster.catalog().watches_writes(it))
                 && settings.distribute != Distribute::On;

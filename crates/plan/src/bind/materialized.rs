@@ -11,7 +11,6 @@ use trefoil_model::{AggregatePart, ErrorKind, Materialized, TimeRange, TimeSet};
 use trefoil_sql::failure::into_datafusion;
 
 use super::stored::Stored;
-use super::unsaved::times_of;
 use super::{Binder, Relation, filter};
 
 /// Beyond so many, ranges of time share their scans and their conditions.
@@ -45,19 +44,12 @@ impl Binder<'_> {
                 }
                 (Some(AggregatePart::Deletable), Some(holdings)) => (holdings.deletable(), none),
                 (part, Some(holdings)) => {
-                    let (stored, computed) = match raw_table.map(|it| self.planner.unsaved(it.id)) {
-                        Some(Some(unsaved)) => {
-                            holdings.stored_and_computed_with(&times_of(unsaved)?)
-                        }
-                        Some(None)
-                            if let Some(own) =
-                                raw_table.and_then(|it| self.planner.own_writes(it.id)) =>
-                        {
-                            holdings.stored_and_computed_with(&own.times)
-                        }
-                        Some(None) => holdings.stored_and_computed(),
-                        None => (holdings.last_stored(), none),
-                    };
+                    let (stored, computed) =
+                        match raw_table.map(|it| self.planner.own_writes(it.id)) {
+                            Some(Some(own)) => holdings.stored_and_computed_with(&own.times),
+                            Some(None) => holdings.stored_and_computed(),
+                            None => (holdings.last_stored(), none),
+                        };
                     (
                         stored.without(&part.map(|_| holdings.deletable()).unwrap_or_default()),
                         computed,

@@ -32,7 +32,6 @@ mod set_function;
 mod stored;
 mod subquery;
 mod timescale;
-mod unsaved;
 mod uses;
 mod window;
 

@@ -127,12 +127,8 @@ impl Binder<'_> {
         shown: Vec<(usize, String)>,
     ) -> Result<Stored> {
         let table = entry.table.clone();
-        let unsaved = self.planner.unsaved(entry.id);
         let source = provider_as_source(self.planner.provider(entry));
-        let scan = match unsaved {
-            Some(unsaved) => self.scan_with(name, (&table, source), unsaved)?,
-            None => self.scan(name, source)?,
-        };
+        let scan = self.scan(name, source)?;
         let stored = scan.plan.schema().columns();
         stored.iter().for_each(|column| self.typer.collation.define(column, None));
         let (mut columns, mut key, mut computed) = (Vec::new(), Vec::new(), Vec::new());
