@@ -14,7 +14,7 @@ slow, and too large to roll back. That was worse than the bug, and was taken out
 
 **A second fix.** That left two bugs: a series that was copied to a new tag and then deleted lost its expired rows, and a longer retention undid a deletion by values.
 No rule that decides alone can mend both, since the same `DELETE` may be an erasure or half of a move. So a window now either takes a deletion, or stays whole and comes back only by `RESTORE WINDOWS`.
-The catalog [notes](../../../crates/catalog/src/missed.rs) which windows have missed a copy or a deletion. Never deleting in the trash would be simpler, but every deletion would then stand in the way of undoing a mistaken retention.
+The catalog notes which windows have missed a copy or a deletion. Never deleting in the trash would be simpler, but every deletion would then stand in the way of undoing a mistaken retention.
 At first a copy was noted beforehand and by its words. An independent test showed that a refused statement, or an alias, then counted too. It is now noted once it has succeeded, for what the binder said beforehand that it would read. Asking afterwards missed a copy that takes its source's name.
 A commit also fails if such a window has come back since its deletion ran.
 
