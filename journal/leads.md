@@ -11,11 +11,6 @@ Independent tests saw each of these once, or read it in the code. None was repea
 - In `REPEATABLE READ`, a second `UPDATE ... FROM (VALUES ...)` gets `0A000` if a column has the name of a table.
 - With 10 ms for each read of a segment, `CHECKPOINT` on nodes of one thread and 512 MiB failed for up to 90 s, as "too far behind its log".
 
-On 1ac9af65, three of the seeds 2703000 to 2703499 failed the simulations of zones, and are untraced. Each ended before its history was checked.
-
-- 2703089 of `each_zone_can_be_lost_in_turn_also_with_nearly_full_disks`, and 2703173 of `each_zone_can_be_lost_during_a_move_on_nearly_full_disks`: one partition was planned for fewer than three zones, although repairs were to be held back.
-- 2703369 of the latter: the catalog had no majority while one zone was down.
-
 `test_the_demo_lands_three_queries_on_three_layouts_and_cleans_up` failed in one of four full runs, and in none of 133 runs of the demo alone. Within 30 ms of its `CHECKPOINT`,
 the second question went to `by_sensor`, and the third to two layouts. The estimates suggest that two replicas of one partition were not yet in their own order.
 The demo now waits until every replica is `ready`. The failure was never reproduced, so that is unconfirmed.

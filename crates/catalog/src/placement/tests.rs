@@ -1,4 +1,4 @@
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use trefoil_model::NodeId;
@@ -279,6 +279,16 @@ fn a_lost_zone_is_rebuilt_only_while_the_others_are_under_half_full() {
         assert_eq!(story.repair() == 0, before == 72);
         assert_eq!(story.spreads(), ["a b c"]);
     }
+}
+
+#[test]
+fn spares_bring_no_stopgap_to_a_disk_that_is_over_half_full() {
+    let mut story = filled(2, 72);
+    let spares = BTreeMap::from_iter(story.catalog.partitions().map(|it| (it.id, 0)));
+    Arc::make_mut(story.health.disks.get_mut(&NodeId(1)).unwrap()).spares = spares;
+    story.stop_zone("c", true);
+    story.repair();
+    assert_eq!(story.spreads(), ["a b c"]);
 }
 
 #[test]

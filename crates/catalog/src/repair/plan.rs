@@ -228,8 +228,12 @@ impl Planner<'_> {
         let before = may_return.map(|old| topology.crowding(old, &others));
         let is_stopgap = |offer: &Cost| before.is_some_and(|before| offer.crowding > before);
         let has_room = |offer: &Cost| {
-            let limit = if is_stopgap(offer) { limit::STOPGAP } else { limit::REPAIR };
-            spare == Some(offer.node) || self.census.accounts[offer.node].has_room(bytes, limit)
+            let account = &self.census.accounts[offer.node];
+            // A spare may be outdated and have to be copied again, which a stopgap is not worth.
+            match is_stopgap(offer) {
+                true => account.has_room(bytes, limit::STOPGAP),
+                false => spare == Some(offer.node) || account.has_room(bytes, limit::REPAIR),
+            }
         };
         let obstacle =
             |offer| if is_stopgap(&offer) { Obstacle::ZoneIsAway } else { Obstacle::NoRoom };

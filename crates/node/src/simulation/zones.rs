@@ -144,6 +144,13 @@ impl World {
         self.problems().await?.iter().all(|it| it.severity < Severity::Unhealthy).then_some(())
     }
 
+    fn voters_are_settled(&self) -> Option<()> {
+        let is_settled =
+            |it: Arc<Catalog>| it.leaving_voters.is_empty() && it.voters.len() % 2 == 1;
+        let mut nodes = self.machines.iter().filter_map(Machine::node);
+        nodes.all(|node| is_settled(node.cluster.catalog())).then_some(())
+    }
+
     async fn lose_zone(&'static self, zone: &str, clients: Clients) {
         let outage = any(&[Outage::Crash, Outage::PowerCut, Outage::Pause, Outage::CutOff]);
         let are_nearly_full = rand::random::<bool>() || come_during_moves();
@@ -167,6 +174,8 @@ impl World {
             self.until("any zone to be dispensable", || self.can_lose_a_zone()).await;
         }
         let moving_zone = if come_during_moves() { self.begin_a_move(zone).await } else { None };
+        // The weather may have cost a node its vote meanwhile, and the zone would then be a second failure.
+        self.until("the catalog's voters to settle", async || self.voters_are_settled()).await;
         let (lost, others): (Vec<_>, Vec<_>) =
             self.machines.iter().partition(|it| zone_of(it.id) == Some(zone));
         lost.iter().for_each(|machine| self.take_away(machine, outage, &others));
