@@ -175,7 +175,7 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [One cut link took a running node's votes](cluster/cut-link-costs-a-vote.md)
 - [A leader on a slow link failed others' large writes](cluster/slow-link-fails-large-writes.md)
 - [A DELETE is refused behind one cut link](cluster/deletion-behind-a-cut-link.md)
-- [A new window can take a dead node rather than one that has just left](cluster/new-window-took-a-dead-node.md)
+- [A new window could take a dead node rather than one that has just left](cluster/new-window-took-a-dead-node.md)
 - [Two full disks hand a lead back and forth for good](cluster/full-disks-trade-the-lead.md)
 - [Nodes that were named as lost deleted the last copies](cluster/named-nodes-that-were-alive.md)
 - [Last copies of lost writes were deleted without a comparison](cluster/replicas-deleted-without-a-comparison.md)
@@ -183,6 +183,7 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [One monotonic clock that jumps ahead restarts its peers](cluster/clock-jump-restarts-peers.md)
 - [A first line with a wrong clock got 404, and stopped the documented bridge](cluster/wrong-clock-got-404.md)
 - [The log ended if a group began again while a purge moved its entries](cluster/purge-meets-a-group-made-anew.md)
+- [A spare drew a lost zone's replica to a nearly full disk](cluster/three-seeds-of-lost-zones.md)
 
 ## Memory and overload
 

@@ -1,6 +1,6 @@
 //! Planning a new window on the catalog's leader: who is there to hold it, and how heavy its shards are.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -76,12 +76,8 @@ pub(crate) async fn plan(
     let mut nodes = Vec::from_iter(nodes.iter().map(|entry| entry.member.node));
     if up < REPLICAS {
         // The node that fell silent last is the likeliest to return.
-        let silences = BTreeMap::from_iter(peers.silences());
-        nodes.sort_by_key(|&node| {
-            health
-                .down
-                .contains(&node)
-                .then(|| (!peers.has_ever_answered(node), silences.get(&node)))
+        nodes.sort_by_cached_key(|&node| {
+            health.down.contains(&node).then(|| Reverse(peers.alive_at(node)))
         });
         nodes.truncate(REPLICAS);
         nodes.sort();

@@ -212,6 +212,9 @@ impl PeerListener {
         runtime.clone().spawn(async move {
             let end = trefoil_wire::serve(stream.split().into(), service).await;
             tracing::debug!("a peer's connection for {traffic_class:?} has ended: {end}");
+            if let Some(ends) = ends.as_ref().filter(|_| end.kind() != io::ErrorKind::TimedOut) {
+                services.peers.note_farewell(ends.from.node);
+            }
             // A process that dies closes its connections, and that is far sooner known than its silence.
             if let (TrafficClass::Heartbeats, Some(Ends { from: peer, .. })) = (traffic_class, ends)
                 && !services.peers.is_suspect(peer.node)

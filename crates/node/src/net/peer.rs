@@ -59,8 +59,8 @@ pub(super) struct Peer {
     pub has_replied: AtomicBool,
     /// Whether this no longer stands for its node. A long reply may keep it alive all the same.
     pub is_forgotten: AtomicBool,
-    /// Whether it has answered any ping.
-    pub has_ever_answered: AtomicBool,
+    /// When it last answered a ping, or closed a connection.
+    pub alive_at: Mutex<Option<tokio::time::Instant>>,
     /// How many pings in a row have timed out.
     timeouts: AtomicU32,
     callers: [OnceLock<(TrafficClass, Caller)>; TrafficClass::COUNT],
@@ -86,7 +86,7 @@ impl Peer {
             has_replied: false.into(),
             is_ping_wanted: false.into(),
             is_forgotten: false.into(),
-            has_ever_answered: false.into(),
+            alive_at: Mutex::default(),
             timeouts: 0.into(),
             callers: Default::default(),
             stages: Mutex::default(),
@@ -148,7 +148,8 @@ impl Peer {
     pub async fn judge(&self, ping: impl Future<Output = Option<Reading>>) {
         let had_failed = self.is_suspect() && self.clock.lock().is_none();
         let timeouts = self.timeouts.load(Relaxed).min(MOST_DOUBLINGS);
-        let deadline = tokio::time::Instant::now() + PING_TIMEOUT * (1 << timeouts);
+        let sent_at = tokio::time::Instant::now();
+        let deadline = sent_at + PING_TIMEOUT * (1 << timeouts);
         let ping = tokio::time::timeout_at(deadline, ping);
         let lose_faith = async {
             tokio::time::sleep(LATE_AFTER).await;
@@ -164,7 +165,9 @@ impl Peer {
         };
         self.timeouts.store(if answer.is_err() { timeouts + 1 } else { 0 }, Relaxed);
         let reading = answer.ok().flatten();
-        self.has_ever_answered.fetch_or(reading.is_some(), Relaxed);
+        if reading.is_some() {
+            *self.alive_at.lock() = Some(sent_at);
+        }
         let dated = reading.map(|reading| (reading, Instant::now()));
         // An answer that is found after the deadline has lain here while this process stood still. Its
         // reading is behind by as long, and would set this node's running clock back.

@@ -308,9 +308,16 @@ impl Peers {
         self.in_use.lock().get(&node).is_some_and(|peer| peer.is_suspect())
     }
 
-    /// Whether a node has answered since this process began to use it.
-    pub fn has_ever_answered(&self, node: NodeId) -> bool {
-        self.in_use.lock().get(&node).is_some_and(|peer| peer.has_ever_answered.load(Relaxed))
+    /// The last sign of life from `node`, if there has been one.
+    pub fn alive_at(&self, node: NodeId) -> Option<Instant> {
+        *self.in_use.lock().get(&node)?.alive_at.lock()
+    }
+
+    /// A process that ends closes its connections. A machine that is lost does not.
+    pub(super) fn note_farewell(&self, node: NodeId) {
+        if let Some(peer) = self.in_use.lock().get(&node) {
+            *peer.alive_at.lock() = Some(Instant::now());
+        }
     }
 
     /// How many failure domains this node shares with another.

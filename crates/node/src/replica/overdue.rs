@@ -51,7 +51,7 @@ pub(crate) async fn keep_demoting_and_promoting(
         long_lost.retain(|&node| peers.is_suspect(node));
         for (node, silence) in &mut silences {
             let is_undecided = began.elapsed() < grace && !long_lost.contains(node);
-            if is_undecided && !peers.has_ever_answered(*node) && is_demoted(*node, &local, &voter)
+            if is_undecided && peers.alive_at(*node).is_none() && is_demoted(*node, &local, &voter)
             {
                 long_lost.insert(*node);
             }
