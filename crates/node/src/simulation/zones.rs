@@ -145,10 +145,13 @@ impl World {
     }
 
     fn voters_are_settled(&self) -> Option<()> {
-        let is_settled =
-            |it: Arc<Catalog>| it.leaving_voters.is_empty() && it.voters.len() % 2 == 1;
-        let mut nodes = self.machines.iter().filter_map(Machine::node);
-        nodes.all(|node| is_settled(node.cluster.catalog())).then_some(())
+        let is_settled = |node: Arc<RunningNode>| {
+            let (wanted, group) = (node.cluster.catalog(), node.cluster.reporter.voter.group());
+            let voters = group.map(|it| it.status().borrow().clone()).filter(|it| it.leading);
+            let is_whole = voters.is_none_or(|it| it.voters.len() == wanted.voters.len());
+            is_whole && wanted.leaving_voters.is_empty() && wanted.voters.len() % 2 == 1
+        };
+        self.machines.iter().filter_map(Machine::node).all(is_settled).then_some(())
     }
 
     async fn lose_zone(&'static self, zone: &str, clients: Clients) {
