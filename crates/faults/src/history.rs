@@ -53,6 +53,10 @@ pub enum Event {
         detail: String,
     },
     ForcedRecovery(Recovery),
+    /// No node ran the previous release any more, which saved a statement in each partition by itself.
+    Upgraded {
+        at: Micros,
+    },
     /// From `start` on two or more nodes were without their marks or disks. By `end` every replica was ready.
     PowerCut {
         start: Micros,

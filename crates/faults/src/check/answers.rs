@@ -9,7 +9,8 @@
 //!   parts present, so this gives one answer for one snapshot, on whichever layout or node;
 //! - a part that was *settled* (acknowledged or seen) before another was sent has the lower stamp;
 //! - a part that was settled before a fresh read began is present in it;
-//! - the parts of one statement have one stamp, unless a forced recovery has lost some of them.
+//! - the parts of one statement have one stamp, unless a forced recovery has lost some of them, or the
+//!   statement was sent to the previous release, which made no such promise.
 
 use std::collections::{BTreeMap, HashMap};
 use std::fmt;
@@ -63,10 +64,14 @@ pub fn check(history: &[Event], report: &mut Report) {
         Event::ForcedRecovery(recovery) => Some(*recovery),
         _ => None,
     }));
+    let upgraded = history.iter().find_map(|event| match event {
+        Event::Upgraded { at } => Some(*at),
+        _ => None,
+    });
     let mut sums = HashMap::new();
     for &(line, read) in &reads {
         check_content(&parts, &mut sums, line, read, report);
-        check_statements_are_whole(&parts, &recoveries, line, read, report);
+        check_statements_are_whole(&parts, (&recoveries, upgraded), line, read, report);
         check_visibility(&mut parts, line, read, report);
     }
     check_stamps_of_parts(&parts, report);
@@ -141,22 +146,23 @@ fn check_content(parts: &Parts, sums: &mut Sums, line: usize, read: &Read, repor
 /// Checks that an answer has a statement's rows in all the cells that it covers, or in none.
 fn check_statements_are_whole(
     parts: &Parts,
-    recoveries: &[Recovery],
+    (recoveries, upgraded): (&[Recovery], Option<Micros>),
     line: usize,
     Read { question, answer, call }: &Read,
     report: &mut Report,
 ) {
     let receipts = receipts_of(answer);
-    let may_be_lost = |part: &Part| {
+    let may_be_torn = |part: &Part| {
         let is_between = |it: &Recovery| part.sent <= Some(it.end) && it.start <= call.end;
         recoveries.iter().any(is_between)
+            || part.sent.zip(upgraded).is_some_and(|(sent, at)| sent < at)
     };
     for &lane in &question.scope.lanes {
         let (mut present, mut absent) = (0_u64, 0_u64);
         let cells = parts.get(&lane).into_iter().flatten();
         for (&cell, written) in cells.filter(|(cell, _)| question.scope.covers(**cell)) {
             let receipts = receipts.get(&(lane, cell)).copied().unwrap_or(0);
-            for (number, _) in written.iter().filter(|(_, part)| !may_be_lost(part)) {
+            for (number, _) in written.iter().filter(|(_, part)| !may_be_torn(part)) {
                 present |= receipts & 1 << number;
                 absent |= !receipts & 1 << number;
             }

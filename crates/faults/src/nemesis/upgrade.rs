@@ -25,6 +25,7 @@ impl Nemesis<'_> {
         };
         self.cluster.install_new_release();
         self.inject(Kind::KillAll, &nodes).await?;
+        self.workload.recorder.record(&Event::Upgraded { at: self.workload.recorder.now() })?;
         self.inject_at_random(Kind::Kill).await?;
         if self.shared_format().await?.is_none_or(|after| after <= before) {
             return self.stuck(format!("the cluster has not left format {before}"));
