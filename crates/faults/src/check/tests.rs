@@ -126,7 +126,7 @@ fn a_statement_is_seen_in_all_its_partitions_or_in_none() {
     let wide = || [with(write(1..9, 0, 0), |write| write.statement.cells.push(second))];
     let half = read(2..3, 5, [1, 0]);
     assert_eq!(violations(wide(), [half.clone()]), [TornWrite]);
-    for (at, expected) in [(1, &[TornWrite][..]), (2, &[])] {
+    for (at, expected) in [(SECOND, &[TornWrite][..]), (2 * SECOND, &[])] {
         let history =
             [Event::Write(wide()[0].clone()), Event::Upgraded { at }, Event::Read(half.clone())];
         assert_eq!(violations_among(history), expected);
