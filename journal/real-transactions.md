@@ -26,7 +26,7 @@ Dropping it is the rollback, so a hang-up, a panic and a cancel need no code of 
 | A small `DELETE` by time and tags | Always a range; or by keys | By keys in a transaction, so that only those rows conflict. Alone it is a blind range for readings. In an ordinary table it goes by keys too, or `DELETE ... WHERE id = 1` would not wait for that row's lock, and would fail its holder. |
 | `RESTORE`, `PURGE TRASH`, `DRAIN NODE` and their like in a block | Run at once, as before; join the commit; refuse | `25001`, as PostgreSQL does for `ALTER SYSTEM`. At once, `ROLLBACK` would lie. In the commit, the block could not see the table that it has restored. In a message they still commit what came before, since `DROP TABLE t; RESTORE TABLE t AS u` was documented. |
 | Users | A variant of `Redefinition`; a list of their own | Their own, since definitions travel to the workers, which are given no verifiers. They come first in the commit, because grants name them. |
-| A cursor `WITH HOLD` after writes | Keep the branches; read it out at the commit; read it out at `DECLARE` | At `DECLARE`, up to 32 MiB. The door owns the cursors, so the commit does not see them. |
+| A cursor `WITH HOLD` after writes | Keep the branches; read it out at the commit; read it out at `DECLARE` | At `DECLARE`, into memory that the node's cursors share. The door owns the cursors, so the commit does not see them. |
 
 ## Two readings at `now()`
 

@@ -14,11 +14,9 @@ use trefoil_sql::modes::GivenModes;
 use trefoil_sql::statement::{Command, CopyFormat, Declaration, Named, Statement, Target, Values};
 
 use crate::parameters::coerce;
+use crate::read_ahead::read_ahead;
 use crate::write::{Batch, CopyIn, insert};
 use crate::{Access, Session, backup, setting_functions, texts, transaction};
-
-/// About what an open cursor takes anyway.
-const MOST_READ_AHEAD: usize = 32 << 20;
 
 /// What a statement did, or has begun to do.
 pub enum Outcome {
@@ -371,24 +369,6 @@ impl Session {
         cluster.spread_catalog().await;
         Ok(())
     }
-}
-
-/// The same answer, all of which has been computed. A cursor that outlasts its transaction cannot read that one's rows later.
-async fn read_ahead(Answer { schema, mut batches }: Answer) -> Result<Answer> {
-    let (mut all, mut bytes) = (Vec::new(), 0);
-    while let Some(batch) = batches.try_next().await? {
-        bytes += batch.get_array_memory_size();
-        if bytes > MOST_READ_AHEAD {
-            let most = MOST_READ_AHEAD >> 20;
-            return Err(ErrorKind::TooLarge
-                .error(format!(
-                    "after uncommitted writes, a cursor WITH HOLD has at most {most} MiB"
-                ))
-                .with_hint("COMMIT first, or declare it without HOLD."));
-        }
-        all.push(Ok(batch));
-    }
-    Ok(Answer { schema, batches: futures::stream::iter(all).boxed() })
 }
 
 pub(crate) fn recovered(done: &[String]) -> Answer {

@@ -12,6 +12,7 @@ mod modification;
 mod parameters;
 mod prepare;
 mod progress;
+mod read_ahead;
 mod replacements;
 mod rerun;
 mod rights;

@@ -4,11 +4,14 @@ use std::sync::Arc;
 
 use trefoil_catalog::{Change, EventKind, Redefinition, UserChange};
 use trefoil_cluster::Commit;
-use trefoil_model::{Client, Result, Stamp};
+use trefoil_model::{Client, ErrorKind, Result, Stamp};
 use trefoil_sql::modes::Isolation;
 
 use crate::definitions::Uncommitted;
 use crate::{Access, Session};
+
+/// Each statement of the transaction goes through them all.
+const MAX_USER_CHANGES: usize = 1000;
 
 impl Session {
     /// The commit of a message whose statements have all succeeded, unless it has nothing to commit or is in a block.
@@ -35,6 +38,10 @@ impl Session {
     /// Adds a change of users to the transaction.
     pub(crate) async fn change_users(&mut self, change: UserChange) -> Result<()> {
         self.check_writable()?;
+        if self.transaction.users.len() == MAX_USER_CHANGES {
+            let message = format!("a transaction has at most {MAX_USER_CHANGES} changes of users");
+            return Err(ErrorKind::TooLarge.error(message).with_hint("COMMIT in between."));
+        }
         let mut all = self.transaction.users.clone();
         all.push((rand::random(), change));
         if self.defers() {
