@@ -64,6 +64,7 @@ def test_varied_panels_void_the_run_when_somebody_changes_the_assets_behind_its_
 
         wait_until(has_assets, "the benchmark has saved its assets")
         unlabelled = "SELECT registered, turbine, '', '', '', '' FROM fleet_assets"
+        cluster.sql("ALTER TABLE fleet_assets SET (on_duplicate = 'replace')")
         cluster.sql(f"INSERT INTO fleet_assets {unlabelled}")
         done = run.result()
     report = json.loads(done.stdout)
