@@ -207,3 +207,21 @@ def test_rollback_to_forgets_only_the_holds_since_its_savepoint(one, second):
     assert outcome(one, "DELETE FROM u; COMMIT") in ("COMMIT", "40001")
     one.execute("ROLLBACK")
     assert (write.result(PATIENCE), second.execute("SELECT k FROM u").fetchall()) == ("INSERT 0 1", [(7,)])
+
+
+@pytest.mark.parametrize("write", ["UPDATE t SET a = a + 1", "DELETE FROM t WHERE k = 1", "INSERT INTO t VALUES (2, 2, 2)"])
+@pytest.mark.parametrize(
+    "replace",
+    [
+        "DROP TABLE t; CREATE TABLE t (k int PRIMARY KEY, a int, b int)",
+        "ALTER TABLE t RENAME a TO c; ALTER TABLE t RENAME b TO a; ALTER TABLE t RENAME c TO b",
+    ],
+    ids=["table", "columns"],
+)
+def test_nothing_is_written_to_what_has_replaced_a_table_or_a_column_since_the_snapshot(one, second, replace, write):
+    one.execute("CREATE TABLE t (k int PRIMARY KEY, a int, b int); INSERT INTO t VALUES (1, 10, 20)")
+    one.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t")
+    second.execute(replace)
+    before = second.execute("TABLE t").fetchall()
+    assert outcome(one, f"{write}; COMMIT") == "40001"
+    assert second.execute("TABLE t").fetchall() == before

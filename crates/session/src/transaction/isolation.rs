@@ -7,10 +7,11 @@ use std::borrow::Cow;
 use std::sync::Arc;
 use std::time::Instant;
 
-use trefoil_cluster::{Settings, recency};
-use trefoil_model::{Error, ErrorKind, Result, Stamp, TableId};
+use trefoil_catalog::TableEntry;
+use trefoil_cluster::{Settings, Snapshot, recency};
+use trefoil_model::{Declared, Error, ErrorKind, Result, Stamp, TableId};
 use trefoil_sql::modes::Isolation;
-use trefoil_sql::statement::{Command, Definition, Materialization, Statement};
+use trefoil_sql::statement::{Command, Definition, Materialization, Statement, TableName};
 
 use crate::Session;
 use crate::replacements::named_in;
@@ -111,6 +112,28 @@ impl Session {
     /// The same, if others can write to this table.
     pub(crate) fn held_for(&self, table: TableId) -> Option<Stamp> {
         self.held_stamp().filter(|_| !self.variables.settings.is_own(table))
+    }
+
+    /// Fails a write if the name of its table, or of a column, means another to the transaction's queries.
+    pub(super) fn check_not_replaced(
+        &self,
+        name: &TableName,
+        now: &TableEntry,
+        fresh: &Snapshot,
+    ) -> Result<()> {
+        let Some(stamp) = self.held_for(now.id) else { return Ok(()) };
+        let held = self.variables.settings.view(Snapshot { stamp, catalog: fresh.catalog.clone() });
+        let Ok(then) = self.find_as(&held, name, None) else { return Ok(()) };
+        let has_moved = |(at, column): &(usize, Declared)| {
+            now.table.declared_named(&column.name).is_ok_and(|heir| heir != *at)
+        };
+        if then.id == now.id && !then.table_as_of(stamp).declared().iter().any(has_moved) {
+            return Ok(());
+        }
+        let message = format!(
+            "\"{name}\" or one of its columns was replaced after the transaction's snapshot"
+        );
+        Err(ErrorKind::Conflict.error(message).with_hint("Run the transaction again."))
     }
 
     /// Takes note of the tables that a serializable statement reads, also through views.

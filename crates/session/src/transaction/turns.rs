@@ -21,9 +21,9 @@ impl Session {
             let snapshot = cluster.snapshot_to_write().await?;
             let seen = self.variables.settings.view(snapshot.clone());
             // The caller reports a wrong name, after it has checked the user's rights.
-            let Ok(table) = self.find_as(&seen, name, None).map(|it| it.id) else {
-                return Ok(snapshot);
-            };
+            let Ok(entry) = self.find_as(&seen, name, None) else { return Ok(snapshot) };
+            let table = entry.id;
+            self.check_not_replaced(name, &entry, &snapshot)?;
             if self.transaction.passes.contains_key(&table) {
                 return Ok(snapshot);
             }
