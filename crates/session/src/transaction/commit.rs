@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use trefoil_catalog::{Change, EventKind, Redefinition, UserChange};
 use trefoil_cluster::Commit;
-use trefoil_model::{Client, ErrorKind, Result, Stamp};
+use trefoil_model::{Client, ErrorKind, Result, Stamp, TableId};
 use trefoil_sql::modes::Isolation;
 
 use crate::definitions::Uncommitted;
@@ -113,7 +113,8 @@ impl Session {
             !users.is_empty() || list.iter().any(|it| matches!(it, Redefinition::Edit(..)));
         let unwritten = self.transaction.replacements.of(&list, &cluster.catalog());
         let (change, client) = as_one_change(list, users, self.client.clone());
-        let (has_rows, serializable) = (self.transaction.has_rows(), self.serializable_reads());
+        let (has_rows, serializable) =
+            (self.transaction.has_rows(), self.serializable_reads().await?);
         let has_read = serializable.as_ref().is_some_and(|(_, tables)| !tables.is_empty());
         match change {
             None if !has_rows => return Ok(()),
@@ -139,11 +140,16 @@ impl Session {
     }
 
     /// In `SERIALIZABLE`, the transaction's snapshot and the tables that it has read.
-    fn serializable_reads(&self) -> Option<(Stamp, Vec<trefoil_model::TableId>)> {
-        (self.modes().isolation == Isolation::Serializable).then(|| match self.transaction.held {
-            Some((_, stamp)) => (stamp, self.transaction.reads.iter().copied().collect()),
-            None => Default::default(),
-        })
+    async fn serializable_reads(&self) -> Result<Option<(Stamp, Vec<TableId>)>> {
+        if self.modes().isolation != Isolation::Serializable {
+            return Ok(None);
+        }
+        // A lone write has read nothing, but its stamp must still be above any recovery.
+        let stamp = match self.held_stamp() {
+            Some(stamp) => stamp,
+            None => self.engine.cluster().snapshot_to_write().await?.stamp,
+        };
+        Ok(Some((stamp, self.transaction.reads.iter().copied().collect())))
     }
 
     /// Whoever has set a password knows it, and stays logged in.
