@@ -41,6 +41,26 @@ A time that is shifted by part of a second, or cut to seconds, is not recognised
 
 Within a batch the values are compared by hash. A key that an earlier batch has had is marked as rounded, so the transaction judges it after any deletions and rollbacks.
 
+## What it costs
+
+The nodes' CPU for each operation, in milliseconds. Three nodes shared eight cores of a busy host with one psycopg client. Both builds are optimised and keep their assertions.
+They ran alternately, three times each, on tables of one shard.
+
+| operation | 72c7a752 | with transactions |
+| --- | --- | --- |
+| one `INSERT` of a reading | 2.58, 2.81, 2.45 | 2.71, 3.11, 2.33 |
+| one `INSERT` into an ordinary table, which now takes a lock | 3.12, 3.52, 2.80 | 3.36, 3.54, 2.76 |
+| `executemany` of 3,000 readings | 22, 22, 20 | 25, 23, 20 |
+| a block of ten `INSERT`s | 26.5, 37.9, 27.3 | 12.0, 9.9, 9.2 |
+
+The first three differ by less than the runs do. A block is now one write instead of ten.
+
+## Found afterwards
+
+- In `REPEATABLE READ`, a write looks its table up at the present, and its query at the snapshot. After another's swap, an `UPDATE` so copied the old table's rows
+  into the new one, and its guard passed, since those keys had not changed there. Such a write now gets `40001`.
+- A lone serializable `INSERT` holds no snapshot, and first gave the catalog the stamp 0 for it. That lies below any recovery's barrier, so it would have failed for ever after one.
+
 ## What stayed
 
 The turnstile that holds back a table's writers while it is replaced, and the rule for which replacements fail if one gets through. A writer's pass now lasts
