@@ -164,6 +164,7 @@ Why things are as they are, with what was tried and what failed.
 - [The fault test](fault-tests.md)
 - [Simulating whole nodes](simulation.md)
 - [The differential test](differential-test.md)
+- [Checking transactions](checking-transactions.md)
 - [Fuzzing the parsers](fuzzing.md)
 - [Checking the promises](checking-the-promises.md)
 - [What Trefoil promises, and whether it does](the-numbered-promises.md)

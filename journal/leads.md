@@ -2,13 +2,10 @@
 
 Independent tests saw each of these once, or read it in the code. None was repeated with a control, so none is among the [known issues](../docs/known-issues.md).
 
-- In `REPEATABLE READ`, a write that is sent to its partition twice may carry too late a stamp, and so miss another's update.
 - At a host's load of over 80, rolling restarts gave `53000` on other nodes. One write stalled for 6.6 s while large packets were dropped.
 - On a busy host, a node once took 14.8 s to exit, and a write got `40001` with "column c0 was dropped or changed meanwhile".
-- `SERIALIZABLE` got `40001` with no other client, after reading a continuous aggregate. Its refresh may count as a writer.
 - A `SELECT DISTINCT` of 243 columns got `53200` while changes waited. So did a `row_number()` over 2 million wide rows on a node of 512 MiB.
 - An `UPDATE ... FROM` of 345,000 wide rows spilled over 3 GB, and failed.
-- In `REPEATABLE READ`, a second `UPDATE ... FROM (VALUES ...)` gets `0A000` if a column has the name of a table.
 - With 10 ms for each read of a segment, `CHECKPOINT` on nodes of one thread and 512 MiB failed for up to 90 s, as "too far behind its log".
 
 `test_the_demo_lands_three_queries_on_three_layouts_and_cleans_up` failed in one of four full runs, and in none of 133 runs of the demo alone. Within 30 ms of its `CHECKPOINT`,

@@ -1,0 +1,52 @@
+# Checking transactions
+
+**Problem.** The sixteen files that tested transactions described the imitation: what stayed after a rollback, in which order a commit saved its
+tables, and when `now()` moved. They could not say whether real ones were right. The tests here were written from the design, by someone who did not
+write the code, before any of it ran.
+
+## What checks what
+
+| option | taken | why |
+| --- | --- | --- |
+| Elle itself | no | It needs a JVM and Clojure in CI. The part for lists is 165 lines of Python. |
+| a search for a serial order | no | It is exponential. A final list gives the order of its writers, so a cycle in a graph is enough. |
+| lists, with [a checker](../tests/harness/histories.py) of our own | yes | It names the anomaly. |
+| a bank | yes | Lists reach no aggregate, layout, backup or blind write. A ledger also shows which transfers a snapshot has. |
+| random scripts beside PostgreSQL, with conflicts | no | Where PostgreSQL waits or fails is not always where Trefoil does, by design. Each difference would need an excuse. |
+| the same without conflicts, and a table of meetings of two writers | yes | In the scripts, any `40001` is then a bug. The table runs on PostgreSQL too, so its outcomes are not guesses. |
+
+Snapshot isolation is checked as the absence of cycles in which no two anti-dependencies are adjacent. That is one composition of two graphs and one
+topological sort, and it covers G-single and long forks.
+
+**The checker is checked twice.** It must find 21 planted anomalies, each at just the levels that forbid it. The clients must also make PostgreSQL fail
+at the level above the one that it runs in. Otherwise a pass might only mean that no two transactions had met.
+
+## What they found
+
+On 72c7a752 every history, bank and script fails. On the first program with real transactions, the histories and the scripts found nothing.
+
+| found by | what | now |
+| --- | --- | --- |
+| the bank, in 2 of its first 4 runs with pauses | A `READ COMMITTED` transaction had lost its locks, and another had changed its row. Its next query laid the old update over the new snapshot, and summed to 12,035 for 12,000. The commit would have failed, so the design had taken this for harmless. | Such a query gets `40001`. |
+| an old test, kept | A second row with `now()` in a tag, and not in the time, replaced the first in silence. | `23505` |
+| an old test, kept | `SERIALIZABLE` took its reads from a statement's words, so `s.t` and an alias counted as `public.t`. | They come from the plan. |
+| an open transaction beside two emptied disks | Its commit got a needless `40001`. | It commits. |
+
+Reading the old tests gave more than running the new ones. They had recorded what a simpler design drops: that a time which is shifted from `now()` must not
+replace a reading either, and that a deletion must not take a row which has got past its transaction's hold. Running the table of locks on PostgreSQL
+showed that `ROLLBACK TO` and an error release locks, which the design had left out. All three were built from the start.
+
+## Wrong guesses
+
+- A lost lock seemed to cost only a `40001` at the commit. The histories agreed, since they judge an aborted transaction's reads one list at a time.
+  Only the bank asks for a sum inside a transaction that has written.
+- psycopg's "cannot exit pipeline mode while busy" looked like a broken reply to `Sync`. PostgreSQL causes the same with a deferred constraint.
+
+## What is coarser than it was
+
+72c7a752 ran a serializable `INSERT ... SELECT` again, to see whether another's write had changed its answer. Now any serializable write to the source conflicts.
+A deletion after a lapsed hold likewise conflicts with any write to its table, and not only with those of its series. Both cost retries, and no answers.
+
+## Not checked here
+
+Predicates are read only in `test_serializable.py`'s fixed cases, since the lists all exist from the start. Cut links and forced recovery are left to the simulation and the fault test.
