@@ -70,7 +70,7 @@ def test_one_column_of_a_wide_table_is_filled_within_a_nodes_memory(small, way):
 # The copy of empty fields is over 64 MiB as it is sent, and so is saved in batches.
 @pytest.mark.parametrize("way", ["copy", "upload", "values", "select"])
 def test_no_query_sees_part_of_a_backfill_of_a_wide_table(cluster, way):
-    cluster.sql(f"{WIDE} WITH (shards = 1)")
+    cluster.sql(WIDE.replace("WITH (", "WITH (shards = 1, "))
     seen = set()
     with ThreadPoolExecutor() as pool:
         load = pool.submit(BACKFILLS[way], cluster.node(1))
