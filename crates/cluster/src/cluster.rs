@@ -9,8 +9,8 @@ use futures::stream::BoxStream;
 use tonic::transport::Channel;
 use trefoil_catalog::{Catalog, Change, Partition};
 use trefoil_model::{
-    Author, Content, Deletion, ErrorKind, Gathered, NodeId, PartitionId, ReplicaAudit, Result,
-    Saved, Sender, SnapshotId, Stamp, Table, TableId, Threshold,
+    Content, Deletion, ErrorKind, Gathered, NodeId, PartitionId, ReplicaAudit, Result, Saved,
+    Sender, SnapshotId, Stamp, Table, TableId, Threshold,
 };
 use trefoil_router::Class;
 use trefoil_store::View;
@@ -77,8 +77,6 @@ pub struct Counted {
     pub mends: Vec<PartitionId>,
     /// The connection that deletes them, unless the cluster does so by itself.
     pub sender: Option<Sender>,
-    /// Whether its statement was answered before it is saved. A partition then refuses it if its rows have changed.
-    pub has_waited: bool,
 }
 
 impl Counted {
@@ -178,33 +176,7 @@ pub trait Cluster: Send + Sync + 'static {
     /// Makes a change to the catalog that needs no preparing, such as one to its users or its audit log.
     fn change(&self, change: Change) -> BoxFuture<'_, Result<()>>;
 
-    /// The same, but it fails with `Conflict` if anyone but its author has written to one of these tables since its stamp.
-    fn replace(
-        &self,
-        change: Change,
-        _: Author,
-        _tables: Vec<(TableId, Stamp)>,
-    ) -> BoxFuture<'_, Result<()>> {
-        self.change(change)
-    }
-
-    /// Fails if [`Self::replace`] would now fail for others' writes.
-    fn check_unwritten<'a>(
-        &'a self,
-        _: Author,
-        _tables: &'a [(TableId, Stamp)],
-    ) -> BoxFuture<'a, Result<()>> {
-        Box::pin(async { Ok(()) })
-    }
-
-    /// Saves nothing, but fails if the stored rows are not as these expect, or if one that they delete has been written
-    /// again with the same values. The stamp is a fresh one.
-    fn check_ahead(&self, _: Stamp, _: TableId, _: Gathered) -> BoxFuture<'_, Result<()>> {
-        Box::pin(async { Ok(()) })
-    }
-
     /// For each row, whether the table has its key. No key may come twice.
-    /// If they are [rounded](trefoil_model::Rounded), it must also change one of that row's values.
     fn find_stored<'a>(
         &'a self,
         _: Stamp,
@@ -212,11 +184,6 @@ pub trait Cluster: Send + Sync + 'static {
         _: &'a trefoil_model::Rows,
     ) -> BoxFuture<'a, Result<Vec<bool>>> {
         Box::pin(async { Err(ErrorKind::Unsupported.error("keys cannot be looked up here")) })
-    }
-
-    /// False only if no row of a deletion has been written again, with the same values, since it was counted.
-    fn may_have_repeated<'a>(&'a self, _: &'a Counted) -> BoxFuture<'a, Result<bool>> {
-        Box::pin(async { Ok(true) })
     }
 
     /// Where this node's writers wait for the transactions that redefine their tables.
@@ -227,16 +194,6 @@ pub trait Cluster: Send + Sync + 'static {
     /// Gives a hold to the turnstile of every node that answers.
     fn hold_back(&self, _: Hold) -> BoxFuture<'_, ()> {
         Box::pin(async {})
-    }
-
-    /// Fails unless the cluster agrees that only this author holds the [serial order](crate::turnstile::SERIAL_ORDER).
-    /// Says whether another may have held it since a moment.
-    fn confirm_serial_turn(
-        &self,
-        _: Author,
-        _: tokio::time::Instant,
-    ) -> BoxFuture<'_, Result<bool>> {
-        Box::pin(async { Ok(true) })
     }
 
     /// Waits until every node that answers has all that this node's copy of the catalog has.
@@ -274,11 +231,6 @@ pub trait Cluster: Send + Sync + 'static {
         _: &'a trefoil_model::Filter,
         _: [Stamp; 2],
     ) -> BoxFuture<'a, Result<bool>> {
-        Box::pin(async { Ok(true) })
-    }
-
-    /// Whether it would change nothing to write these rows now, whatever they expect.
-    fn holds(&self, _: Stamp, _: TableId, _: Gathered) -> BoxFuture<'_, Result<bool>> {
         Box::pin(async { Ok(true) })
     }
 

@@ -1,7 +1,7 @@
 //! Has a node's writers wait while a transaction, on any node, redefines their table.
 //!
 //! It only lets such a transaction commit among steady writers. No row depends on it: a node may miss a [`Hold`], or let
-//! it lapse, and the commit is then [refused](crate::Cluster::replace).
+//! it lapse, and the commit is then [refused](crate::Commit::unwritten).
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
@@ -17,8 +17,6 @@ use trefoil_model::{Author, TableId};
 pub const HOLD_LASTS: Duration = Duration::from_millis(1500);
 /// For how long a new hold waits for the writes that have begun.
 pub const DRAIN_PATIENCE: Duration = Duration::from_secs(1);
-/// No table has this id. A `SERIALIZABLE` transaction holds it while it saves its writes.
-pub const SERIAL_ORDER: TableId = TableId(!0);
 const DRAIN_POLL: Duration = Duration::from_millis(2);
 
 /// A transaction's wish that others should not write to some tables. One without tables ends it.
@@ -30,22 +28,13 @@ pub struct Hold {
     pub author: Author,
     /// The tables.
     pub tables: Vec<TableId>,
-    /// Whether the transaction is itself waiting for another table.
-    pub is_waiting: bool,
 }
 
 /// The holds that one node knows of, and its writes that are under way.
+#[derive(Default)]
 pub struct Turnstile {
     state: Mutex<State>,
     released: Notify,
-    /// It knows of no earlier hold.
-    started: Instant,
-}
-
-impl Default for Turnstile {
-    fn default() -> Self {
-        Self { state: Mutex::default(), released: Notify::new(), started: Instant::now() }
-    }
 }
 
 #[derive(Default)]
@@ -53,10 +42,6 @@ struct State {
     /// Each with its end.
     holds: Vec<(Hold, Instant)>,
     passes: BTreeMap<TableId, Weak<()>>,
-    /// The last two connections that have held [`SERIAL_ORDER`], each with the end of that.
-    serialized: [Option<(Author, Instant)>; 2],
-    /// The id of the last such hold that got this node's vote.
-    voted_for: Option<u64>,
     places: Vec<Weak<Place>>,
 }
 
@@ -115,11 +100,6 @@ impl Turnstile {
         self.state.lock().is_closed(table, author)
     }
 
-    /// Whether another connection has a hold on a table.
-    pub fn is_contested(&self, table: TableId, author: Author) -> bool {
-        self.state.lock().rivals(table, author).next().is_some()
-    }
-
     /// Waits until a connection's writes need not. That lasts for as long as it keeps the pass.
     pub async fn until_open(&self, table: TableId, author: Author) -> Pass {
         let (place, is_closed) = {
@@ -136,85 +116,34 @@ impl Turnstile {
         Pass { _kept: place }
     }
 
-    /// Waits for the end of the holds that other connections now have on a table. Of holders that wait for one another, one goes on all the same.
-    pub async fn until_uncontested(&self, table: TableId, author: Author) {
-        let place = self.state.lock().last_place(table, author);
-        self.until_first(&place).await;
-    }
-
-    /// Whether a holder is waiting for the table of one that is waiting too, and ranks before that.
-    pub fn breaks_deadlock(&self, table: TableId, author: Author) -> bool {
-        let state = self.state.lock();
-        state.holds.iter().any(|it| it.0.is_waiting && it.0.author == author)
-            && state.rivals(table, author).any(|it| it.0.is_waiting && it.0.author.0 > author.0)
-    }
-
     async fn until_first(&self, place: &Place) {
         loop {
             let released = self.released.notified();
             let Some(end) = self.state.lock().ahead_of(place).map(|it| it.1).max() else { return };
-            if self.breaks_deadlock(place.table, place.author) {
-                return;
-            }
             let _ = tokio::time::timeout_at(end, released).await;
-        }
-    }
-
-    /// Gives this node's vote to a connection for as long as it holds [`SERIAL_ORDER`], unless another has it.
-    /// Says for how long no other has held that.
-    pub fn vote_for(&self, author: Author) -> Option<Duration> {
-        let State { holds, serialized, voted_for, .. } = &mut *self.state.lock();
-        let live =
-            holds.iter().filter(|it| it.0.tables.contains(&SERIAL_ORDER) && it.1 > Instant::now());
-        if live.clone().any(|it| Some(it.0.id) == *voted_for && it.0.author != author) {
-            return None;
-        }
-        *voted_for = Some(live.filter(|it| it.0.author == author).max_by_key(|it| it.1)?.0.id);
-        let others = serialized.iter().flatten().filter(|it| it.0 != author);
-        Some(others.map(|it| it.1).fold(self.started, Instant::max).elapsed())
-    }
-
-    fn note_serialized(&self, hold: &Hold) {
-        let State { holds, serialized: [last, before], .. } = &mut *self.state.lock();
-        let earlier = holds.iter().map(|it| &it.0).find(|it| it.id == hold.id);
-        if earlier.unwrap_or(hold).tables.contains(&SERIAL_ORDER) {
-            let lasts =
-                if hold.tables.is_empty() { Duration::ZERO } else { DRAIN_PATIENCE + HOLD_LASTS };
-            *before = last
-                .replace((hold.author, Instant::now() + lasts))
-                .filter(|it| it.0 != hold.author)
-                .or(*before);
         }
     }
 
     /// Begins, renews or ends a hold. A new one waits a while for the writes that are under way.
     pub async fn hold(&self, hold: Hold) {
-        self.note_serialized(&hold);
         let under_way: Vec<Weak<dyn Send + Sync>> = {
             let state = &mut *self.state.lock();
             let holds = &mut state.holds;
-            let is_new = !hold.is_waiting && holds.iter().all(|it| it.0.id != hold.id);
+            let is_new = holds.iter().all(|it| it.0.id != hold.id);
             holds.retain(|it| it.0.id != hold.id && it.1 > Instant::now());
             if hold.tables.is_empty() {
                 return self.released.notify_waiters();
-            } else if hold.is_waiting {
-                self.released.notify_waiters();
             }
             let draining = if is_new { DRAIN_PATIENCE } else { Duration::ZERO };
             holds.push((hold.clone(), Instant::now() + draining + HOLD_LASTS));
             if !is_new {
                 return;
             }
-            // A writer that is queued behind one holder does not move while holders wait for one another.
-            let is_waiting =
-                |author| state.holds.iter().any(|it| it.0.is_waiting && it.0.author == author);
-            let may_await_this = |ahead: &Hold| {
-                ahead.author == hold.author || is_waiting(ahead.author) || is_waiting(hold.author)
-            };
+            // A writer that is queued behind this connection does not move until its holds have ended.
             let goes_first = |it: &Arc<Place>| {
                 hold.tables.contains(&it.table)
                     && it.author != hold.author
-                    && !state.ahead_of(it).any(|ahead| may_await_this(&ahead.0))
+                    && !state.ahead_of(it).any(|ahead| ahead.0.author == hold.author)
             };
             let queued = state.places.iter().filter_map(Weak::upgrade).filter(goes_first);
             let passes = hold.tables.iter().filter_map(|it| state.passes.get(it));

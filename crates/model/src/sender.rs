@@ -1,6 +1,5 @@
 //! The connection that a write comes from.
 
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
 use std::time::{Duration, Instant};
 
@@ -8,27 +7,19 @@ use crate::Author;
 
 type Probe = Box<dyn Fn() -> bool + Send + Sync>;
 
-type Watched = Vec<(crate::TableId, Weak<AtomicBool>)>;
-
 /// A connection, as its writes know it. Clones share its probe.
 #[derive(Clone)]
 pub struct Sender {
     /// What other nodes know it by.
     pub author: Author,
     has_hung_up: Arc<OnceLock<Probe>>,
-    watched: Arc<Mutex<Watched>>,
     on_their_way: Arc<Mutex<Vec<Weak<Instant>>>>,
 }
 
 impl Sender {
     /// One whose client is taken to be there.
     pub fn new(author: Author) -> Self {
-        Self {
-            author,
-            has_hung_up: Arc::default(),
-            watched: Arc::default(),
-            on_their_way: Arc::default(),
-        }
+        Self { author, has_hung_up: Arc::default(), on_their_way: Arc::default() }
     }
 
     /// Gives it a way to ask its socket, unless it has one.
@@ -53,26 +44,6 @@ impl Sender {
         let now = Instant::now();
         ends.retain(|it| it.upgrade().is_some_and(|end| *end > now));
         ends
-    }
-
-    /// A flag that is set before it next sends rows to a table's partitions.
-    pub fn watch_writes(&self, table: crate::TableId) -> Arc<AtomicBool> {
-        let (flag, mut watched) = (Arc::default(), self.watched());
-        watched.retain(|it| it.1.strong_count() > 0);
-        watched.push((table, Arc::downgrade(&flag)));
-        flag
-    }
-
-    /// Sets those flags.
-    pub fn note_write(&self, table: crate::TableId) {
-        for flag in self.watched().iter().filter(|it| it.0 == table).filter_map(|it| it.1.upgrade())
-        {
-            flag.store(true, Ordering::SeqCst);
-        }
-    }
-
-    fn watched(&self) -> MutexGuard<'_, Watched> {
-        self.watched.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Whether its client has gone, even if the connection's own task has yet to notice.

@@ -16,7 +16,7 @@ use trefoil_cluster::{
     StaleReadLease, StaleSnapshot, Transaction,
 };
 use trefoil_model::{
-    Author, Error, ErrorKind, Gathered, NodeId, PartitionId, ReplicaAudit, Result, Saved, Sender,
+    Error, ErrorKind, Gathered, NodeId, PartitionId, ReplicaAudit, Result, Saved, Sender,
     SnapshotId, Stamp, Table, TableId, Threshold, format,
 };
 use trefoil_resources::metrics;
@@ -175,37 +175,12 @@ impl Cluster for ClusterHandle {
         Box::pin(self.catalog.change(change))
     }
 
-    fn replace(
-        &self,
-        change: Change,
-        author: Author,
-        tables: Vec<(TableId, Stamp)>,
-    ) -> BoxFuture<'_, Result<()>> {
-        Box::pin(self.change_unless_written(change, author, tables))
-    }
-
-    fn check_unwritten<'a>(
-        &'a self,
-        author: Author,
-        tables: &'a [(TableId, Stamp)],
-    ) -> BoxFuture<'a, Result<()>> {
-        Box::pin(async move { self.unwritten_until(author, tables).await.map(drop) })
-    }
-
     fn turnstile(&self) -> Arc<Turnstile> {
         self.turnstile.clone()
     }
 
     fn hold_back(&self, hold: Hold) -> BoxFuture<'_, ()> {
         Box::pin(self.spread_hold(hold))
-    }
-
-    fn confirm_serial_turn(
-        &self,
-        author: Author,
-        since: tokio::time::Instant,
-    ) -> BoxFuture<'_, Result<bool>> {
-        Box::pin(self.ask_for_serial_turn(author, since))
     }
 
     fn spread_catalog(&self) -> BoxFuture<'_, ()> {
@@ -249,19 +224,6 @@ impl Cluster for ClusterHandle {
         Ok(self.transactions.begin(sender, buffer_bytes))
     }
 
-    fn check_ahead(
-        &self,
-        stamp: Stamp,
-        table: TableId,
-        rows: Gathered,
-    ) -> BoxFuture<'_, Result<()>> {
-        Box::pin(self.writer.check_ahead(stamp, table, rows))
-    }
-
-    fn holds(&self, stamp: Stamp, table: TableId, rows: Gathered) -> BoxFuture<'_, Result<bool>> {
-        Box::pin(self.writer.holds(stamp, table, rows))
-    }
-
     fn find_stored<'a>(
         &'a self,
         stamp: Stamp,
@@ -269,13 +231,6 @@ impl Cluster for ClusterHandle {
         rows: &'a trefoil_model::Rows,
     ) -> BoxFuture<'a, Result<Vec<bool>>> {
         Box::pin(self.writer.find_stored(stamp, table, rows))
-    }
-
-    fn may_have_repeated<'a>(
-        &'a self,
-        counted: &'a trefoil_cluster::Counted,
-    ) -> BoxFuture<'a, Result<bool>> {
-        Box::pin(self.writer.may_have_repeated(counted))
     }
 
     fn may_lose<'a>(

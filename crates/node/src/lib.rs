@@ -368,6 +368,7 @@ async fn start_services(
     );
     replica::audit::serve(&local, &mut handlers);
     replica::delete::serve(&local, &leaders, &mut handlers);
+    replica::questions::serve(&local, &leaders, &mut handlers);
     replica::branches::serve(&local, &leaders, &mut handlers);
     replica::backup::serve((&local, &leaders), &threads.backups, &mut handlers, supervisor);
     let (seat, replicas) = (voter.clone(), local.clone());
@@ -395,7 +396,7 @@ async fn start_services(
         applicant: applicant.clone(),
     };
     let recovery = Recovery::serve(parts, suspension, &mut handlers);
-    let turnstile = coordinator::replace::serve(&mut handlers);
+    let turnstile = coordinator::turnstile::serve(&mut handlers);
     upgrade::serve(&disk, &mut handlers);
     supervisor.spawn("the format", upgrade::follow(copy.watch(), disk.clone()));
     rejoin::serve(&log, &mut handlers);

@@ -27,7 +27,7 @@ impl Holding {
 
     /// Returns once the nodes hold back others' writes to these tables.
     pub async fn add(&self, cluster: Arc<dyn Cluster>, author: Author, tables: Vec<TableId>) {
-        let hold = Hold { id: rand::random(), author, tables, is_waiting: false };
+        let hold = Hold { id: rand::random(), author, tables };
         let busy = self.0.subscribe();
         let (begun, has_begun) = oneshot::channel();
         tokio::spawn(async move {

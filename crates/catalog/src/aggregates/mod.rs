@@ -51,8 +51,6 @@ pub struct Footprint {
     pub read: Option<Stamp>,
     /// Whether it only removes rows.
     pub deletes: bool,
-    /// The times from which it deletes whole series before it adds its rows.
-    pub cleared: Option<TimeRange>,
 }
 
 impl Catalog {

@@ -143,7 +143,7 @@ impl Catalog {
 
     /// The times of a share's rows whose buckets an aggregate holds, if there are any.
     pub(super) fn closed_buckets(&self, share: &Share, stamp: Stamp) -> Option<TimeSet> {
-        let times = share.footprints.iter().flat_map(|it| it.times.iter().chain(it.cleared));
+        let times = share.footprints.iter().flat_map(|it| it.times.iter());
         self.to_reopen(share.partition.table(), &times.collect(), stamp).filter(|it| !it.is_empty())
     }
 }

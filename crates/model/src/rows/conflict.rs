@@ -31,7 +31,7 @@ pub enum OnConflict {
     /// It is deleted, and no row is added. The partition refuses the write likewise.
     DeleteAsRead(Stamp),
     /// All the partition's rows that a deletion covers are deleted. They had this content at this stamp. It is the first
-    /// of several parts, and its one row only takes it to that partition. Since format 17.
+    /// of several parts, and its one row only takes it to that partition. Only logs of format 17 have it.
     Clear(Arc<crate::Deletion>, Stamp, Box<crate::Content>),
 }
 

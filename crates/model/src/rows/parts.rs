@@ -106,8 +106,6 @@ pub struct Gathered {
     pub columns: Vec<usize>,
     /// For points that may change stored values, their bucket, and how many rivals the catalog had noted for it.
     pub bucket: Option<(crate::ShardKey, u64)>,
-    /// Is sent each partition's share once that is saved, with its stamp.
-    pub stamped: Option<std::sync::mpsc::Sender<(crate::Stamp, Parts)>>,
     /// Their room in the node's memory. A write goes on when its statement is cancelled.
     pub room: Option<Box<dyn Send + Sync>>,
     /// The number of rows, the bytes of text and the span of time of each part of `earlier`.

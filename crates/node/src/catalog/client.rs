@@ -20,7 +20,7 @@ use trefoil_model::{Error, ErrorKind, MemberId, NodeId, Result, Stamp, TableId, 
 use super::batch::{self, Batcher, Waiter};
 use super::commits::Published;
 use super::copy::{CatalogCopy, has_new_columns};
-use super::oracle::{CatalogOp, CatalogRequest, CatalogResponse, StampsWanted, Unwritten, Watch};
+use super::oracle::{CatalogOp, CatalogRequest, CatalogResponse, StampsWanted, Watch};
 use super::voter::Seat;
 use crate::net::call::{Call, Handlers};
 use crate::net::connection::TrafficClass;
@@ -287,15 +287,6 @@ impl CatalogClient {
     pub async fn change(&self, change: Change) -> Result<()> {
         let sent = self.with_last_writes(&change).await;
         self.request(change.subjects(), |request| CatalogOp::Change(request, sent.clone())).await?;
-        self.outlast_old_rights(&change).await;
-        Ok(())
-    }
-
-    /// The same, on a condition.
-    pub async fn change_if(&self, change: Change, condition: Unwritten) -> Result<()> {
-        let sent = self.with_last_writes(&change).await;
-        let op = |request| CatalogOp::ChangeIf(request, sent.clone(), condition.clone());
-        self.request(change.subjects(), op).await?;
         self.outlast_old_rights(&change).await;
         Ok(())
     }

@@ -22,7 +22,7 @@ use trefoil_catalog::{
 };
 use trefoil_log::{Failure, Group, Roster, Status};
 use trefoil_model::format::named;
-use trefoil_model::{Error, ErrorKind, PartitionId, Secret, Stamp, TableId, Term, TimeRange};
+use trefoil_model::{ErrorKind, PartitionId, Secret, Stamp, TableId, Term, TimeRange};
 use trefoil_resources::metrics;
 
 use self::commits::Arrivals;
@@ -63,22 +63,7 @@ pub(super) enum CatalogOp {
     },
     /// An operator's word that the voters' clocks are right.
     AcceptClocks(trefoil_catalog::Request),
-    /// As `Change`, on a condition.
-    ChangeIf(trefoil_catalog::Request, #[serde(with = "named")] Change, Unwritten),
     Transaction(TransactionOp),
-}
-
-/// That no write to these tables has been stamped since a stamp.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Unwritten {
-    pub tables: Vec<TableId>,
-    pub since: Stamp,
-}
-
-pub(crate) fn was_written_meanwhile() -> Error {
-    ErrorKind::Conflict
-        .error("others may have written meanwhile to a table or a column that is being replaced")
-        .with_hint("No definition has changed. Stop those writers, or rename the table before you copy it, and run the transaction again.")
 }
 
 /// A request for consecutive stamps: first some to read at, and then those for writes.
@@ -461,14 +446,9 @@ impl LeaderTerm {
     async fn grant(&mut self, op: CatalogOp, time: Stamp) -> Result<CatalogResponse, LeaderError> {
         match op {
             CatalogOp::Stamps(wanted) => return self.grant_stamps(wanted, time).await,
-            CatalogOp::Change(request, _)
-            | CatalogOp::ChangeIf(request, ..)
-            | CatalogOp::AcceptClocks(request)
+            CatalogOp::Change(request, _) | CatalogOp::AcceptClocks(request)
                 if !self.is_open(&request)? => {}
-            CatalogOp::ChangeIf(.., condition) if !self.holds(&condition) => {
-                return Err(LeaderError::Refused(was_written_meanwhile()));
-            }
-            CatalogOp::Change(request, change) | CatalogOp::ChangeIf(request, change, _) => {
+            CatalogOp::Change(request, change) => {
                 let may_drain = self.voter.state.borrow().catalog.check_drain(&change);
                 may_drain.map_err(LeaderError::Refused)?;
                 if self.voter.state.borrow().catalog.secrets.is_none() {
@@ -489,12 +469,6 @@ impl LeaderTerm {
             CatalogOp::Window { .. } => unreachable!("a window is planned before it is queued"),
         }
         Ok(CatalogResponse::default())
-    }
-
-    fn holds(&self, Unwritten { tables, since }: &Unwritten) -> bool {
-        let catalog = self.voter.state.borrow().catalog.clone();
-        let entries = tables.iter().filter_map(|id| catalog.tables.get(id));
-        entries.flat_map(|it| it.partitions()).all(|it| self.watermarks.last_write(it.id) <= *since)
     }
 
     fn is_open(&self, request: &trefoil_catalog::Request) -> Result<bool, LeaderError> {

@@ -50,7 +50,7 @@ impl Writer {
         let mut mends = entry.short_partitions();
         mends.retain(|&id| partitions.iter().any(|(it, _)| it.id == id && is_emptied(it)));
         partitions.retain(|(it, content)| content.rows > 0 || mends.contains(&it.id));
-        Ok(Counted { rows, stamp: *stamp, partitions, mends, sender: None, has_waited: false })
+        Ok(Counted { rows, stamp: *stamp, partitions, mends, sender: None })
     }
 
     /// Has each partition log the deletion by itself. Once the statement is `abandoned`, nothing more is sent.
@@ -60,18 +60,12 @@ impl Writer {
         abandoned: CancellationToken,
     ) -> Result<()> {
         let (total, recovered) = (counted.total() as usize, self.last_recovery());
-        let Counted { rows, stamp, partitions, mends, sender, has_waited } = counted;
+        let Counted { rows, stamp, partitions, mends, sender } = counted;
         let mut outcomes = Vec::new();
         for (partition, content) in partitions {
             let (rows, counted) = (Deletion::clone(&rows), (stamp, content));
-            let logged = self.log_delete_as(
-                has_waited,
-                &partition,
-                rows,
-                counted,
-                sender.clone(),
-                Some(&abandoned),
-            );
+            let logged =
+                self.log_delete(&partition, rows, counted, sender.clone(), Some(&abandoned));
             // No leader logs it after a later recovery, since its rows were counted before.
             outcomes.push(logged.await.map(|()| (content.rows as usize, recovered)));
         }

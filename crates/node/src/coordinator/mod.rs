@@ -3,11 +3,10 @@
 pub(crate) mod delete;
 pub(crate) mod fence;
 mod losses;
-pub(crate) mod replace;
 mod replicas;
-mod serial_order;
 pub(crate) mod stale_snapshots;
 pub(crate) mod transaction;
+pub(crate) mod turnstile;
 pub(crate) mod verify;
 mod windows;
 pub(crate) mod write;

@@ -6,7 +6,7 @@
 //! undo a correction that came after it. One whose statement has given up is bounded by the deadline of its [`Premise`].
 
 mod deadlines;
-mod foresight;
+mod stored_keys;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -76,28 +76,22 @@ impl Writer {
         table: TableId,
         mut rows: Gathered,
     ) -> Result<Prepared> {
-        rows.sender.iter().for_each(|it| it.note_write(table));
-        let (author, columns) =
-            (rows.sender.as_ref().map(|it| it.author), std::mem::take(&mut rows.columns));
-        let premise =
-            Premise { author, seen: stamp, columns, bucket: rows.bucket, deadline: stamp };
-        // Only a connection keeps its snapshot fresh.
+        let (by_name, columns) = (rows.sender.is_some(), std::mem::take(&mut rows.columns));
         let origin = Origin {
             attempt: rows.attempt,
-            stamped: rows.stamped.take(),
             sender: rows.sender.take(),
-            premise,
-            seen_at: author.map(|_| Instant::now()),
+            premise: TablePremise { table, seen: stamp, columns, bucket: rows.bucket, by_name },
+            // Only a connection keeps its snapshot fresh.
+            seen_at: by_name.then(Instant::now),
         };
         let (total, room) = (rows.rows(), rows.room.take());
-        let may_be_partial =
-            rows.may_be_partial || origin.attempt.is_some() || origin.stamped.is_some();
+        let may_be_partial = rows.may_be_partial || origin.attempt.is_some();
         let writes = self.split(stamp, table, rows).await?;
 
         let catalog = self.catalog.copy.get();
-        origin.premise.check_table(&catalog, table, catalog.changed)?;
+        origin.premise.check(&catalog, catalog.changed)?;
         let is_unseen = catalog.tables.get(&table).is_some_and(|it| it.restoring.is_some());
-        Ok(Prepared { table, origin, writes, rows: total, may_be_partial, is_unseen, _room: room })
+        Ok(Prepared { origin, writes, rows: total, may_be_partial, is_unseen, _room: room })
     }
 
     /// Saves each write by itself. Once the statement is `abandoned`, no write is sent, be it again or for the first time.
@@ -107,10 +101,8 @@ impl Writer {
         abandoned: CancellationToken,
     ) -> Result<Saved> {
         let writes = std::mem::take(&mut prepared.writes);
-        if writes.len() > 1 {
-            // Finds a duplicate key before any partition has saved its rows, unless another statement brings it meanwhile.
-            let check =
-                self.check_expectations(writes.iter().filter(|it| it.needs_new_keys).collect());
+        if writes.len() > 1 && writes.iter().any(|it| it.needs_new_keys) {
+            let check = Box::pin(self.check_keys_are_new(&writes));
             abandoned.run_until_cancelled(check).await.ok_or_else(statement_has_ended)??;
         }
         let outcomes = self.save_all(writes, most_in_flight(), &prepared.origin, &abandoned).await;
@@ -223,9 +215,6 @@ impl Writer {
                 }
             }
         };
-        if let Some(stamped) = &origin.stamped {
-            write.stamp.into_iter().for_each(|it| _ = stamped.send((it, write.rows.clone())));
-        }
         if is_long(&std::mem::take(&mut write.rows)) {
             while let Ok(true) = self.leaders.ask(&group_members, &AwaitApplying(partition)).await {
             }
@@ -305,10 +294,7 @@ impl Writer {
         };
         save.message = (size >= LARGE_WRITE).then(|| into_message(&mut save));
         write.rows = save.rows.clone();
-        let (logged, stamp) =
-            self.leaders.ask_unless(Some(abandoned), group_members, &save).await?;
-        write.stamp = Some(stamp);
-        Ok(logged)
+        self.leaders.ask_unless(Some(abandoned), group_members, &save).await
     }
 
     /// The premise of a write of so many bytes that is sent now.
@@ -328,7 +314,7 @@ impl Writer {
             .map_err(|error| Unconfirmed { maybe_done: false, error })?;
         let deadline = deadlines.next(now, bytes);
         origin.sender.iter().for_each(|it| deadlines.tell(it));
-        Ok(Premise { deadline, ..origin.premise.clone() })
+        Ok(Premise { table: origin.premise.clone(), deadline })
     }
 
     /// Has a partition log a deletion, given the content that its rows had at a stamp.
@@ -340,29 +326,14 @@ impl Writer {
         sender: Option<Sender>,
         abandoned: Option<&CancellationToken>,
     ) -> Result<(), Unconfirmed> {
-        self.log_delete_as(false, partition, rows, counted, sender, abandoned).await
-    }
-
-    /// The same. If it is to delete them only `as_counted`, it fails if they have changed.
-    pub async fn log_delete_as(
-        &self,
-        as_counted: bool,
-        partition: &Partition,
-        rows: trefoil_model::Deletion,
-        counted: (Stamp, trefoil_model::Content),
-        sender: Option<Sender>,
-        abandoned: Option<&CancellationToken>,
-    ) -> Result<(), Unconfirmed> {
-        let author = sender.as_ref().map(|it| it.author);
-        let premise = Premise { author, seen: counted.0, ..Premise::default() };
-        let origin = &Origin { premise, sender, ..Origin::default() };
+        let origin = &Origin::of(partition.table, counted.0, sender);
         let (members, mut deadlines) = (&GroupMembers::from(partition), Deadlines::default());
         let id = self.in_flight.lock().begin();
         let outcome = loop {
             let delete = trefoil_store::Delete { id, rows: rows.clone(), counted };
             let outcome = match self.premise_now(origin, 0, &mut deadlines).await {
                 Ok(premise) => {
-                    let call = LogDelete { premise, partition: partition.id, delete, as_counted };
+                    let call = LogDelete { premise, partition: partition.id, delete };
                     self.leaders.ask_unless(abandoned, members, &call).await
                 }
                 Err(failure) => Err(failure),
@@ -372,21 +343,8 @@ impl Writer {
                 break Err(deadlines.give_up(failure).await);
             }
         };
-        let verdict = match outcome {
-            Ok(index) if as_counted => self
-                .verdict_on(partition, id, index)
-                .await
-                .map_err(|error| Unconfirmed { maybe_done: true, error }),
-            outcome => outcome.map(|_| Verdict::Applied { added: 0 }),
-        };
         self.in_flight.lock().settle(id);
-        match verdict? {
-            Verdict::Applied { .. } => Ok(()),
-            other => Err(Unconfirmed {
-                maybe_done: other != Verdict::Unexpected,
-                error: Expectation::AsRead(counted.0).error(),
-            }),
-        }
+        outcome
     }
 
     /// Asks a partition's replicas what came of a write that is committed.
@@ -396,9 +354,7 @@ impl Writer {
         id: WriteId,
         index: LogIndex,
     ) -> Result<Verdict> {
-        let catalog = self.catalog.copy.get();
-        let nodes =
-            Vec::from_iter(catalog.partition(partition.key()).map_or(partition, |it| it).nodes());
+        let nodes = self.latest(partition, |it| Vec::from_iter(it.nodes()));
         GetVerdict(partition.id, id, index).ask(&self.leaders.peers, &nodes).await
     }
 }
@@ -496,19 +452,25 @@ fn is_long(rows: &Parts) -> bool {
 }
 
 /// What the writes of one statement have in common.
-#[derive(Default)]
 struct Origin {
     sender: Option<Sender>,
     attempt: Option<Attempt>,
-    stamped: Option<std::sync::mpsc::Sender<(Stamp, Parts)>>,
-    premise: Premise,
+    premise: TablePremise,
     /// When the premise's snapshot was fresh, if that is known.
     seen_at: Option<Instant>,
 }
 
+impl Origin {
+    /// That of a statement which names no column, and found its table at the stamp `seen`.
+    fn of(table: TableId, seen: Stamp, sender: Option<Sender>) -> Self {
+        let (columns, by_name) = (Vec::new(), sender.is_some());
+        let premise = TablePremise { table, seen, columns, bucket: None, by_name };
+        Self { sender, attempt: None, premise, seen_at: None }
+    }
+}
+
 /// A statement's rows, split by partition.
 pub(super) struct Prepared {
-    table: TableId,
     origin: Origin,
     pub writes: Vec<Write>,
     /// How many there are.
@@ -524,32 +486,21 @@ impl Prepared {
     pub fn of_block(
         (partition, rows, traits): (Arc<Partition>, Parts, Traits),
         count: usize,
-        TablePremise { table, seen, columns, bucket, .. }: TablePremise,
+        premise: TablePremise,
         sender: Option<Sender>,
     ) -> Self {
-        let author = sender.as_ref().map(|it| it.author);
-        let premise = Premise { author, seen, columns, bucket, deadline: seen };
-        let origin = Origin { sender, premise, ..Origin::default() };
+        let origin = Origin { sender, attempt: None, premise, seen_at: None };
         let writes =
             vec![Write { count, rows, traits, has_values: true, ..Write::empty(partition) }];
-        Self {
-            table,
-            origin,
-            writes,
-            rows: count,
-            may_be_partial: false,
-            is_unseen: false,
-            _room: None,
-        }
+        Self { origin, writes, rows: count, may_be_partial: false, is_unseen: false, _room: None }
     }
 
     pub fn table(&self) -> TableId {
-        self.table
+        self.origin.premise.table
     }
 
     pub fn premise(&self) -> TablePremise {
-        let Premise { author, seen, columns, bucket, .. } = self.origin.premise.clone();
-        TablePremise { table: self.table, seen, columns, bucket, by_name: author.is_some() }
+        self.origin.premise.clone()
     }
 
     /// Whether each write can be saved by itself, as one entry of its partition's log.
@@ -558,10 +509,8 @@ impl Prepared {
         let is_one_entry = |it: &Write| {
             it.rows.len() == 1 || (it.rows.size() <= largest_entry() && !it.needs_new_keys)
         };
-        let clears = |it: &Write| it.rows.first().is_some_and(|it| it.counted_at().is_some());
         self.may_be_partial
             || (self.writes.len() <= 1 || self.is_unseen) && self.writes.iter().all(is_one_entry)
-            || self.writes.iter().any(clears)
     }
 
     /// Whether some of the rows were worked out from stored ones.
@@ -589,8 +538,6 @@ pub(super) struct Write {
     counts_new_rows: bool,
     skips_collisions: bool,
     pub expectation: Option<Expectation>,
-    /// Once it is logged.
-    stamp: Option<Stamp>,
 }
 
 /// What the sender of a plain write must know of its rows, whatever their rule.
@@ -641,7 +588,6 @@ impl Write {
             counts_new_rows: false,
             skips_collisions: false,
             expectation: None,
-            stamp: None,
         }
     }
 }
@@ -675,9 +621,6 @@ fn encode(entry: &TableEntry, rows: Gathered, now: i64) -> Result<Vec<Write>> {
             });
             write.skips_collisions |= rows.rounded.skips_collisions;
             write.expectation = write.expectation.or(rows.on_conflict.expectation());
-            if let OnConflict::Clear(_, counted, _) = rows.on_conflict {
-                write.expectation = Some(Expectation::AsRead(counted));
-            }
             write.needs_new_keys |= rows.on_conflict == OnConflict::Fail;
             write.rests_on_a_read |=
                 matches!(rows.on_conflict.expectation(), Some(Expectation::AsRead(_)));
@@ -772,11 +715,9 @@ mod tests {
             let leader = Self { reply, calls: Default::default(), replies: Semaphore::new(0) };
             let (leader, mut handlers) = (Arc::new(leader), Handlers::default());
             handlers.serve(&leader, |leader, _: Save| async {
-                leader.answer().await.map(|()| (Logged::default(), Stamp(0)))
+                leader.answer().await.map(|()| Logged::default())
             });
-            handlers.serve(&leader, |leader, _: LogDelete| async {
-                leader.answer().await.map(|()| LogIndex(0))
-            });
+            handlers.serve(&leader, |leader, _: LogDelete| leader.answer());
             let copy = CatalogCopy::new(Catalog { voters: vec![ME], ..Catalog::default() });
             let peers = Peers::new(crate::Identity::of(ME), None, copy.watch(), Handle::current());
             let (leaders, supervisor) = (Leaders::new(peers.clone()), Supervisor::default());
@@ -811,7 +752,8 @@ mod tests {
             most: usize,
             first: usize,
         ) -> usize {
-            let (origin, abandoned) = (Origin::default(), CancellationToken::new());
+            let (origin, abandoned) =
+                (Origin::of(TableId(1), Stamp(0), None), CancellationToken::new());
             let abandon = async {
                 self.has_had(first).await;
                 abandoned.cancel();
@@ -859,8 +801,10 @@ mod tests {
         let (_, writer) = Leader::with_writer(Ok(()));
         let sender = Sender::new(trefoil_model::Author(1));
         sender.watch(|| true);
-        let origin =
-            Origin { sender: Some(sender), seen_at: Some(Instant::now()), ..Origin::default() };
+        let origin = Origin {
+            seen_at: Some(Instant::now()),
+            ..Origin::of(TableId(1), Stamp(0), Some(sender))
+        };
         let outcomes = writer.save_all(some_writes(1), 1, &origin, &CancellationToken::new()).await;
         assert_eq!(outcome_of_writes(outcomes, 1).unwrap_err().kind, ErrorKind::Cancelled);
     }
@@ -901,7 +845,7 @@ mod tests {
         let full = LeaderError::Refused(ErrorKind::DiskFull.error("no room"));
         let (leader, writer) = Leader::with_writer(Err(full));
         leader.replies.add_permits(3);
-        let (origin, waiting) = (Origin::default(), CancellationToken::new());
+        let (origin, waiting) = (Origin::of(TableId(1), Stamp(0), None), CancellationToken::new());
         let saving = writer.save_all(some_writes(3), 1, &origin, &waiting);
         let outcomes = tokio::time::timeout(Duration::from_secs(60), saving).await;
         let outcome = outcome_of_writes(outcomes.expect("a turn was kept"), 3);
@@ -922,7 +866,8 @@ mod tests {
                 writer.catalog.copy.accept(Update::Changes { after: 0, base: None, changes });
                 leader.replies.add_permits(2);
             };
-            let (origin, waiting) = (Origin::default(), CancellationToken::new());
+            let (origin, waiting) =
+                (Origin::of(TableId(1), Stamp(0), None), CancellationToken::new());
             let saving = writer.save_all(some_writes(2), 1, &origin, &waiting);
             let (outcomes, ()) = tokio::join!(saving, recover);
             let outcome = outcome_of_writes(outcomes, 2);
@@ -946,14 +891,8 @@ mod tests {
             };
             let one_row = |shard| (partition(shard), Content { rows: 1, ..Content::default() });
             let (rows, partitions) = (Deletion::of_nothing().into(), (0..2).map(one_row).collect());
-            let counted = Counted {
-                rows,
-                stamp: Stamp(0),
-                partitions,
-                mends: Vec::new(),
-                sender: None,
-                has_waited: false,
-            };
+            let counted =
+                Counted { rows, stamp: Stamp(0), partitions, mends: Vec::new(), sender: None };
             let deleting = writer.clone().delete(counted, CancellationToken::new());
             let (outcome, ()) = tokio::join!(deleting, recover);
             assert_eq!(outcome.err().map(|error| error.kind), expected);

@@ -44,7 +44,7 @@ impl Replica {
             let mut none = None;
             for part in sent.iter() {
                 let rows = part.decode()?;
-                if part.counted_at().is_some() || !view.holds(&rows)? {
+                if !view.holds(&rows)? {
                     return Ok(None);
                 }
                 none = Some(rows.slice(0..0).encode()?.into());

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
-use trefoil_model::{Content, Deletion, Filter, LogIndex, PartitionId, Result, Stamp, Threshold};
+use trefoil_model::{Content, Deletion, Filter, PartitionId, Result, Stamp, Threshold};
 use trefoil_store::Delete;
 
 use super::lead::Payload;
@@ -56,12 +56,10 @@ pub(crate) struct LogDelete {
     pub premise: Premise,
     pub partition: PartitionId,
     pub delete: Delete,
-    /// Whether it must find its rows as it counted them.
-    pub as_counted: bool,
 }
 
 impl Call for LogDelete {
-    type Reply = Result<LogIndex, LeaderError>;
+    type Reply = Result<(), LeaderError>;
     const NAME: &'static str = "delete";
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Bulk;
     const TIMEOUT: Duration = Duration::from_secs(30);
@@ -87,25 +85,21 @@ pub(crate) fn serve(local: &Arc<LocalReplicas>, leaders: &Arc<Leaders>, handlers
         let view = replica.view_at(threshold, leaders, CATCH_UP_TIMEOUT).await?;
         local.context.counts.run(move || view.may_lose(&filter, stamps)).await
     });
-    handlers.serve(&both, |both, super::premise::LastWrite(partition, threshold)| async move {
-        let (local, leaders) = &*both;
-        let replica = local.counted_replica(partition).await?;
-        Ok(replica.view_at(threshold, leaders, CATCH_UP_TIMEOUT).await?.last_write())
-    });
     handlers.serve(local, log);
 }
 
 async fn log(
     local: Arc<LocalReplicas>,
-    LogDelete { premise, partition, delete, as_counted }: LogDelete,
-) -> Result<LogIndex, LeaderError> {
+    LogDelete { premise, partition, delete }: LogDelete,
+) -> Result<(), LeaderError> {
     let (replica, arrived) = (local.member_of(partition)?, Instant::now());
     leading_term(&replica.group)?;
     replica
         .hold_back(&Default::default(), &local.context.peers)
         .await
         .map_err(LeaderError::Refused)?;
-    let delete =
-        if as_counted { Payload::DeleteAsCounted(delete) } else { Payload::Delete(delete) };
-    replica.append(delete, Some(premise.held_for(arrived.elapsed()))).await.map(|it| it.0)
+    replica
+        .append(Payload::Delete(delete), Some(premise.held_for(arrived.elapsed())))
+        .await
+        .map(drop)
 }

@@ -19,19 +19,16 @@ impl Payload {
         let found = match self {
             // The commit has the footprints of staged parts.
             Self::Install(_) | Self::Stage(..) => Some(Footprint::default()),
-            Self::Delete(delete) | Self::DeleteAsCounted(delete) => Some(Footprint {
+            Self::Delete(delete) => Some(Footprint {
                 times: delete.rows.time.intersect(partition.time).into(),
                 read: Some(delete.counted.0),
                 deletes: true,
-                cleared: None,
             }),
             Self::Rows(..) if !catalog.watches_writes(partition.table) => None,
-            Self::Rows(_, parts) if parts.size() < LARGE_WRITE => {
-                of_rows(parts, partition.time, &finals())
-            }
+            Self::Rows(_, parts) if parts.size() < LARGE_WRITE => of_rows(parts, &finals()),
             Self::Rows(_, parts) => {
-                let (parts, window, finals) = (parts.clone(), partition.time, finals());
-                blocking(move || of_rows(&parts, window, &finals)).await
+                let (parts, finals) = (parts.clone(), finals());
+                blocking(move || of_rows(&parts, &finals)).await
             }
         };
         found.unwrap_or_else(|| Footprint { times: partition.time.into(), ..Footprint::default() })
@@ -62,16 +59,13 @@ pub(crate) fn joined(
 }
 
 /// It must not seem to touch the `finals` that lie between its rows.
-fn of_rows(parts: &Parts, window: TimeRange, finals: &TimeSet) -> Option<Footprint> {
+fn of_rows(parts: &Parts, finals: &TimeSet) -> Option<Footprint> {
     let mut all = Footprint { deletes: true, ..Footprint::default() };
     for part in parts.iter() {
         let (mut times, rule) = part.times_and_rule()?;
         times.dedup();
         let times = times.into_iter().map(|time| TimeRange { first: time, last: time });
         all.times = joined(&all.times, times, finals);
-        if let OnConflict::Clear(rows, ..) = &rule {
-            all.cleared = Some(rows.time.intersect(window));
-        }
         all.deletes &= matches!(rule, OnConflict::DeleteAsRead(_));
         if let Some(Expectation::AsRead(stamp)) = rule.expectation() {
             all.read = Some(stamp);

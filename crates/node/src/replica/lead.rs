@@ -38,7 +38,7 @@ use super::backpressure::stores_are_catching_up;
 use super::cardinality::{Claim, StagedSeries};
 use super::hold::{self, Holds, Turn};
 use super::local::{LocalReplicas, ReplicaContext};
-use super::premise::{self, Premise, Run};
+use super::premise::Premise;
 use super::publish::{self, Publisher};
 use super::stage::{self, transaction_has_lapsed};
 use super::{Command, Replica, verdict};
@@ -102,8 +102,7 @@ pub(crate) struct Logged {
 }
 
 impl Call for Save {
-    /// With the write's last stamp.
-    type Reply = Result<(Logged, Stamp), LeaderError>;
+    type Reply = Result<Logged, LeaderError>;
     const NAME: &'static str = "save";
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Bulk;
     const TIMEOUT: Duration = Duration::from_secs(30);
@@ -176,7 +175,6 @@ pub(super) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
     }
 
     verdict::serve(local, handlers);
-    premise::serve(local, handlers);
     stage::serve(local, handlers);
     publish::serve(local, handlers);
     hold::serve(local, handlers);
@@ -203,7 +201,7 @@ pub(super) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
     });
 }
 
-async fn save(local: Arc<LocalReplicas>, save: Save) -> Result<(Logged, Stamp), LeaderError> {
+async fn save(local: Arc<LocalReplicas>, save: Save) -> Result<Logged, LeaderError> {
     let arrived = Instant::now();
     let replica = local.member_of(save.partition)?;
     leading_term(&replica.group)?;
@@ -217,14 +215,14 @@ async fn save(local: Arc<LocalReplicas>, save: Save) -> Result<(Logged, Stamp), 
         false => save.rows,
     };
     let table = replica.partition.lock().table;
-    let (index, stamp) =
+    let index =
         replica.clone().save(save.id, rows, (save.premise, arrived), &local.context).await?;
     let verdict = match save.wants_verdict {
         true => verdict::if_prompt(&replica, save.id, index).await,
         false => None,
     };
     let values = local.catalog.copy.get().tables.get(&table).map_or(0, |it| it.table.values.len());
-    Ok((Logged { index, values, verdict }, stamp))
+    Ok(Logged { index, values, verdict })
 }
 
 /// Receives a request's future once the log has it, so that the task need not wait for the outcome.
@@ -252,7 +250,6 @@ pub(super) enum Payload {
     Rows(WriteId, Parts),
     Install(trefoil_model::Content),
     Delete(trefoil_store::Delete),
-    DeleteAsCounted(trefoil_store::Delete),
     /// It changes no row, so it is only checked at a stamp, and takes none.
     Stage(TransactionId, Vec<Part>),
 }
@@ -268,10 +265,7 @@ impl Payload {
                     .then_some(())
                     .ok_or_else(|| LeaderError::Refused(transaction_has_lapsed()));
             }
-            Self::Delete(delete) | Self::DeleteAsCounted(delete) => delete.counted.0,
-            Self::Rows(_, parts) if let Some(at) = parts.first().and_then(|it| it.counted_at()) => {
-                at
-            }
+            Self::Delete(delete) => delete.counted.0,
             // A recovery drops the tables of a restore that is under way.
             Self::Rows(..) | Self::Install(_) => return Ok(()),
         };
@@ -288,7 +282,7 @@ impl Payload {
         match self {
             Self::Rows(_, parts) => !parts.is_empty() && parts.deletions().all(|it| it),
             // The commit knows what the parts do.
-            Self::Delete(_) | Self::DeleteAsCounted(_) | Self::Stage(..) => true,
+            Self::Delete(_) | Self::Stage(..) => true,
             Self::Install(_) => false,
         }
     }
@@ -296,7 +290,7 @@ impl Payload {
     fn stamps(&self) -> u32 {
         match self {
             Self::Rows(_, parts) => parts.len().max(1) as u32,
-            Self::Delete(_) | Self::DeleteAsCounted(_) | Self::Install(_) => 1,
+            Self::Delete(_) | Self::Install(_) => 1,
             Self::Stage(..) => 0,
         }
     }
@@ -306,7 +300,6 @@ impl Payload {
         match self {
             Self::Rows(id, rows) => Command::Write { id, stamp, rows },
             Self::Delete(delete) => Command::Delete { stamp, delete },
-            Self::DeleteAsCounted(delete) => Command::DeleteAsCounted { stamp, delete },
             Self::Install(content) => Command::Install { stamp, content },
             Self::Stage(transaction, parts) => Command::Stage { transaction, parts },
         }
@@ -324,7 +317,6 @@ pub(super) struct Inbox {
     /// Whether it waits for a turn that a stuck replica of its node has, while a peer goes on.
     lacks_turn: AtomicBool,
     last_activity: Mutex<Instant>,
-    pub run: Mutex<Option<Run>>,
     pub holds: Holds,
     pub staged_series: StagedSeries,
 }
@@ -344,7 +336,6 @@ impl Inbox {
             is_stuck,
             lacks_turn,
             last_activity,
-            run: Mutex::default(),
             holds: Holds::default(),
             staged_series: StagedSeries::default(),
         };
@@ -373,7 +364,7 @@ impl Replica {
         rows: Parts,
         (premise, arrived): (Premise, Instant),
         context: &ReplicaContext,
-    ) -> Result<(LogIndex, Stamp), LeaderError> {
+    ) -> Result<LogIndex, LeaderError> {
         let share = self.admit(&rows).await?;
         // Only now, when the large writes before it have been applied.
         let claim =
@@ -384,7 +375,7 @@ impl Replica {
         let (index, stamp) = self.append(Payload::Rows(id, rows), premise).await?;
         self.backlogs.lock().note(stamp, &sizes);
         self.keep_until_applied(index, share, Some(claim));
-        Ok((index, stamp))
+        Ok(index)
     }
 
     /// Waits until these rows fit in what the leader may log ahead of its own store, and returns their share of that.
@@ -430,7 +421,7 @@ impl Replica {
         let may_add_tags = match &payload {
             Payload::Rows(_, parts) => !self.store.view().lists_tags_of(parts),
             Payload::Install(_) => true,
-            Payload::Delete(_) | Payload::DeleteAsCounted(_) | Payload::Stage(..) => false,
+            Payload::Delete(_) | Payload::Stage(..) => false,
         };
         let (arrived, turn) = (Instant::now(), self.inbox.holds.turn().await);
         let premise = premise.map(|it| Box::new(it.held_for(arrived.elapsed())));
@@ -573,7 +564,7 @@ impl Replica {
         for write in &writes {
             footprints.push(write.payload.footprint(&partition, &known).await);
         }
-        let times = footprints.iter().flat_map(|it| it.times.iter().chain(it.cleared)).collect();
+        let times = footprints.iter().flat_map(|it| it.times.iter()).collect();
         let stamped =
             async { self.stamp_while_open(term?, wanted, &times, catalog, peers).await }.await;
         let stamped =
@@ -589,15 +580,12 @@ impl Replica {
                     return Err(LeaderError::Refused(window_has_expired()));
                 }
                 if let Some(premise) = &premise {
-                    premise.check(&now, partition.table, first).map_err(LeaderError::Refused)?;
+                    premise.check(&now, first).map_err(LeaderError::Refused)?;
                 }
                 let fits = now.check_footprint(partition.table, &footprint, first);
                 fits.map_err(LeaderError::Refused)?;
 
                 let stamp = Stamp(first.0 + taken - 1);
-                if payload.stamps() > 0 {
-                    self.note_author(term, premise.and_then(|it| it.author), stamp);
-                }
                 let proposal =
                     self.group.propose_after(term, payload.stamped(stamp).encode(), commits);
                 Ok(proposal.map_ok(move |index| (index, stamp)).boxed())

@@ -43,7 +43,6 @@ pub(crate) mod delete;
 pub(crate) mod departure;
 mod eviction;
 pub(crate) mod footprint;
-pub(crate) mod foresight;
 pub(crate) mod hold;
 pub(crate) mod holding;
 pub(crate) mod last_writes;
@@ -56,6 +55,7 @@ mod pace;
 pub(crate) mod premise;
 mod priority_lock;
 pub(crate) mod publish;
+pub(crate) mod questions;
 mod quorum;
 mod relayout;
 mod retry;
@@ -114,7 +114,7 @@ enum Command {
         stamp: Stamp,
         delete: trefoil_store::Delete,
     },
-    /// The same, unless its rows have changed since they were counted.
+    /// The same, unless its rows have changed since they were counted. Only logs of format 17 have it.
     DeleteAsCounted {
         stamp: Stamp,
         delete: trefoil_store::Delete,

@@ -375,17 +375,6 @@ impl View {
         Ok(bytes)
     }
 
-    /// Whether the stored rows are now as these expect.
-    pub fn meets_expectation(&self, rows: &Rows) -> Result<bool> {
-        let Some(expected) = rows.on_conflict.expectation() else { return Ok(true) };
-        let version = &self.0.awake()?;
-        if matches!(expected, Expectation::AsRead(read) if read < self.last_write().horizon()) {
-            return Ok(false);
-        }
-        is_as_expected(version, rows, of_known_series(version, rows), expected)
-            .inspect_err(|error| version.alarm.note(error))
-    }
-
     /// The positions of the rows that have the key of a live row. No key may come twice.
     pub fn stored_among(&self, rows: &Rows) -> Result<impl Iterator<Item = usize> + use<>> {
         let version = &self.0.awake()?;

@@ -371,5 +371,5 @@ fn footprint(
     deletes: bool,
 ) -> Footprint {
     let is_aggregate = catalog.tables.get(&table).is_some_and(|it| it.table.continuous().is_some());
-    Footprint { times, read: read.filter(|_| is_aggregate), deletes, ..Footprint::default() }
+    Footprint { times, read: read.filter(|_| is_aggregate), deletes }
 }

@@ -18,11 +18,10 @@ use trefoil_model::{ErrorKind, Result, Stamp, TableId, TransactionId};
 use super::add::ASKED_AT_ONCE;
 use super::{Coordinator, Fate, rows_have_changed};
 use crate::catalog::commits::CommitAnswer;
-use crate::catalog::oracle::was_written_meanwhile;
 use crate::coordinator::write::{Prepared, check_is_there, statement_has_ended};
 use crate::replica::branches::Check;
 use crate::replica::hold::{HoldWrites, LONGEST_HOLD, ReleaseWrites};
-use crate::replica::premise::LastWrite;
+use crate::replica::questions::LastWrite;
 
 /// Each hold is twice as long as the one before.
 const FIRST_HOLD: Duration = Duration::from_millis(100);
@@ -257,6 +256,12 @@ impl Coordinator {
         }
         (holds, ends.unwrap_or_else(Instant::now))
     }
+}
+
+fn was_written_meanwhile() -> trefoil_model::Error {
+    ErrorKind::Conflict
+        .error("others may have written meanwhile to a table or a column that is being replaced")
+        .with_hint("No definition has changed. Stop those writers, or rename the table before you copy it, and run the transaction again.")
 }
 
 /// Ends a transaction's holds when it is dropped.

@@ -78,7 +78,7 @@ impl Leading {
         &mut self,
         batch: Vec<TransactionOp>,
         queued: Vec<Request>,
-    ) -> (Vec<Result<Stamp, Error>>, Vec<Request>) {
+    ) -> (Vec<Result<Stamp, trefoil_model::Error>>, Vec<Request>) {
         let (sender, mut queue) = mpsc::channel(QUEUE);
         queued.into_iter().for_each(|request| sender.try_send(request).ok().unwrap());
         let with_reply = |op| {
