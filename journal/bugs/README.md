@@ -232,7 +232,7 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [A new series made a running chart panic](memory/new-series-panics-a-chart.md)
 - [A worker's own ceiling was that of a node of 4 GiB](memory/worker-ceiling-of-another-node.md)
 - [A sleeping replica said for ever that its disk was full](memory/sleeping-replica-stays-full.md)
-- [The largest writes can still take a small node past its memory](memory/largest-writes-pass-the-memory.md)
+- [The largest writes could take a small node past its memory](memory/largest-writes-pass-the-memory.md)
 - [Losing a node stalls machines that are short of cores](memory/stall-on-starved-machines.md)
 - [A worker outran its watchdog](memory/worker-outran-its-watchdog.md)
 - [A query got 53200 under faults](memory/query-short-of-memory-under-faults.md)

@@ -4,6 +4,8 @@ A link to /dev/full stands in for the full disk, so the log still has room. The 
 `fill-disk` fills a real one.
 """
 
+import contextlib
+import itertools
 import os
 
 import psycopg
@@ -82,4 +84,35 @@ def test_writes_are_refused_while_a_majority_has_no_room_and_resume_when_it_has(
     wait_until(lambda: not is_refused(), "writes are taken again")
     cluster.settle()
     assert cluster.value("SELECT count(*) FROM notes") == saved
+    cluster.verify()
+
+
+def test_a_transaction_is_refused_too_and_saves_nothing(cluster, replicas):
+    links = fill(cluster, replicas[1:])
+    with cluster.node(1).connect() as connection:
+        connection.execute("SET trefoil.transaction_buffer = '1kB'")
+        connection.execute("BEGIN")
+        seconds = itertools.count(1)
+
+        def is_refused():
+            try:
+                connection.execute("INSERT INTO notes VALUES (%s, 'a', %s)", (at(next(seconds)), os.urandom(1 << 19).hex()))
+            except psycopg.errors.DiskFull:
+                return True
+
+        wait_until(is_refused, "its rows are refused with 53100")
+        connection.execute("ROLLBACK")
+    assert eventually(lambda: cluster.value("SELECT count(*) FROM notes")) == 1
+
+    for link in links:
+        link.unlink()
+
+    def is_taken():
+        with contextlib.suppress(psycopg.errors.DiskFull):
+            write(cluster, 1)
+            return True
+
+    wait_until(is_taken, "writes are taken again")
+    cluster.settle()
+    assert cluster.value("SELECT count(*) FROM notes") == 2
     cluster.verify()

@@ -1,13 +1,9 @@
-"""A DELETE should need only a majority of its partitions' replicas, and some way to them."""
-
-import pytest
-from psycopg import errors
+"""A DELETE needs only a majority of its partitions' replicas, and some way to them."""
 
 from harness import eventually, wait_until
 from harness.relays import Relays
 
 
-@pytest.mark.xfail(strict=True, raises=errors.CannotConnectNow, reason="replicas are asked for their counts only directly")
 def test_a_deletion_goes_round_a_cut_link_to_its_leader(unstarted):
     cluster = unstarted()
     with Relays(cluster) as relays:

@@ -1,6 +1,6 @@
-# The largest writes can still take a small node past its memory
+# The largest writes could take a small node past its memory
 
-**Found by** [an independent review of the tests](../tests/checks-that-were-too-lax.md). It is still open.
+**Found by** [an independent review of the tests](../tests/checks-that-were-too-lax.md).
 
 **How it shows.** Nine writes of 85 MiB, just under the limit, went to three nodes of 512 MiB on a busy host. In six runs the highest peaks were 374, 417, 432, 447, 472 and 534 MiB.
 
@@ -8,4 +8,6 @@
 
 **What was tried.** Five writes of 64 MiB peaked at 341 MiB, and at 393 while flushes hung. But a limit that low could refuse the batches of a long `COPY`.
 
-**Test.** `test_the_largest_writes_fit_three_of_the_smallest_nodes` is expected to fail. One node's log hangs, which gives four copies, and leaves no room for the fifth.
+**Fix.** A write of several parts that passes a quarter of the log's share of memory is [staged](../../coordinating-transactions.md) in entries of 2 MiB, or of one part. Only line protocol, and `COPY ... ATTEMPT` with its batches of 64 MiB, still make one entry of a batch.
+
+**Test.** `test_the_largest_writes_fit_three_of_the_smallest_nodes` sends writes of 125 MiB while one node's log hangs.

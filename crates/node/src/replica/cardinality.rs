@@ -72,8 +72,9 @@ impl StagedSeries {
         self.0.lock().remove(&transaction);
     }
 
-    pub fn transactions(&self) -> Vec<TransactionId> {
-        self.0.lock().keys().copied().collect()
+    /// Forgets the transactions that are no longer `staged`, as when another leader has ended them.
+    pub fn keep_only(&self, staged: &[TransactionId]) {
+        self.0.lock().retain(|it, _| staged.contains(it));
     }
 
     fn bytes(&self) -> u64 {

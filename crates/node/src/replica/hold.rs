@@ -19,18 +19,26 @@ use crate::net::leaders::{LeaderError, leading_term};
 /// The longest that one hold keeps writers waiting.
 pub(crate) const LONGEST_HOLD: Duration = Duration::from_secs(2);
 
-/// Asks a leader to stamp no write and no `Stage` for so long. The reply comes once the earlier ones have their stamps.
+/// A transaction's wish that a partition's writes should wait.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Hold {
+    pub transaction: TransactionId,
+    /// Each of a transaction's holds is longer than the one before, whose release may come late.
+    pub lasts: Duration,
+}
+
+/// Asks a leader to stamp no write and no `Stage` during a hold. The reply comes once the earlier ones have their stamps.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct HoldWrites(pub PartitionId, pub TransactionId, pub Duration);
+pub(crate) struct HoldWrites(pub PartitionId, pub Hold);
 
 impl Call for HoldWrites {
     type Reply = Result<(), LeaderError>;
     const NAME: &'static str = "hold-writes";
 }
 
-/// Ends a transaction's hold, if it has one.
+/// Ends a hold early.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct ReleaseWrites(pub PartitionId, pub TransactionId);
+pub(crate) struct ReleaseWrites(pub PartitionId, pub Hold);
 
 impl Call for ReleaseWrites {
     type Reply = Result<(), LeaderError>;
@@ -38,15 +46,15 @@ impl Call for ReleaseWrites {
 }
 
 pub(super) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
-    handlers.serve(local, |local, HoldWrites(partition, transaction, lasts)| async move {
+    handlers.serve(local, |local, HoldWrites(partition, hold)| async move {
         let replica = local.member_of(partition)?;
         leading_term(&replica.group)?;
-        replica.inbox.holds.grant(transaction, lasts.min(LONGEST_HOLD)).await;
+        replica.inbox.holds.grant(hold).await;
         Ok(())
     });
-    handlers.serve(local, |local, ReleaseWrites(partition, transaction)| async move {
+    handlers.serve(local, |local, ReleaseWrites(partition, hold)| async move {
         let replica = local.member_of(partition)?;
-        replica.inbox.holds.release(transaction);
+        replica.inbox.holds.release(hold);
         leading_term(&replica.group).map(drop)
     });
 }
@@ -56,7 +64,7 @@ pub(super) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
 pub(super) struct Holds {
     turns: Arc<RwLock<()>>,
     /// The last hold, which ends when its sender is dropped.
-    holder: Mutex<Option<(TransactionId, oneshot::Sender<()>)>>,
+    holder: Mutex<Option<(Hold, oneshot::Sender<()>)>>,
 }
 
 /// A write's turn, which it keeps until it has its stamp.
@@ -68,19 +76,19 @@ impl Holds {
         self.turns.clone().read_owned().await
     }
 
-    async fn grant(&self, transaction: TransactionId, lasts: Duration) {
-        self.release(transaction);
+    async fn grant(&self, hold: Hold) {
+        self.holder.lock().take_if(|it| it.0.transaction == hold.transaction);
         let turn = self.turns.clone().write_owned().await;
         let (release, released) = oneshot::channel();
-        *self.holder.lock() = Some((transaction, release));
+        *self.holder.lock() = Some((hold, release));
         tokio::spawn(async move {
-            let _ = tokio::time::timeout(lasts, released).await;
+            let _ = tokio::time::timeout(hold.lasts.min(LONGEST_HOLD), released).await;
             drop(turn);
         });
     }
 
-    fn release(&self, transaction: TransactionId) {
-        self.holder.lock().take_if(|it| it.0 == transaction);
+    fn release(&self, hold: Hold) {
+        self.holder.lock().take_if(|it| it.0 == hold);
     }
 }
 
@@ -93,20 +101,23 @@ mod tests {
 
     #[tokio::test]
     async fn a_hold_waits_for_earlier_writes_and_keeps_out_later_ones_until_it_ends() {
-        let [first, second] = [1, 2].map(|it| TransactionId { began: Stamp(it), node: NodeId(1) });
-        let (holds, for_ever) = (Holds::default(), Duration::from_secs(3600));
+        let transaction = TransactionId { began: Stamp(1), node: NodeId(1) };
+        let [short, long] =
+            [Duration::from_millis(1), LONGEST_HOLD].map(|lasts| Hold { transaction, lasts });
+        let holds = Holds::default();
         let write = holds.turn().await;
-        assert!(holds.grant(first, for_ever).now_or_never().is_none());
+        assert!(holds.grant(long).now_or_never().is_none());
         drop(write);
 
-        holds.grant(first, for_ever).await;
-        holds.release(second);
+        holds.grant(long).await;
+        holds.release(short);
         tokio::task::yield_now().await;
         assert!(holds.turn().now_or_never().is_none());
-        holds.release(first);
-        drop(holds.turn().await);
+        holds.release(long);
+        tokio::task::yield_now().await;
+        assert!(holds.turn().now_or_never().is_some());
 
-        holds.grant(second, Duration::from_millis(1)).await;
+        holds.grant(short).await;
         drop(holds.turn().await);
     }
 }

@@ -5,7 +5,6 @@
 //! it. Every entry and fence of the [leading task](super::lead) therefore has the earlier `Publish` entries as
 //! [prerequisites](Prerequisites), and the log refuses it if it has refused one of those.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -167,8 +166,8 @@ pub(crate) async fn keep_discarding(local: Arc<LocalReplicas>) -> Result<()> {
         tokio::time::sleep(SWEEP_EVERY).await;
         let mut staged = Vec::new();
         for replica in local.running() {
-            let mut transactions = BTreeSet::from_iter(replica.store.view().staged_transactions());
-            transactions.extend(replica.inbox.staged_series.transactions());
+            let transactions = replica.store.view().staged_transactions();
+            replica.inbox.staged_series.keep_only(&transactions);
             staged.extend(transactions.into_iter().map(|it| (replica.clone(), it)));
             tokio::task::consume_budget().await;
         }
@@ -180,7 +179,6 @@ pub(crate) async fn keep_discarding(local: Arc<LocalReplicas>) -> Result<()> {
         let catalog = local.catalog.copy.get();
         staged.retain(|&(_, transaction)| !catalog.is_alive(transaction, now));
         join_all(staged.into_iter().map(|(replica, transaction)| async move {
-            replica.inbox.staged_series.forget(transaction);
             if replica.discard(transaction).await.is_ok() {
                 let partition = replica.id;
                 tracing::info!("partition {partition} discards dead transaction {transaction}");

@@ -20,7 +20,7 @@ use super::{Coordinator, Fate, rows_have_changed};
 use crate::catalog::commits::CommitAnswer;
 use crate::coordinator::write::{Prepared, check_is_there, statement_has_ended};
 use crate::replica::branches::Check;
-use crate::replica::hold::{HoldWrites, LONGEST_HOLD, ReleaseWrites};
+use crate::replica::hold::{Hold, HoldWrites, LONGEST_HOLD, ReleaseWrites};
 use crate::replica::questions::LastWrite;
 
 /// Each hold is twice as long as the one before.
@@ -93,7 +93,7 @@ impl Coordinator {
         }
         let mut lasts = FIRST_HOLD;
         loop {
-            let (_holds, ends) = self.hold(transaction, &guarded, lasts).await;
+            let (_holds, ends) = self.hold(Hold { transaction, lasts }, &guarded).await;
             // Transactions that were staged before the hold may still commit first, each of them once.
             loop {
                 if self.try_to_commit(transaction, &guarded, &commit).await? {
@@ -240,19 +240,14 @@ impl Coordinator {
     }
 
     /// Has the leaders hold back their writes. Also returns when the first hold ends. A leader that fails to is passed over.
-    async fn hold(
-        self: &Arc<Self>,
-        transaction: TransactionId,
-        partitions: &[Arc<Partition>],
-        lasts: Duration,
-    ) -> (Holds, Instant) {
-        let mut holds = Holds { coordinator: self.clone(), transaction, partitions: Vec::new() };
+    async fn hold(self: &Arc<Self>, hold: Hold, partitions: &[Arc<Partition>]) -> (Holds, Instant) {
+        let mut holds = Holds { coordinator: self.clone(), hold, partitions: Vec::new() };
         let mut ends = None;
         for partition in partitions {
             holds.partitions.push(partition.clone());
-            let call = HoldWrites(partition.id, transaction, lasts);
+            let call = HoldWrites(partition.id, hold);
             let _ = self.writer.leaders.ask(&self.writer.members(partition), &call).await;
-            ends.get_or_insert_with(|| Instant::now() + lasts);
+            ends.get_or_insert_with(|| Instant::now() + hold.lasts);
         }
         (holds, ends.unwrap_or_else(Instant::now))
     }
@@ -267,19 +262,19 @@ fn was_written_meanwhile() -> trefoil_model::Error {
 /// Ends a transaction's holds when it is dropped.
 struct Holds {
     coordinator: Arc<Coordinator>,
-    transaction: TransactionId,
+    hold: Hold,
     partitions: Vec<Arc<Partition>>,
 }
 
 impl Drop for Holds {
     fn drop(&mut self) {
-        let (writer, transaction) = (self.coordinator.writer.clone(), self.transaction);
+        let (writer, hold) = (self.coordinator.writer.clone(), self.hold);
         let partitions = std::mem::take(&mut self.partitions);
         // A node that is stopping has no runtime, and the holds end by themselves.
         let Ok(runtime) = tokio::runtime::Handle::try_current() else { return };
         runtime.spawn(async move {
             let calls =
-                partitions.iter().map(|it| (writer.members(it), ReleaseWrites(it.id, transaction)));
+                partitions.iter().map(|it| (writer.members(it), ReleaseWrites(it.id, hold)));
             let calls = Vec::from_iter(calls);
             let mut asking = Vec::new();
             for (members, call) in &calls {
