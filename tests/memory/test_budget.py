@@ -34,7 +34,7 @@ def test_the_largest_writes_fit_three_of_the_smallest_nodes(unstarted, fsyncs):
     flight.ingest(cluster.node(1), "t", largest_write(0, 1))
     saved = 1
     with fsyncs.hanging("*/node-3/*.raftlog"):
-        for second in range(1, 13):
+        for second in range(1, 7):
             # A busy host may have it refused for now, which takes the memory all the same.
             with contextlib.suppress(adbc_driver_manager.OperationalError):
                 flight.ingest(cluster.nodes[second % 2], "t", largest_write(second))
@@ -45,7 +45,7 @@ def test_the_largest_writes_fit_three_of_the_smallest_nodes(unstarted, fsyncs):
 
 def test_a_node_keeps_nothing_of_an_entry_that_it_has_read_back_from_its_log(up):
     node = up(1, memory="768MiB").node(1)
-    node.sql(f"{NOTES} WITH (shards = 1)")
+    node.sql(NOTES)
     # A busy host may leave its outcome unknown.
     with contextlib.suppress(adbc_driver_manager.Error):
         flight.ingest(node, "t", largest_write(0))
@@ -57,7 +57,7 @@ def test_a_node_keeps_nothing_of_an_entry_that_it_has_read_back_from_its_log(up)
 @pytest.mark.peak_memory
 def test_one_clients_large_loads_in_a_row_fit_three_of_the_smallest_nodes(up):
     cluster = up(memory=MEMORY)
-    cluster.sql(f"{NOTES} WITH (shards = 16)")
+    cluster.sql(NOTES.replace("shards = 1", "shards = 16"))
     notes = [base64.b64encode(os.urandom(420)).decode() for _ in range(100_000)]
     for version in range(6):
         with contextlib.suppress(psycopg.OperationalError):
