@@ -51,7 +51,7 @@ the leaders [hold](../crates/node/src/replica/hold.rs) their writes. A hold is t
 hold at a time, and no starved writer, for one uncontended lock in an ordinary write.
 
 Counting attempts would be wrong. Transactions that were staged before the hold can still commit during it, and each spoils one check. So the coordinator tries again for as long as the hold lasts, and only the end of a hold counts.
-@@MEASURED@@
+
 ## What stays a plain write
 
 One partition's rows, up to a quarter of the log's share of memory; a block of blind rows of one partition that were never staged; line protocol; `COPY ... ATTEMPT`; and the filling of unseen tables.
