@@ -1,7 +1,6 @@
 """Writers go at the pace of a majority's stores, however well their writes compress."""
 
 import datetime
-import itertools
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -121,24 +120,15 @@ def test_a_damaged_replica_is_repaired_from_peers_that_are_always_behind(cluster
 def test_a_write_that_is_still_waiting_when_its_statement_times_out_is_never_sent(unstarted, fsyncs, door):
     cluster = unstarted(nodes=1).start(fsyncs.env)
     one_partition(cluster)
-    days = itertools.count(1)
-
-    def times_out_while_its_window_is_being_opened():
-        day = datetime.date(2026, 6, 1) - datetime.timedelta(next(days))
-        with cluster.connect() as connection, fsyncs.hanging("*/log/*.raftlog"):
-            connection.execute("SET statement_timeout = '300ms'")
-            try:
-                if door == "INSERT":
-                    connection.execute(f"INSERT INTO t VALUES ('{day}', -1, 'late')")
-                else:
-                    with connection.cursor().copy("COPY t FROM STDIN") as copy:
-                        copy.write(f"{day}\t-1\tlate\n")
-            except psycopg.OperationalError as error:
-                # A busy host may end it before it has begun to write.
-                return error.sqlstate == "40003" and day
-        pytest.fail("a window was opened without the log")
-
-    day = wait_until(times_out_while_its_window_is_being_opened, "a statement has ended with its write under way")
+    day = datetime.date(2026, 5, 31)
+    with cluster.connect() as connection, fsyncs.hanging("*/log/*.raftlog"), pytest.raises(psycopg.errors.QueryCanceled):
+        # Its window cannot be opened without the log.
+        connection.execute("SET statement_timeout = '300ms'")
+        if door == "INSERT":
+            connection.execute(f"INSERT INTO t VALUES ('{day}', -1, 'late')")
+        else:
+            with connection.cursor().copy("COPY t FROM STDIN") as copy:
+                copy.write(f"{day}\t-1\tlate\n")
     # This has its turn to open the window after that statement.
     eventually(lambda: cluster.sql(f"INSERT INTO t VALUES ('{day}', 1, '')"))
     eventually(lambda: cluster.sql("CHECKPOINT"))

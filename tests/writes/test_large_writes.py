@@ -67,8 +67,7 @@ def test_one_column_of_a_wide_table_is_filled_within_a_nodes_memory(small, way):
     assert after_a_restart(small, "SELECT count(*), sum(v0), count(v253) FROM t") == (ROWS, ROWS, 0)
 
 
-# The copy of empty fields is over 64 MiB as it is sent, and so is saved in batches.
-@pytest.mark.parametrize("way", ["copy", "upload", "values", "select"])
+@pytest.mark.parametrize("way", BACKFILLS)
 def test_no_query_sees_part_of_a_backfill_of_a_wide_table(cluster, way):
     cluster.sql(WIDE.replace("WITH (", "WITH (shards = 1, "))
     seen = set()
@@ -196,13 +195,12 @@ def test_a_long_text_for_all_rows_is_not_logged_for_each(small):
     assert eventually(lambda: small.value("SELECT count(*) FROM t")) == rows
 
 
-def test_rows_that_no_log_entry_can_hold_are_refused_whole(small):
+def test_rows_that_no_log_entry_can_hold_are_saved_whole(small):
     texts, rows = 160, 2000
     small.sql(NOTES)
     notes = pa.DictionaryArray.from_arrays(np.arange(rows, dtype="int32") % texts, [os.urandom(50_000).hex() for _ in range(texts)])
-    with pytest.raises(adbc_driver_manager.Error, match="even when compressed; 0 rows were saved"):
-        flight.ingest(small.node(1), "t", pa.table({"time": times(np.arange(rows)), "k": np.zeros(rows, "int32"), "note": notes}))
-    assert small.value("SELECT count(*) FROM t") == 0
+    flight.ingest(small.node(1), "t", pa.table({"time": times(np.arange(rows)), "k": np.zeros(rows, "int32"), "note": notes}))
+    assert after_a_restart(small, "SELECT count(*), sum(length(note)) FROM t") == (rows, rows * 100_000)
 
 
 def test_a_long_upload_is_cut_into_batches_that_log_entries_can_hold(up):
