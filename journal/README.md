@@ -35,6 +35,7 @@ Why things are as they are, with what was tried and what failed.
 - [Changing only the columns that a write names](partial-rows.md)
 - [Correcting rows in bulk](bulk-corrections.md)
 - [Deleting rows, and adding columns](deleting.md)
+- [Staged parts, branches, and commits that are prepared](staged-parts.md)
 - [Windows of any length](windows.md)
 - [Partitioning](partitioning.md)
 - [Mending three damaged replicas from one another](salvage.md)

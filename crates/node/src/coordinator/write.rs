@@ -39,6 +39,8 @@ use crate::replica::verdict::{GetVerdict, attempt_is_stale};
 use crate::runtime::threads::blocking;
 
 const WRITES_AT_ONCE: usize = 256;
+/// Queries might wait for over a second while more rows were applied. Staged rows are prepared beforehand.
+const MOST_PLAIN_ROWS: usize = 1_000_000;
 /// Fewer rows than this are encoded in about the time that it takes to find a thread for it, and back.
 const ENCODE_IN_PLACE_BELOW: usize = 32 << 10;
 /// For how long a large write is sent again to a leader whose log is overloaded, and after what pauses.
@@ -507,7 +509,9 @@ impl Prepared {
     pub fn is_plain(&self) -> bool {
         // A replica judges the parts of one entry against the earlier rows, and not against one another.
         let is_one_entry = |it: &Write| {
-            it.rows.len() == 1 || (it.rows.size() <= largest_entry() && !it.needs_new_keys)
+            let is_quick = self.is_unseen || it.count <= MOST_PLAIN_ROWS;
+            it.rows.len() == 1
+                || (it.rows.size() <= largest_entry() && is_quick && !it.needs_new_keys)
         };
         self.may_be_partial
             || (self.writes.len() <= 1 || self.is_unseen) && self.writes.iter().all(is_one_entry)

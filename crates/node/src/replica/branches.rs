@@ -119,7 +119,7 @@ impl LocalReplicas {
         leaders: &Leaders,
     ) -> Result<View> {
         let (replica, view) = self.view_with(partition, threshold, Some(staged), leaders).await?;
-        self.branch_of((replica, view), snapshot, staged, |_, _| Ok(false)).await
+        self.branch_of((replica, view), snapshot, staged, Purpose::Query).await
     }
 
     async fn check(&self, call: Check, leaders: &Leaders) -> Result<bool> {
@@ -137,12 +137,8 @@ impl LocalReplicas {
         let own = match &staged {
             None => view.clone(),
             Some(staged) => {
-                // Others' writes to other keys do not matter here. A long load would otherwise apply all its parts
-                // again for each batch.
-                let rows = rows.clone();
-                let serves =
-                    move |view: &View, at| view.has_any_key_changed(&rows, at).map(|it| !it);
-                self.branch_of((replica, view.clone()), snapshot, staged, serves).await?
+                let purpose = Purpose::Verdict(rows.clone());
+                self.branch_of((replica, view.clone()), snapshot, staged, purpose).await?
             }
         };
         let bytes = rows.decoded_bytes();
@@ -160,7 +156,7 @@ impl LocalReplicas {
     ) -> Result<(Content, u64)> {
         let CountInBranch { count: Count { partition, rows, stamp, threshold }, staged } = call;
         let (replica, view) = self.view_with(partition, threshold, Some(&staged), leaders).await?;
-        let own = self.branch_of((replica, view.clone()), stamp, &staged, |_, _| Ok(false)).await?;
+        let own = self.branch_of((replica, view.clone()), stamp, &staged, Purpose::Query).await?;
         let hung_up = CancellationToken::new();
         let _until_dropped = hung_up.clone().drop_guard();
         let count = move || {
@@ -201,14 +197,13 @@ impl LocalReplicas {
         Ok((replica, view))
     }
 
-    /// A transaction's branch of a replica's view. It is at `snapshot`, unless `serves` accepts the snapshot of the
-    /// branch that is cached.
+    /// A transaction's branch of a replica's view.
     async fn branch_of(
         &self,
         (replica, view): (Arc<Replica>, View),
         snapshot: Stamp,
         staged: &Staged,
-        serves: impl FnOnce(&View, Stamp) -> Result<bool> + Send + 'static,
+        purpose: Purpose,
     ) -> Result<View> {
         let (Staged { transaction, parts, .. }, cache) =
             (staged.clone(), self.context.branches.clone());
@@ -216,11 +211,21 @@ impl LocalReplicas {
         // A statement's scans of one partition come together, and only the first makes the branch.
         let mut slot = cache.slot(key).lock_owned().await;
         let make = move || {
+            let serves = |it: &TransactionBranch| match &purpose {
+                _ if it.is_based_on(&view, snapshot) => Ok(true),
+                Purpose::Query => Ok(false),
+                Purpose::Verdict(rows) => {
+                    view.has_any_key_changed(rows, it.snapshot()).map(|it| !it)
+                }
+            };
             let mut branch = match slot.take().filter(|it| it.leads_to(&view, &parts)) {
-                Some(it) if it.is_based_on(&view, snapshot) || serves(&view, it.snapshot())? => it,
+                Some(it) if serves(&it)? => it,
                 _ => view.branch(transaction, snapshot)?,
             };
             branch.extend(&replica.store, &view, &parts)?;
+            if let Purpose::Query = purpose {
+                branch.check_guards(&view)?;
+            }
             cache.note_use(key, branch.bytes());
             Ok(slot.insert(branch).view())
         };
@@ -237,6 +242,14 @@ impl LocalReplicas {
             false => self.context.branching.run(job).await,
         }
     }
+}
+
+/// What a branch is wanted for.
+enum Purpose {
+    Query,
+    /// Any branch serves in which these keys are up to date. A long load beside other writers would otherwise apply all
+    /// its parts again for each batch.
+    Verdict(Parts),
 }
 
 type Key = (PartitionId, TransactionId);

@@ -57,6 +57,7 @@ metrics! {
 
     // Writes that clients sent to this node.
     WRITES: Counter[outcome] = "writes", "Batches of rows that have ended: saved, refused or unknown";
+    PREPARED_COMMITS: Counter[outcome] = "prepared_commits", "Large commits that a replica had prepared: adopted, or void and applied again";
     WRITE_WAIT: Histogram = "write_wait_seconds", "The time until a majority held a batch of rows";
     ROWS_WRITTEN: Counter = "rows_written", "Rows that were saved";
 

@@ -170,8 +170,10 @@ impl Replica {
             }
             directory.retire_number(file.number);
         }
-        if check == Check::Ends {
-            version.check_files()?;
+        match check {
+            Check::Ends => version.check_files()?,
+            Check::Presence => version.repeats.doze(),
+            Check::Nothing => {}
         }
         if has_manifest {
             // Before files are removed or the log is cut on the strength of it.

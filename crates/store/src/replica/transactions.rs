@@ -93,14 +93,14 @@ impl Replica {
             && self.merge_backlog() < MERGE_ANYWAY_FROM
     }
 
-    /// Applies all the parts of a commit at once and durably, if what was prepared for it is still valid.
-    fn adopt(&self, mut prepared: Prepared, parts: &PartNumbers, last: Stamp) -> Result<()> {
+    /// Applies all the parts of a commit at once and durably, if what was prepared for it is still valid. Says whether it was.
+    fn adopt(&self, mut prepared: Prepared, parts: &PartNumbers, last: Stamp) -> Result<bool> {
         self.directory.check_healthy()?;
         let _applying = self.applying.lock();
         let view = View(self.version().awake()?);
         check_order(view.last_write(), Stamp(last.0 + 1 - parts.len() as i64))?;
         if !prepared.is_valid(&view, parts)? {
-            return Ok(());
+            return Ok(false);
         }
         drop(view);
         // Segments hold nothing that is newer than the last flush.
@@ -113,7 +113,7 @@ impl Replica {
             let mut version = self.version();
             self.wake(&mut version, &mut applier)?;
             if !prepared.finds_its_segments(&version) {
-                return Ok(());
+                return Ok(false);
             }
             prepared.add_series(&version);
             version
@@ -130,7 +130,8 @@ impl Replica {
             version.series_file.clone_from(&series_file);
             version.flushed = version.applied;
             applier.into_iter().for_each(|it| it.note_last_times(&prepared.last_times));
-        })
+        })?;
+        Ok(true)
     }
 
     /// Applies the next part of an entry that publishes a commit. Says whether the entry is now applied, and the
@@ -149,7 +150,8 @@ impl Replica {
                 && view.has_staged(transaction, parts)
         };
         if let Some(prepared) = self.take_prepared(transaction).filter(|_| is_due(self.view())) {
-            self.adopt(prepared, parts, last)?;
+            let outcome = if self.adopt(prepared, parts, last)? { "adopted" } else { "void" };
+            trefoil_resources::metrics::PREPARED_COMMITS.with([outcome]).inc();
         }
         let view = self.view();
         let (reached, first) = (view.last_write(), Stamp(last.0 + 1 - parts.len() as i64));

@@ -18,6 +18,7 @@ use trefoil_model::{
 };
 use trefoil_resources::Budget;
 
+use super::guard::Repeated;
 use crate::memtable::Chunk;
 use crate::replacements::WithReplacements;
 use crate::rowset::{Visibility, range_of};
@@ -40,6 +41,8 @@ pub struct TransactionBranch {
     transaction: TransactionId,
     /// The numbers of the parts that have been applied.
     applied: Vec<u32>,
+    /// How many of those have passed [`Self::check_guards`].
+    checked: usize,
     /// Its `present` is the snapshot, and its last stamp is that of the last part.
     pub(super) version: Version,
     /// Its `frozen` chunks are the replica's.
@@ -84,6 +87,7 @@ impl View {
         Ok(TransactionBranch {
             transaction,
             applied: Vec::new(),
+            checked: 0,
             applier: Applier::for_branch(&version, self.times().last),
             version,
             origin: Origin { changes: self.0.changes.id, table, last_write },
@@ -131,6 +135,24 @@ impl TransactionBranch {
         let outcome = staged.read().and_then(|part| self.apply(replica, part.change));
         outcome.inspect_err(|error| view.0.alarm.note(error))?;
         self.applied.push(number);
+        Ok(())
+    }
+
+    /// Fails with `Conflict` if a part was worked out from rows that are older than the snapshot's, and have changed.
+    /// The transaction could not commit, and its queries would see a state that no order of transactions gives.
+    pub fn check_guards(&mut self, view: &View) -> Result<()> {
+        for &number in &self.applied[self.checked..] {
+            let part = view.0.transactions.require((self.transaction, number))?;
+            // The coordinator has checked older changes, since it does so every minute.
+            if let Some(guard) = part.summary.guard.filter(|&it| it < self.snapshot())
+                && view.has_part_changed(part, guard.max(view.0.horizon()), Repeated::IsIgnored)?
+            {
+                return Err(ErrorKind::Conflict
+                    .error("another write has changed rows that the transaction has changed too")
+                    .with_hint("Run the transaction again."));
+            }
+        }
+        self.checked = self.applied.len();
         Ok(())
     }
 

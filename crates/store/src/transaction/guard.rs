@@ -8,8 +8,9 @@ use std::cell::LazyCell;
 use std::iter::zip;
 
 use foldhash::HashSet;
-use trefoil_model::{Deletion, PartChange, PartNumbers, Result, Rows, Stamp, TransactionId};
+use trefoil_model::{PartChange, PartNumbers, Result, Rows, Stamp, TransactionId};
 
+use super::staged::StagedPart;
 use crate::View;
 use crate::predicate::Predicate;
 use crate::read::content::Holder;
@@ -18,6 +19,13 @@ use crate::series::Selection;
 use crate::version::Version;
 use crate::write::apply::of_known_series;
 use crate::write::delete::predicate_of;
+
+/// Whether a row counts as changed if it was written again with the values that it had.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Repeated {
+    Counts,
+    IsIgnored,
+}
 
 impl View {
     /// Whether the rows of each guarded part are as they were at its guard's stamp.
@@ -33,23 +41,38 @@ impl View {
             let staged = self.0.transactions.require((transaction, number))?;
             let Some(guard) = staged.summary.guard else { continue };
             let since = passed.filter(|it| number < it.0).map_or(guard, |it| guard.max(it.1));
-            if since >= self.last_write() {
-                continue;
-            }
-            let has_changed = match staged.read().inspect_err(|it| self.0.alarm.note(it))?.change {
-                PartChange::Rows(rows) => self.have_keys_changed(&rows.decode()?, since)?,
-                PartChange::Deletion { rows, .. } => self.has_range_changed(&rows, since)?,
-            };
-            if has_changed {
+            if self.has_part_changed(staged, since, Repeated::Counts)? {
                 return Ok(false);
             }
         }
         Ok(true)
     }
 
-    /// Whether a row with one of these keys has been added, written again or deleted after `since`. Always true if
-    /// that is below the horizon.
-    pub fn have_keys_changed(&self, rows: &Rows, since: Stamp) -> Result<bool> {
+    /// Whether one of a part's rows has been added, changed or deleted after `since`. Always true if that is below
+    /// the horizon.
+    pub(crate) fn has_part_changed(
+        &self,
+        part: &StagedPart,
+        since: Stamp,
+        repeated: Repeated,
+    ) -> Result<bool> {
+        self.has_changed(since, |awake| match part.read()?.change {
+            PartChange::Rows(rows) => awake.have_keys_changed(&rows.decode()?, since, repeated),
+            PartChange::Deletion { rows, .. } => {
+                let covered = predicate_of(&awake.0, &rows, Visibility::NEVER)?;
+                Ok(repeated == Repeated::Counts && awake.may_have_repeated_among(&rows, since)?
+                    || has_changed_row(&awake.0, &covered, since, |_| true)?)
+            }
+        })
+    }
+
+    /// The same for the rows with these keys.
+    pub(crate) fn have_keys_changed(
+        &self,
+        rows: &Rows,
+        since: Stamp,
+        repeated: Repeated,
+    ) -> Result<bool> {
         self.has_changed(since, |awake| {
             let (picked, mut series) = of_known_series(&awake.0, rows);
             let all_times = rows.keys.times_of_rows();
@@ -61,18 +84,8 @@ impl View {
             let series = Some(Selection::of(awake.0.dictionary.len(), series));
             let around =
                 Predicate { time: range_of(times.iter().copied()), series, ..Predicate::ALL };
-            Ok(!picked.is_empty()
-                && (awake.may_have_repeated(rows, since)?
-                    || has_changed_row(&awake.0, &around, since, |key| keys.contains(&key))?))
-        })
-    }
-
-    /// The same for the rows that a deletion covers.
-    pub(crate) fn has_range_changed(&self, rows: &Deletion, since: Stamp) -> Result<bool> {
-        self.has_changed(since, |awake| {
-            let covered = predicate_of(&awake.0, rows, Visibility::NEVER)?;
-            Ok(awake.may_have_repeated_among(rows, since)?
-                || has_changed_row(&awake.0, &covered, since, |_| true)?)
+            Ok(repeated == Repeated::Counts && awake.may_have_repeated(rows, since)?
+                || has_changed_row(&awake.0, &around, since, |key| keys.contains(&key))?)
         })
     }
 

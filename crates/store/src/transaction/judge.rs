@@ -7,6 +7,7 @@ use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
 use trefoil_model::{Collisions, EncodedRows, OnConflict, Result, Rows, Stamp};
 
+use super::guard::Repeated;
 use crate::series::Dictionary;
 use crate::{Verdict, View};
 
@@ -20,10 +21,11 @@ pub struct Judgement {
 }
 
 impl View {
-    /// Whether [a key has changed](Self::have_keys_changed) in any of these parts.
+    /// Whether a row with a key of these parts has been added, written again or deleted after `since`. Always true if
+    /// that is below the horizon.
     pub fn has_any_key_changed(&self, parts: &[EncodedRows], since: Stamp) -> Result<bool> {
         for part in parts.iter().take_while(|_| since < self.last_write()) {
-            if self.have_keys_changed(&part.decode()?, since)? {
+            if self.have_keys_changed(&part.decode()?, since, Repeated::Counts)? {
                 return Ok(true);
             }
         }

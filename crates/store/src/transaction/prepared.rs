@@ -12,10 +12,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use trefoil_exact::Digest;
-use trefoil_model::{PartChange, PartNumbers, Result, Stamp, Table, TimeRange, TransactionId};
+use trefoil_model::{PartNumbers, Result, Stamp, Table, TimeRange, TransactionId};
 use trefoil_resources::Budget;
 
 use super::branch::{FIRST_STAMP, TransactionBranch, UNCOUNTED_ROWS};
+use super::guard::Repeated;
 use crate::changes::Touches;
 use crate::replacements::{Replacements, WithReplacements};
 use crate::segment::Segment;
@@ -147,16 +148,8 @@ impl Prepared {
             return Ok(true);
         }
         for number in parts.iter() {
-            let has_changed =
-                match version.transactions.require((self.transaction, number))?.read()?.change {
-                    PartChange::Rows(rows) => {
-                        view.have_keys_changed(&rows.decode()?, self.snapshot)?
-                    }
-                    PartChange::Deletion { rows, .. } => {
-                        view.has_range_changed(&rows, self.snapshot)?
-                    }
-                };
-            if has_changed {
+            let part = version.transactions.require((self.transaction, number))?;
+            if view.has_part_changed(part, self.snapshot, Repeated::IsIgnored)? {
                 return Ok(false);
             }
         }

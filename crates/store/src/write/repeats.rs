@@ -15,8 +15,8 @@ use crate::View;
 use crate::rowset::{Visibility, range_of};
 
 const MOST_LISTED: usize = 1024;
-/// The same in a manifest, and in a dormant replica.
-const MOST_SAVED: usize = 64;
+/// The same in a replica that has come to rest, of which a node may have thousands.
+const MOST_AT_REST: usize = 64;
 
 /// The hash of a series, and the span of its rows that one write has repeated.
 pub type Repeat = (u64, TimeRange);
@@ -53,11 +53,10 @@ impl From<Record> for Repeats {
 }
 
 impl Repeats {
-    /// A short record of the writes up to `stamp`, for a manifest.
+    /// The record of the writes up to `stamp`, for a manifest.
     pub fn until(&self, stamp: Stamp) -> Record {
         let mut record = self.0.lock().clone();
         record.listed.retain(|it| stamp.horizon() <= it.0 && it.0 <= stamp);
-        record.shorten_to(MOST_SAVED);
         record.unknown_until = record.unknown_until.min(stamp);
         record
     }
@@ -82,7 +81,7 @@ impl Repeats {
     /// Gives back most of its memory.
     pub fn doze(&self) {
         let mut record = self.0.lock();
-        record.shorten_to(MOST_SAVED);
+        record.shorten_to(MOST_AT_REST);
         record.listed.shrink_to_fit();
     }
 

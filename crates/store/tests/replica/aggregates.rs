@@ -171,6 +171,7 @@ pub fn aggregate(
 pub fn rows(totals: Totals, table: &Table, grouping: &Grouping) -> Option<Vec<Row>> {
     let batch = match totals.into_batch(table, &compiled(grouping)) {
         Err(error) if error.kind == ErrorKind::NumberOutOfRange => return None,
+        Err(error) if error == trefoil_store::declined("a sum overflows") => return None,
         batch => batch.unwrap(),
     };
     let row = |row: usize| batch.columns().iter().map(|array| cell(array, row)).collect();

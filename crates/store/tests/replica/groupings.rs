@@ -286,7 +286,7 @@ fn measure(table: &Table, grouping: &Grouping, measure: Measure, rows: &[Row]) -
         (Max | Last, _) => Cell::Integer(extreme(values.into_iter().max_by_key(order)?)),
         (Mean, Some(_)) => Cell::double(sum.mean(count)),
         (Mean, None) => Cell::double(quotient(whole, count)),
-        (_, Some(_)) => Cell::double(sum.value()),
+        (_, Some(_)) => Cell::double(sum.checked_value()?),
         (_, None) if ty == ColumnType::Int64 => Cell::Text(whole.to_string()),
         (_, None) => Cell::Integer(whole.try_into().ok()?),
     })

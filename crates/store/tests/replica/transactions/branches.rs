@@ -69,7 +69,9 @@ fn a_branch_has_the_rows_of_its_snapshot_and_its_parts_whatever_came_later() {
             disturb(&mut homes, at, &mut random);
             let replica = &homes[at].replica;
             history.catch_up(replica);
-            replica.add_columns_of(&history.model.table);
+            if !replica.knows_columns_of(&history.model.table) {
+                replica.add_columns_of(&history.model.table);
+            }
 
             let (view, numbers) = (replica.view(), transaction.numbers());
             let earlier = kept[at].take().filter(|it| it.leads_to(&view, &numbers));

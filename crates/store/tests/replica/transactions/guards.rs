@@ -128,6 +128,29 @@ fn each_kind_of_change_is_found_in_memory_in_files_and_after_a_restart() {
 }
 
 #[test]
+fn a_branch_refuses_a_part_only_if_its_snapshot_has_other_values_than_the_part_has_read() {
+    for (case, value, is_held, passes) in [
+        ("changed", 2.0, false, false),
+        ("repeated", 1.0, false, true),
+        ("changed after a held snapshot", 2.0, true, true),
+    ] {
+        let table = every_type();
+        let (mut history, home) = (History::new(&table), Home::new(&table, 0, Options::default()));
+        let mut transaction = history.begin();
+        history.write(&replace([row(0, 1, 1.0)]), 1);
+        let read = history.model.stamp();
+        history.stage(&mut transaction, &[replace([row(0, 1, 5.0)])], Some(read));
+        history.write(&replace([row(0, 1, value)]), 1);
+        history.catch_up(&home.replica);
+        let view = home.replica.view();
+        let snapshot = if is_held { read } else { view.last_write() };
+        let mut branch = view.branch(transaction.id, snapshot).unwrap();
+        branch.extend(&home.replica, &view, &transaction.numbers()).unwrap();
+        assert_eq!(branch.check_guards(&view).is_ok(), passes, "{case}");
+    }
+}
+
+#[test]
 fn a_guard_below_the_horizon_fails_unless_a_check_has_moved_it_up() {
     let table = every_type();
     let (mut history, home) = (History::new(&table), Home::new(&table, 0, Options::default()));
