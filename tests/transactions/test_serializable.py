@@ -8,6 +8,7 @@ from psycopg import errors
 
 from harness import PATIENCE, eventually, wait_until
 from harness.relays import Relays
+from harness.steps.old_disks import reboot
 from harness.steps.self_healing import until_whole
 from harness.steps.transactions import KINDS, in_background, outcome
 
@@ -279,3 +280,16 @@ def test_a_serializable_commit_whose_node_freezes_after_its_checks_allows_no_wri
         with Relays(cluster := unstarted()) as relays:
             assert not both_leave(cluster, relays)
         cluster.close()
+
+
+def test_a_lone_insert_commits_after_a_power_cut(up):
+    cluster = up(1)
+    node = cluster.node(1)
+    node.sql("CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t VALUES (1)")
+    cluster.kill(cluster.nodes)
+    reboot(cluster.nodes)
+    eventually(lambda: node.sql("INSERT INTO t VALUES (2) ON CONFLICT DO NOTHING"))
+    with contextlib.closing(node.connect()) as connection:
+        connection.execute("SET default_transaction_isolation = serializable")
+        connection.execute("INSERT INTO t VALUES (3)")
+    assert node.value("SELECT count(*) FROM t") == 3
