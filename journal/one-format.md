@@ -33,7 +33,7 @@ and the node then goes on after 5 s. That costs the way back for this one node, 
 | 32, 0.2 million | 1,824 | 2.3 s | 3.7 s | 1.6 s | 54, 63, 91 |
 | 960, 6 million | 54,720 | 1.0 s | 1.3 s | 1.4 s | 2,860, 2,749, 2,825 |
 
-Under the fault test's load, fresh reads stalled for 3.3 s in all, of which the nodes were down for 1.8 s. A whole fleet's data was not tried. The first backup after the upgrade copies every partition again.
+Under the fault test's load, fresh reads stalled for 3.3 s in all, of which the nodes were down for 1.8 s. Six later runs, at a load of 90 to 160 on 24 cores, stalled for 5 to 24 s. Where we looked, the catalog had a leader 4 to 6 s after the start, and the next fault then prolonged the stall. No quiet host was at hand to tell the load from the code. A whole fleet's data was not tried. The first backup after the upgrade copies every partition again.
 
 ## The encoding
 
