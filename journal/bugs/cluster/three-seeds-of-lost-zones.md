@@ -13,4 +13,6 @@ the spare was left from an earlier outage. A spare that is outdated is copied ag
 
 **The third seed.** In 2703369 the catalog had no majority without zone `a`. The weather had kept node 4 from the catalog's leader for longer than the storm's grace of 1.5 s, and it
 lost its vote 30 ms before the cut. Two of the four voters that were left were in the doomed zone. Five would have done no better without node 4, and the planner was on its way to three.
-So the storm had made two failures at once, where it promises one. It now waits for the voters to settle before it cuts.
+So the storm had made two failures at once, where it promises one. It now waits for the group's real voters to settle before it cuts.
+
+With both changes on top of 1ac9af65, all three seeds pass.
