@@ -4,6 +4,7 @@ import itertools
 import time
 
 import pytest
+
 from harness.relays import Relays
 from harness.steps.self_healing import fill, until_whole
 from harness.waiting import wait_until
