@@ -246,7 +246,7 @@ impl Replica {
         let is_in_service = self.progress.borrow().setback.is_none();
         is_in_service.then(|| Backpressure {
             is_out_of_room: self.is_out_of_room(),
-            merge_backlog: self.store.merge_backlog(),
+            merge_backlog: self.store.merge_backlog_of_writers(),
             is_far_behind: self.group.status().borrow().wants_release,
             // Only peers are told that.
             room_for_series: 0,

@@ -88,6 +88,7 @@ pub struct Replica {
     wants_cheap_merge: AtomicBool,
     merge_pays: AtomicBool,
     merge_backlog: AtomicU64,
+    commit_backlog: Mutex<transactions::CommitBacklog>,
     /// Changed only by whoever holds the applier.
     replacement_bytes: Gauge,
     replacements_made: AtomicU64,
@@ -262,6 +263,7 @@ impl Replica {
             wants_cheap_merge: AtomicBool::default(),
             merge_pays: AtomicBool::default(),
             merge_backlog: AtomicU64::default(),
+            commit_backlog: Mutex::default(),
             replacement_bytes: Gauge::default(),
             replacements_made: AtomicU64::default(),
         };
@@ -1150,7 +1152,9 @@ impl Replica {
             || forget::is_due(&version, &self.options);
         self.wants_merge.store(wants_merge, Ordering::Relaxed);
         self.wants_cheap_merge.store(situation.cheap_merge().is_some(), Ordering::Relaxed);
-        self.merge_backlog.store(situation.backlog(), Ordering::Relaxed);
+        let backlog = situation.backlog();
+        self.commit_backlog.lock().note(version.flushed.stamp, backlog);
+        self.merge_backlog.store(backlog, Ordering::Relaxed);
     }
 
     fn situation(&self, version: &Version) -> Situation {

@@ -15,7 +15,29 @@ use crate::write::apply::{Change, Step, check_order};
 /// From this backlog on, merges no longer wait for prepared commits. It is half of that which slows writers.
 const MERGE_ANYWAY_FROM: u64 = 32;
 
+/// The part of the backlog of merges that the last large commit has brought.
+#[derive(Default)]
+pub(super) struct CommitBacklog {
+    /// Until it has all been flushed: its stamp, and the backlog before it.
+    unflushed: Option<(Stamp, u64)>,
+    own: u64,
+}
+
+impl CommitBacklog {
+    /// Takes in the replica's whole backlog, and the stamp that its files have reached.
+    pub fn note(&mut self, flushed: Stamp, backlog: u64) {
+        self.own = self.unflushed.map_or(self.own.min(backlog), |it| backlog.saturating_sub(it.1));
+        self.unflushed.take_if(|it| it.0 <= flushed);
+    }
+}
+
 impl Replica {
+    /// The [backlog](Self::merge_backlog) for which writers should be held back. That of the last large commit came
+    /// all at once, and others' writes would be refused until it had been merged.
+    pub fn merge_backlog_of_writers(&self) -> u64 {
+        self.merge_backlog().saturating_sub(self.commit_backlog.lock().own)
+    }
+
     /// Applies an entry that stages parts. One whose number it has already is ignored.
     pub fn stage(
         &self,
@@ -144,12 +166,16 @@ impl Replica {
         if position.index <= self.applied().index {
             return Ok(true);
         }
-        let is_due = |view: View| {
-            view.last_write() < last
-                && view.unfinished_write().is_none()
-                && view.has_staged(transaction, parts)
-        };
-        if let Some(prepared) = self.take_prepared(transaction).filter(|_| is_due(self.view())) {
+        let view = self.view();
+        let is_due = view.last_write() < last
+            && view.unfinished_write().is_none()
+            && view.has_staged(transaction, parts);
+        if is_due && view.staged_bytes(transaction, parts) >= self.options.buffer_bytes {
+            let before = self.merge_backlog();
+            *self.commit_backlog.lock() = CommitBacklog { unflushed: Some((last, before)), own: 0 };
+        }
+        drop(view);
+        if let Some(prepared) = self.take_prepared(transaction).filter(|_| is_due) {
             let outcome = if self.adopt(prepared, parts, last)? { "adopted" } else { "void" };
             trefoil_resources::metrics::PREPARED_COMMITS.with([outcome]).inc();
         }

@@ -161,6 +161,38 @@ fn merges_wait_for_a_prepared_commit_whose_files_go_if_it_is_discarded() {
 }
 
 #[test]
+fn writers_are_held_back_for_their_own_merges_and_not_for_those_of_a_large_commit() {
+    for prepares in [false, true] {
+        let (table, options) = (every_type(), Options { buffer_bytes: 1, ..Options::default() });
+        let (mut history, home) = (History::new(&table), Home::new(&table, 0, options));
+        let (mut transaction, replica) = (history.begin(), &home.replica);
+        let flush_each_step = |history: &History| {
+            while history.step(replica) {
+                replica.flush().unwrap();
+            }
+            (replica.merge_backlog(), replica.merge_backlog_of_writers())
+        };
+        history.stage(
+            &mut transaction,
+            &Vec::from_iter((0..20).map(|it| replace([row(0, it, 1.0)]))),
+            None,
+        );
+        if prepares {
+            prepare(&history, &home, &transaction);
+        }
+        history.commit(&transaction);
+        assert_eq!(flush_each_step(&history), (19, 0));
+        (20..25).for_each(|it| history.write(&replace([row(0, it, 1.0)]), 1));
+        assert_eq!(flush_each_step(&history), (24, 5));
+
+        while replica.merge().unwrap() {}
+        (25..45).for_each(|it| history.write(&replace([row(0, it, 1.0)]), 1));
+        let (all, of_writers) = flush_each_step(&history);
+        assert!(all > 10 && of_writers == all);
+    }
+}
+
+#[test]
 fn a_prepared_commit_may_replace_all_rows_by_wider_ones() {
     let table = every_type();
     let (mut history, mut home) = (History::new(&table), Home::new(&table, 2, Options::default()));
