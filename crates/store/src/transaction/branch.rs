@@ -97,13 +97,6 @@ impl View {
             replacement_bytes: 0,
         })
     }
-
-    /// The same view with the columns that a definition of its table has added. Its rows have nulls in those that it
-    /// did not know of. `None` if the definition contradicts its own.
-    pub fn with_columns_of(&self, table: &Table) -> Option<Self> {
-        let table = Arc::new(self.0.table.with_columns_of(table)?);
-        Some(Self(Arc::new(Version { table, changes: Arc::default(), ..Version::clone(&self.0) })))
-    }
 }
 
 impl TransactionBranch {

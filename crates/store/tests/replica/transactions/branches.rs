@@ -1,7 +1,7 @@
 //! A transaction's view of its own parts.
 
 use rand::prelude::*;
-use trefoil_model::{ColumnType, Deletion, ErrorKind, Filter, OnConflict, Stamp};
+use trefoil_model::{Deletion, ErrorKind, Filter, OnConflict, Stamp};
 use trefoil_store::{Cache, Options, Replica, TransactionBranch, Verdict, View};
 
 use super::history::{Edit, History, Home, Open, disturb, rows_in, rows_of};
@@ -183,24 +183,6 @@ fn a_branch_is_based_on_later_snapshots_only_until_the_next_write() {
     history.write(&replace([row(0, 1, 3.0)]), 10);
     history.catch_up(&home.replica);
     assert_eq!([-1, 10, 20].map(serves), [false, false, false]);
-}
-
-#[test]
-fn a_branch_shows_a_column_that_only_its_transaction_has_added() {
-    let table = every_type();
-    let (mut history, home) = (History::new(&table), Home::new(&table, 0, Options::default()));
-    let mut transaction = history.begin();
-    history.write(&replace([row(0, 1, 1.0)]), 1);
-    history.model.add_column(ColumnType::Int64);
-    let wide = |row: Row, cell| [row, vec![cell]].concat();
-    history.stage(&mut transaction, &[replace([wide(row(0, 2, 2.0), Cell::Integer(7))])], None);
-    history.catch_up(&home.replica);
-
-    let (wider, stamp) = (&history.model.table, history.model.stamp());
-    let view = branch_of(&home.replica, &transaction, stamp).view().with_columns_of(wider).unwrap();
-    let both = [wide(row(0, 1, 1.0), Cell::Null), wide(row(0, 2, 2.0), Cell::Integer(7))];
-    assert_eq!(rows_in(wider, &view, stamp), both);
-    assert_eq!(home.replica.reach().values.len(), table.values.len());
 }
 
 #[test]
