@@ -63,7 +63,9 @@ TimescaleDB never refreshes before a policy's start, so deleting old rows leaves
 | **Only a deletion freezes them,** after storing them, in its own commit | |
 
 A kept bucket needs a state of its own. Left as held, it would be computed again after any power cut or restore.
-It goes by the times that the condition covers, and not by the rows that were deleted. That freezes more buckets than needed, but none that TimescaleDB would refresh.
+At first a deletion kept whatever its job had begun. Four deletions at once took each other's buckets, and one kept a bucket that had no rows yet. Waiting until all were held then made them take turns for ever, so statements that store buckets now take the aggregate's lock.
+
+Keeping goes by the times that the condition covers, and not by the rows that were deleted. That freezes more buckets than needed, but none that TimescaleDB would refresh.
 
 ## Old logs
 

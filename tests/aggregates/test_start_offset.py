@@ -1,5 +1,7 @@
 """As in TimescaleDB, buckets before a policy's `start_offset` outlast the deletion of their raw rows."""
 
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 
 from harness import trefoil
@@ -144,3 +146,12 @@ def test_drop_chunks_spares_the_windows_of_a_bucket_that_has_not_ended(db):
     assert rows(db, "SELECT n FROM daily") == [(1,)]
     for call, code in [("'daily', now()", "42809"), ("'r', NULL", "22023"), ("'r', newer_than => now()", "42883")]:
         assert_refused(db, f"SELECT drop_chunks({call})", code)
+
+
+def test_deletions_that_store_the_same_buckets_at_once_cost_none(db, node):
+    run(db, f"{READINGS} WITH (time_window = '1 day')", f"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS {DAYS}", POLICY)
+    db.execute("INSERT INTO r SELECT now() - d * interval '1 day', 'T' || t, d FROM generate_series(6, 12) d, generate_series(1, 4) t")
+    before = rows(db)
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(node.sql, [THIN.replace("T2", f"T{number}") for number in range(1, 5)]))
+    assert rows(db, "TABLE r") == [] and rows(db) == before

@@ -6,11 +6,14 @@
 use datafusion::common::ScalarValue;
 use trefoil_catalog::{Catalog, Redefinition};
 use trefoil_cluster::Settings;
-use trefoil_model::{Result, Stamp, TableId, TimeRange, TimeSet};
+use trefoil_model::{Continuous, ErrorKind, Result, Stamp, TableId, TimeRange, TimeSet};
 use trefoil_sql::statement::Modification;
 
 use super::Filler;
 use crate::Session;
+
+/// How often a deletion tries to store the buckets that must be kept.
+const STORING_TRIES: usize = 5;
 
 impl Session {
     /// The changes that must be committed with a statement, which has `read` its table at a stamp and found so many `rows`.
@@ -45,24 +48,40 @@ impl Session {
         buckets: &TimeSet,
         deleted: TimeRange,
     ) -> Result<Option<Redefinition>> {
-        let holdings = || {
-            let catalog = self.engine.cluster().catalog();
-            Some(catalog.tables.get(&aggregate)?.table.continuous()?.holdings.clone())
-        };
-        let Some(before) = holdings() else { return Ok(None) };
-        let buckets = before.buckets_of(&deleted.into()).intersect(buckets);
-        let mut kept = buckets.clone();
-        for time in buckets.without(&before.held()).iter() {
-            match Box::pin(Filler::new(&self.engine, &self.loads, aggregate).fill_now(time)).await {
-                // The deletion may be of the very rows that fail the aggregate's query.
-                Err(error) if error.kind.sqlstate().starts_with("22") => {
-                    let held = holdings().map(|it| it.held()).unwrap_or_default();
-                    kept = kept.without(&TimeSet::from(time).without(&held));
+        let (cluster, mut tries) = (self.engine.cluster(), 0..STORING_TRIES);
+        let (mut kept, mut unstorable) = (TimeSet::default(), TimeSet::default());
+        loop {
+            let catalog = cluster.catalog();
+            let Some(entry) = catalog.tables.get(&aggregate) else { return Ok(None) };
+            let Some(Continuous { holdings, .. }) = entry.table.continuous() else {
+                return Ok(None);
+            };
+            let wanted =
+                holdings.buckets_of(&deleted.into()).intersect(buckets).intersect(&holdings.live());
+            // A bucket that a late row has reached since it was held still has the rows of then.
+            kept = kept.iter().chain(wanted.intersect(&holdings.held()).iter()).collect();
+            let storable = catalog.retained_buckets(entry, catalog.changed).without(&unstorable);
+            let left = wanted.without(&kept).intersect(&storable);
+            if left.is_empty() || entry.dropped.is_some() {
+                return Ok((!kept.is_empty()).then_some(Redefinition::Keep(aggregate, kept)));
+            } else if tries.next().is_none() {
+                let name = &entry.table.name;
+                return Err(ErrorKind::Conflict
+                    .error(format!("buckets that \"{name}\" must keep are being written meanwhile"))
+                    .with_hint("Run the statement again once those writes have ended."));
+            }
+            for time in left.iter() {
+                match Box::pin(Filler::new(&self.engine, &self.loads, aggregate).fill_now(time))
+                    .await
+                {
+                    // The deletion may be of the very rows that fail the aggregate's query.
+                    Err(error) if error.kind.sqlstate().starts_with("22") => {
+                        unstorable = unstorable.iter().chain([time]).collect();
+                    }
+                    outcome => outcome?,
                 }
-                outcome => outcome?,
             }
         }
-        Ok((!kept.is_empty()).then_some(Redefinition::Keep(aggregate, kept)))
     }
 
     /// The times outside which a statement's condition holds for no row. All of time is always right.

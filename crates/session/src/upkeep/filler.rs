@@ -68,6 +68,9 @@ impl Filler {
 
     /// Stores the buckets of some time that have ended, but for those that others write or store meanwhile.
     pub async fn fill_now(&self, time: TimeRange) -> Result<()> {
+        // Statements take turns, or they could take each other's buckets for ever. No answer rests on the lock.
+        let turn = self.begin()?;
+        let _ = turn.lock_table(self.id).await;
         // Those that another job has are left to the last, by when it has probably finished.
         for takes_over in [false, true] {
             let wanted = |aggregate: &Table, snapshot: &Snapshot| {
@@ -112,6 +115,10 @@ impl Filler {
             windows = if began.elapsed() < QUICK_JOB { MAX_WINDOWS.min(2 * windows) } else { 1 };
         }
         Ok(())
+    }
+
+    fn begin(&self) -> Result<Arc<dyn Transaction>> {
+        self.engine.cluster().begin(Sender::new(Author(rand::random())), BUFFER_BYTES)
     }
 
     async fn look(&self) -> Result<Option<Look>> {
@@ -168,8 +175,7 @@ impl Filler {
                 TimeRange { last, ..job.time },
             ]);
         }
-        let sender = Sender::new(Author(rand::random()));
-        let transaction = &*self.engine.cluster().begin(sender, BUFFER_BYTES)?;
+        let transaction = &*self.begin()?;
         let rows = Deletion { time: job.time, ..Deletion::default() };
         let (old, count) = transaction.count_to_delete(&look.snapshot, self.id, rows).await?;
         if count > 0 {
