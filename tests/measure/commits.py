@@ -21,7 +21,7 @@ from harness import ports
 from harness.cluster import Cluster
 from harness.fsync import Fsyncs
 
-ACCOUNTS, WRITERS, READS_A_SECOND = 1000, 9, 150
+ACCOUNTS, WRITERS = 1000, 9
 SETUP = [
     "CREATE TABLE readings (time timestamptz, turbine int, value float8, PRIMARY KEY (turbine, time))"
     " WITH (shards = 3)",
@@ -75,10 +75,10 @@ def ticks() -> np.ndarray:
     return np.array([sum(counts), counts[7]])
 
 
-def measure(cluster: Cluster, load: str, rate: float, seconds: float) -> str:
-    clients = [(node.url, kind, READS_A_SECOND) for kind in ("lookup", "panel") for node in cluster.nodes]
+def measure(cluster: Cluster, load: str, options: argparse.Namespace, seconds: float) -> str:
+    clients = [(node.url, kind, options.reads) for kind in ("lookup", "panel") for node in cluster.nodes]
     if load != "none":
-        clients += [(cluster.nodes[nth % 3].url, load, rate / WRITERS) for nth in range(WRITERS)]
+        clients += [(cluster.nodes[nth % 3].url, load, options.rate / WRITERS) for nth in range(WRITERS)]
     before = ticks()
     with multiprocessing.Pool(len(clients)) as pool:
         results = pool.starmap(send, [(*client, seconds) for client in clients], chunksize=1)
@@ -99,6 +99,7 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=10)
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--slow-fsyncs", action="store_true", help="add 10 ms to each fsync of a log")
+    parser.add_argument("--reads", type=float, default=150, help="queries a second, of each kind at each node")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder, ports.claim() as port:
         cluster = Cluster(Path(folder), port, 3, threads=2, memory="3GiB")
@@ -108,10 +109,10 @@ def main() -> None:
             for statement in SETUP:
                 cluster.sql(statement)
             for load in options.loads:
-                measure(cluster, load, options.rate, 1)
+                measure(cluster, load, options, 1)
             with fsyncs.slowing("*.raftlog", "fsync") if options.slow_fsyncs else contextlib.nullcontext():
                 for load in options.loads * options.repeats:
-                    print(measure(cluster, load, options.rate, options.seconds), flush=True)
+                    print(measure(cluster, load, options, options.seconds), flush=True)
             assert cluster.value("SELECT sum(amount) FROM accounts") == 0
         finally:
             cluster.close()
