@@ -85,6 +85,7 @@ Why things are as they are, with what was tried and what failed.
 - [Joins and windows on the replicas](local-plans.md)
 - [Ordinary tables, views and updates, on the store as it is](ordinary-tables.md)
 - [Real transactions, as a connection sees them](real-transactions.md)
+- [Committing a transaction in the catalog](commit-protocol.md)
 - [Coordinating a transaction, and publishing its commit](coordinating-transactions.md)
 - [One snapshot for a transaction, and a drop that waits for its commit](transactions.md) (superseded)
 - [Continuous aggregates](continuous-aggregates.md)
