@@ -20,11 +20,12 @@ use trefoil_backup::{Report, Request};
 use trefoil_catalog::{Addresses, Applicant, Catalog, Change, Partition, place};
 use trefoil_cluster::{
     Cluster, EngineOptions, NodeReport, Settings, Snapshot, StaleReadLease, StaleSnapshot,
+    Transaction,
 };
 use trefoil_model::{
     Client, Column, ColumnType, Error, ErrorKind, Gathered, LogIndex, LogPosition, NodeId,
-    PartitionId, ReplicaAudit, ReplicaReport, ReplicaState, Result, Rows, Saved, SnapshotId, Stamp,
-    Table, TableDefinition, TableId, Term, Threshold, WriteId,
+    PartitionId, ReplicaAudit, ReplicaReport, ReplicaState, Result, Rows, Saved, Sender,
+    SnapshotId, Stamp, Table, TableDefinition, TableId, Term, Threshold, WriteId,
 };
 use trefoil_query::{Engine, WorkerCommand};
 use trefoil_router::Class;
@@ -32,6 +33,7 @@ use trefoil_sql::Query;
 use trefoil_store::{Options, Replica, View, Write};
 
 use crate::link::Link;
+use crate::transaction::Unbuffered;
 
 /// 2030-01-01 00:10:00 UTC, when every test cluster is founded.
 pub const NOW: i64 = 1_893_456_600_000_000;
@@ -108,6 +110,7 @@ impl World {
     }
 }
 
+#[derive(Clone)]
 struct Node {
     id: NodeId,
     world: Arc<World>,
@@ -232,6 +235,10 @@ impl Cluster for Node {
 
     fn accept_clocks(&self) -> BoxFuture<'_, Result<()>> {
         Box::pin(async move { Err(ErrorKind::Unsupported.error("these nodes have no clocks")) })
+    }
+
+    fn begin(&self, _: Sender, _: usize) -> Result<Arc<dyn Transaction>> {
+        Ok(Arc::new(Unbuffered(self.clone())))
     }
 
     fn write<'a>(

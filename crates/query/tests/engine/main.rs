@@ -14,3 +14,4 @@ mod statements;
 mod templates;
 mod threads;
 mod top_n;
+mod transaction;
