@@ -23,7 +23,7 @@ at the level above the one that it runs in. Otherwise a pass might only mean tha
 
 ## What they found
 
-On 72c7a752 every history, bank and script fails. On the first program with real transactions, the histories and the scripts found nothing.
+On 72c7a752 every history, bank and script fails. On the first program with real transactions, the histories and the scripts found nothing in CI's runs.
 
 | found by | what | now |
 | --- | --- | --- |
@@ -31,6 +31,10 @@ On 72c7a752 every history, bank and script fails. On the first program with real
 | an old test, kept | A second row with `now()` in a tag, and not in the time, replaced the first in silence. | `23505` |
 | an old test, kept | `SERIALIZABLE` took its reads from a statement's words, so `s.t` and an alias counted as `public.t`. | They come from the plan. |
 | an open transaction beside two emptied disks | Its commit got a needless `40001`. | It commits. |
+| an old test, kept | One statement over 250 partitions escaped the limit on series, and took a node of 512 MiB to 1,416 MiB. | It gets `53200`. |
+
+Once, by hand, transactions were left open for 17 minutes beside writers. Those with untouched rows committed, one whose row had been sent again got `40001`,
+and the staged files of one whose node had died left the disks.
 
 Reading the old tests gave more than running the new ones. They had recorded what a simpler design drops: that a time which is shifted from `now()` must not
 replace a reading either, and that a deletion must not take a row which has got past its transaction's hold. Running the table of locks on PostgreSQL
@@ -38,8 +42,8 @@ showed that `ROLLBACK TO` and an error release locks, which the design had left 
 
 ## Wrong guesses
 
-- A lost lock seemed to cost only a `40001` at the commit. The histories agreed, since they judge an aborted transaction's reads one list at a time.
-  Only the bank asks for a sum inside a transaction that has written.
+- A lost lock seemed to cost only a `40001` at the commit. The histories of CI's length agreed. They show it as a fractured read,
+  but only in 2 of 6 runs of 70 to 90 s in which nodes of five kept failing. The bank asks for a sum inside a transaction that has written, and so finds it far sooner.
 - psycopg's "cannot exit pipeline mode while busy" looked like a broken reply to `Sync`. PostgreSQL causes the same with a deferred constraint.
 
 ## What is coarser than it was
