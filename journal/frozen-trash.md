@@ -52,6 +52,8 @@ And the upgrade at first only reopened the buckets of 0.2.0's aggregates. The mo
 A job used to write over the stored groups piece by piece, and then delete those that had gone. Now it deletes and writes its buckets in one transaction, whose commit fails unless the job still has them.
 Buckets share a commit up to four million raw rows. The sweep, its hashes of keys and the fencing of single writes are gone. The cost of storing a bucket was not measured again.
 
+That was first taken for the whole cause of backups that lacked buckets. The new test of that then failed once in three runs. A backup's catalog can be later than its stamp, and a bucket that had changed in between counted as never stored. It now counts as outdated.
+
 ## `start_offset`
 
 TimescaleDB never refreshes before a policy's start, so deleting old rows leaves their statistics.

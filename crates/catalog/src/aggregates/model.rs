@@ -255,3 +255,16 @@ fn a_recovery_keeps_only_the_buckets_that_cannot_be_computed_again() {
     let buckets = |both: [i64; 2]| TimeSet::from_iter(both.map(time_of));
     assert_eq!(holdings.stored_and_computed(), (buckets([0, 1]), buckets([2, 3])));
 }
+
+#[test]
+fn a_snapshot_knows_that_a_bucket_is_stored_although_a_job_has_begun_since() {
+    let mut world = World::new(18);
+    world.change(open_window(0));
+    let begin = |job| Change::Upkeep(Upkeep::Begin(VIEW, job, time_of(0)));
+    let reopen = Change::Upkeep(Upkeep::Reopen(TABLE, time_of(0).into()));
+    [begin(1), Change::Upkeep(Upkeep::Finish(VIEW, 1))].into_iter().for_each(|it| world.change(it));
+    let backup = world.stamp();
+    [reopen, begin(2)].into_iter().for_each(|it| world.change(it));
+    let view = world.catalog.tables[&VIEW].table_as_of(backup);
+    assert_eq!(view.continuous().unwrap().holdings.last_stored(), time_of(0).into());
+}

@@ -168,7 +168,12 @@ impl Holdings {
         (stamp < self.changed).then_some(())?;
         let later = self.former.iter().find(|it| stamp < it.0).map_or(self, |it| &it.1);
         let (mut then, all) = (later.without_history(), &TimeSet::all());
-        then.buckets.update(all, |it| if it.1 > stamp { (Bucket::Open, LONG_AGO) } else { it });
+        // Whatever was stored for such a bucket then must count in a backup that is restored without the raw table.
+        then.buckets.update(all, |(state, since)| match state {
+            _ if since <= stamp => (state, since),
+            Bucket::Open => (Bucket::Open, LONG_AGO),
+            _ => (Bucket::Outdated, LONG_AGO),
+        });
         then.raw.update(all, |it| if it.1 > stamp { (Raw::Kept, LONG_AGO) } else { it });
         Some(then)
     }

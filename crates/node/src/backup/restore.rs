@@ -91,6 +91,12 @@ impl Job<'_> {
         if backup.format < 18 {
             for TableBackup { table, former_sources, .. } in &mut backup.tables {
                 former_sources.extend(known.presumed_sources(table, &all));
+                // Such a backup may call a bucket open although it has its rows.
+                if table.continuous().is_some_and(|it| it.is_following)
+                    && let Some(aggregate) = Arc::make_mut(table).continuous_mut()
+                {
+                    aggregate.holdings.outdate_live(Default::default());
+                }
             }
         }
         for TableBackup { table, .. } in &mut backup.tables {
