@@ -52,18 +52,32 @@ hold at a time, and no starved writer, for one uncontended lock in an ordinary w
 
 Counting attempts would be wrong. Transactions that were staged before the hold can still commit during it, and each spoils one check. So the coordinator tries again for as long as the hold lasts, and only the end of a hold counts.
 
+Three nodes shared eight cores of a busy host, in one run of 5 s for each row. A transfer is two `UPDATE`s among 100 rows of one partition, and a blind writer upserts another row of that partition in a loop. No transfer got `40001`.
+
+| blind writers | clients that transfer | writes a second (p50, p99) | transfers a second (p50, p99) |
+| --- | --- | --- | --- |
+| 4 | 0 | 848 (4.4, 11 ms) | |
+| 0 | 8 | | 247 (30, 67 ms) |
+| 4 | 1 | 910 (4.0, 11 ms) | 33 (31, 43 ms) |
+| 4 | 8 | 385 (8.2, 31 ms) | 140 (54, 114 ms) |
+
 ## What stays a plain write
 
 One partition's rows, up to a quarter of the log's share of memory; a block of blind rows of one partition that were never staged; line protocol; `COPY ... ATTEMPT`; and the filling of unseen tables.
 A write of several parts that needs new keys is staged even in one partition, since a replica judges the parts of one entry against the earlier rows and not against one another.
 
+In the same run, an `INSERT` of 20 rows took 4.7 ms at the median in one partition, and 9.2 ms over four, where it is staged and committed.
+
 Staging bounds an entry, which ended a [known issue](bugs/memory/largest-writes-pass-the-memory.md). It also has a price: the leader's shortcut for [rows that are sent again](../crates/node/src/replica/deduplication.rs) works only for a plain write.
 
 ## The limit on series
 
-Publishing cannot be refused, so staging must refuse what a write would. Claiming room for each part, as a write does, counts the same new series again in every part of a load. Holding those claims until the commit
-would also refuse a backfill of many windows, although old windows give way one after another. So a leader keeps the hashes of each transaction's new series, and holds their sum in one partition against the room.
-A new leader starts that count again.
+Publishing cannot be refused, so staging must refuse what a write would. Claiming room for each part, as a write does, counts the same new series again in every part of a load.
+So a leader keeps the hashes of each transaction's new series.
+
+The first version held their sum against the room in each partition by itself, on the guess that old windows would give way one after another while they were published. Only the window before the newest does that,
+and one upload of 250 days with 1,000 series each took a node of 512 MiB to 1,416 MiB. Now a leader's claims count node-wide until the `Publish` is applied. No leader sees the others' claims, so the coordinator also adds up
+its own series for each node. A new leader starts its count again, and transactions on different leaders do not see one another.
 
 ## What the storms found
 

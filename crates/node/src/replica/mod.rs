@@ -33,7 +33,7 @@ mod backlog;
 pub(crate) mod backpressure;
 pub(crate) mod backup;
 pub(crate) mod branches;
-mod cardinality;
+pub(crate) mod cardinality;
 mod checkpoint_source;
 mod compaction_throttle;
 pub(crate) mod damage;

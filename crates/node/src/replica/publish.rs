@@ -70,7 +70,7 @@ impl<'a> Publisher<'a> {
             self.last = None;
         }
         let (catalog, replica) = (self.catalog.copy.get(), self.replica);
-        let mut last = None;
+        let (mut last, mut new_series) = (None, Vec::new());
         for commit in catalog.unpublished(replica.id).take_while(|it| it.stamp < stamp) {
             if commit.stamp <= self.proposed.1 || commit.stamp <= replica.store.view().last_write()
             {
@@ -82,16 +82,20 @@ impl<'a> Publisher<'a> {
             let entry = for_the_reserve(&entry.encode());
             last = Some(replica.group.propose_prerequisite(term, entry, &self.prerequisites));
             self.proposed.1 = commit.stamp;
-            replica.inbox.staged_series.forget(transaction);
+            new_series.extend(replica.inbox.staged_series.take(transaction));
             replica.inbox.note_activity();
         }
         if let Some(proposal) = last.map(FutureExt::shared) {
             self.last = Some(proposal.clone());
             let (catalog, partition, stamp) = (self.catalog.clone(), replica.id, self.proposed.1);
+            let mut progress = replica.progress.subscribe();
             tokio::spawn(async move {
-                if proposal.await.is_ok() {
-                    catalog.note_published(partition, stamp);
-                }
+                let Ok(index) = proposal.await else { return };
+                catalog.note_published(partition, stamp);
+                let _ = progress
+                    .wait_for(|now| now.applied.index >= index || now.setback.is_some())
+                    .await;
+                drop(new_series);
             });
         }
         &self.prerequisites
@@ -118,7 +122,7 @@ impl<'a> Publisher<'a> {
         transaction: TransactionId,
     ) -> BoxFuture<'static, Result<LogIndex, Failure>> {
         let replica = self.replica;
-        replica.inbox.staged_series.forget(transaction);
+        drop(replica.inbox.staged_series.take(transaction));
         let entry = for_the_reserve(&Command::Discard { transaction }.encode());
         replica.group.propose_after(term, entry, self.publish_all(term))
     }

@@ -12,6 +12,7 @@ use trefoil_model::{
     Error, ErrorKind, LogIndex, Part, PartChange, PartitionId, Parts, Result, TransactionId,
 };
 
+use super::cardinality::Growth;
 use super::lead::{Payload, Save};
 use super::local::LocalReplicas;
 use crate::net::call::{Call, Handlers, encode};
@@ -35,6 +36,8 @@ pub(crate) struct StagedAt {
     pub index: LogIndex,
     /// As for the [stamps of a write](trefoil_catalog::Stamped::may_add_tags).
     pub may_add_tags: bool,
+    /// That of all the transaction's parts that this leader has staged.
+    pub growth: Growth,
 }
 
 impl Call for Stage {
@@ -59,13 +62,13 @@ async fn stage(local: Arc<LocalReplicas>, call: Stage) -> Result<StagedAt, Leade
     let rows = rows_of(&parts).map_err(LeaderError::Refused)?;
     replica.hold_back(&rows, &context.peers).await.map_err(LeaderError::Refused)?;
     let share = replica.admit(&rows).await?;
-    let has_room = replica.count_staged_series(transaction, &rows, context).await;
-    has_room.map_err(LeaderError::Refused)?;
+    let growth = replica.count_staged_series(transaction, &rows, context).await;
+    let growth = growth.map_err(LeaderError::Refused)?;
     let may_add_tags = term.0 >= FORCED_TERMS || !replica.store.view().lists_tags_of(&rows);
     drop(rows);
     let (index, _) = replica.append(Payload::Stage(transaction, parts), None).await?;
     replica.keep_until_applied(index, share, None);
-    Ok(StagedAt { index, may_add_tags })
+    Ok(StagedAt { index, may_add_tags, growth })
 }
 
 fn rows_of(parts: &[Part]) -> Result<Parts> {

@@ -6,10 +6,12 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use trefoil_catalog::{Catalog, Footprint, Partition, TablePremise};
 use trefoil_model::{
-    LogIndex, Part, PartChange, PartNumbers, PartitionId, Staged, Stamp, TimeSet, TransactionId,
+    LogIndex, NodeId, Part, PartChange, PartNumbers, PartitionId, Result, Staged, Stamp, TimeSet,
+    TransactionId,
 };
 
 use crate::coordinator::write::Traits;
+use crate::replica::cardinality::{Growth, no_room_for_series};
 use crate::replica::footprint::joined;
 
 /// What a part takes in the buffer besides its rows, and what the hash of a key takes.
@@ -30,6 +32,8 @@ pub(super) struct Changes {
     premises: Vec<(u64, TablePremise)>,
     /// The [partitions](trefoil_cluster::Counted::mends) that its deletions mend.
     mends: Vec<(u64, PartitionId)>,
+    /// The memory that its new series will take on each node.
+    series_bytes: BTreeMap<NodeId, u64>,
     /// The limit for the bytes of its parts, and again for those of its keys.
     buffer_bytes: usize,
     part_bytes: usize,
@@ -52,6 +56,8 @@ pub(super) struct Share {
     pub was_sent: bool,
     logged: LogIndex,
     may_add_tags: bool,
+    /// The memory that its new series will take in each replica.
+    series_bytes: u64,
     /// The parts below this number have passed a check at this stamp.
     pub passed: Option<(u32, Stamp)>,
     summary: Summary,
@@ -104,13 +110,14 @@ pub(super) fn size_of(part: &Part) -> usize {
 
 impl Changes {
     pub fn new(buffer_bytes: usize, of_node: Arc<AtomicUsize>) -> Self {
-        let (calls, shares, premises, mends) = Default::default();
+        let (calls, shares, premises, mends, series_bytes) = Default::default();
         let (part_bytes, key_bytes, charged) = (0, 0, 0);
         Self {
             calls,
             shares,
             premises,
             mends,
+            series_bytes,
             buffer_bytes,
             part_bytes,
             key_bytes,
@@ -230,6 +237,26 @@ impl Changes {
         parts
     }
 
+    /// Takes note of a partition's new series, unless one of its nodes has no room for them beside those of its others.
+    pub fn count_series(
+        &mut self,
+        partition: PartitionId,
+        Growth { bytes, room }: Growth,
+    ) -> Result<()> {
+        let share = self.shares.get_mut(&partition).expect("a share is never removed");
+        let more = bytes.saturating_sub(share.series_bytes);
+        let of_node = |node| self.series_bytes.get(&node).unwrap_or(&0) + more;
+        if more > 0 && share.partition.nodes().any(|node| of_node(node) > room) {
+            return Err(no_room_for_series(partition));
+        }
+        share.series_bytes += more;
+        share
+            .partition
+            .nodes()
+            .for_each(|node| *self.series_bytes.entry(node).or_default() += more);
+        Ok(())
+    }
+
     /// Takes note that a majority holds a partition's parts up to the number `last`.
     pub fn confirm(&mut self, partition: PartitionId, last: u32, at: LogIndex, may_add_tags: bool) {
         let share = self.shares.get_mut(&partition).expect("a share is never removed");
@@ -296,6 +323,7 @@ impl Share {
             was_sent: false,
             logged: LogIndex::default(),
             may_add_tags: false,
+            series_bytes: 0,
             passed: None,
             summary: Summary::default(),
         }

@@ -67,7 +67,9 @@ impl Coordinator {
                     Err(failure) => return Err(failure.error),
                 }
             };
-            self.changes.lock().confirm(partition.id, last, staged.index, staged.may_add_tags);
+            let mut changes = self.changes.lock();
+            changes.count_series(partition.id, staged.growth)?;
+            changes.confirm(partition.id, last, staged.index, staged.may_add_tags);
         }
     }
 
