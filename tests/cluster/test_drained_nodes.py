@@ -61,8 +61,6 @@ def test_an_old_disk_brings_back_no_drain_that_was_called_off(up):
 def test_a_receipt_does_not_wait_for_holders_that_were_drained_and_stopped(up):
     cluster = up(nodes=7)
     wait_until(lambda: cluster.value("SELECT count(*) FROM system.nodes WHERE catalog_voter") == 5, "five vote")
-    cluster.sql("CREATE TABLE t (k int PRIMARY KEY) WITH (shards = 7)")
-    eventually(lambda: cluster.sql("INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING"))
     until_whole(cluster)
     *drained, other, stopped = voters_first(cluster)[:5]
     stopped.kill(signal.SIGTERM)
@@ -74,4 +72,14 @@ def test_a_receipt_does_not_wait_for_holders_that_were_drained_and_stopped(up):
         wait_until(lambda node=node: other.value(state(node.number)) == "drained", f"{node} is drained")
     cluster.kill(drained, signal.SIGTERM)
     stopped.start()
+    wait_until(lambda: "the receipt of the last stop is spent" in stopped.log(), "it has given up on them")
+
+    # Only now, since a drain waits for a partition that lacks a voter.
+    def takes_part_in_a_new_table():
+        other.sql("DROP TABLE IF EXISTS t")
+        other.sql("CREATE TABLE t (k int PRIMARY KEY) WITH (shards = 7)")
+        other.sql("INSERT INTO t VALUES (1)")
+        return other.sql(f"SELECT 1 FROM system.replicas WHERE node = {stopped.number}")
+
+    wait_until(takes_part_in_a_new_table, "it has replicas")
     wait_until(lambda: not other.sql("SELECT 1 FROM system.problems WHERE severity <> 'warning'"), "it votes again")

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from harness import Load, eventually, listing, readings, trefoil, wait_until
+from harness import Load, eventually, listing, readings, releases, trefoil, wait_until
 from harness.fsync import Power
 from harness.known_issues import StillBroken, known_issue
 from harness.readings import LAYOUTS, grid
@@ -149,9 +149,13 @@ def test_a_node_whose_log_can_never_be_read_is_rebuilt_without_an_operator(unsta
 
 @pytest.mark.parametrize("file, fault", [("format", "unreadable"), ("format", "damaged")])
 def test_a_bad_file_that_few_disks_have_costs_one_rebuild(unstarted, fsyncs, file, fault):
-    cluster = unstarted().start(env := fsyncs.env)
+    with releases.previous():
+        cluster = unstarted().start()
+    cluster.stop()
+    cluster.start(env := fsyncs.env)
+    releases.until_current_format(cluster)
     rows, node = filled(cluster), cluster.node(3)
-    wait_until((node.data / "format").exists, "it has prepared for the next format")
+    assert (node.data / "format").exists(), "an upgraded disk has this file"
     node.kill()
     if fault == "damaged":
         (node.data / file).write_bytes(bytes(20))
@@ -162,7 +166,6 @@ def test_a_bad_file_that_few_disks_have_costs_one_rebuild(unstarted, fsyncs, fil
         assert node.is_running()
         assert eventually(lambda: readings.read(node)) == rows
     wait_until(lambda: incarnation(cluster, 3) == 1, "it has one new name")
-    wait_until((node.data / "format").exists, "the old release is kept from its disk again")
 
 
 def test_a_node_that_can_read_none_of_its_files_is_rebuilt_without_an_operator(unstarted, fsyncs):
