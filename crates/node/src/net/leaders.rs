@@ -61,10 +61,14 @@ impl LeaderError {
         match failure {
             Failure::NotLeader => Self::NotLeader(group.status().borrow().leader),
             Failure::Unknown => Self::Deposed,
-            Failure::DiskFull => Self::Refused(ErrorKind::DiskFull.error(failure.to_string())),
+            Failure::DiskFull => Self::Refused(log_is_full()),
             Failure::Overloaded => Self::Refused(log_is_overloaded()),
         }
     }
+}
+
+pub(crate) fn log_is_full() -> Error {
+    ErrorKind::DiskFull.error(Failure::DiskFull.to_string())
 }
 
 pub(crate) fn log_is_overloaded() -> Error {

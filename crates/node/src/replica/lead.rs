@@ -28,6 +28,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, mpsc, oneshot};
 use trefoil_catalog::{Phase, Stamped, table_was_dropped, window_has_expired};
+use trefoil_cluster::recency::for_unpinned;
 use trefoil_log::{FORCED_TERMS, Failure};
 use trefoil_model::{
     EncodedRows, ErrorKind, Fence, LogIndex, Part, PartitionId, Parts, Stamp, Term, TimeSet,
@@ -260,7 +261,12 @@ impl Payload {
     fn check(&self, catalog: &CatalogClient, stamp: Stamp) -> Result<(), LeaderError> {
         let counted = match self {
             Self::Stage(transaction, _) => {
-                let is_alive = catalog.copy.get().is_alive(*transaction, stamp);
+                let catalog = catalog.copy.get();
+                catalog
+                    .check_barrier(transaction.began)
+                    .map_err(for_unpinned)
+                    .map_err(LeaderError::Refused)?;
+                let is_alive = catalog.is_alive(*transaction, stamp);
                 return is_alive
                     .then_some(())
                     .ok_or_else(|| LeaderError::Refused(transaction_has_lapsed()));

@@ -163,12 +163,18 @@ impl Coordinator {
             let partitions = Vec::from_iter(changes.live_shares().map(|it| it.partition.clone()));
             (record, partitions, changes.mends())
         };
+        let oldest = record.premises.iter().map(|it| it.seen).fold(transaction.began, Stamp::min);
         let answer = self.writer.catalog.commit(record.into(), commit.change.clone(), guards).await;
         if let Ok(CommitAnswer::CheckAgain) = answer {
             return Ok(false);
         }
         self.settle(Fate::MaybeCommitted, &answer);
         drop(turn);
+        if answer.as_ref().is_err_and(|it| it.kind == ErrorKind::Conflict) {
+            // An outage is no conflict. A stamp brings the copy of the catalog up to the refusal.
+            let _ = self.writer.catalog.write_stamps(None, 1).await;
+            self.check_barrier(oldest)?;
+        }
         answer?;
         self.tell_leaders(&partitions);
         self.writer.note_mended(mends).await;

@@ -22,6 +22,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
+use trefoil_cluster::recency::for_unpinned;
 use trefoil_cluster::{Commit, Counted, OwnWrites, Savepoint, Snapshot, Transaction};
 use trefoil_model::{
     Deletion, Error, ErrorKind, Gathered, Result, Saved, Sender, Stamp, TableId, TransactionId,
@@ -160,11 +161,7 @@ impl Coordinator {
 
     /// Fails if the cluster may have lost what was staged or read at this stamp.
     fn check_barrier(&self, stamp: Stamp) -> Result<()> {
-        self.writer.catalog.copy.get().check_barrier(stamp).map_err(|_| {
-            ErrorKind::Conflict
-                .error("the cluster was recovered, or most of its nodes were rebooted, during the transaction")
-                .with_hint("Run the transaction again.")
-        })
+        self.writer.catalog.copy.get().check_barrier(stamp).map_err(for_unpinned)
     }
 
     /// Runs a task that may commit the transaction. The locks are kept until the task ends.

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::Instant;
 use trefoil_catalog::Partition;
 use trefoil_cluster::OwnWrites;
 use trefoil_model::{Result, Staged, TableId, TransactionId};
@@ -16,12 +17,14 @@ use super::add::ASKED_AT_ONCE;
 use super::changes::size_of;
 use super::{Coordinator, Fate};
 use crate::coordinator::write::{Resending, largest_entry};
+use crate::net::leaders::{PATIENCE, log_is_full};
 use crate::replica::lead::{LARGE_WRITE, into_message};
 use crate::replica::publish::Discard;
 use crate::replica::stage::Stage;
 
 /// A leader admits little more than this ahead of what it has applied, so a larger entry would gain nothing.
 const STAGE_BYTES: usize = 2 << 20;
+const STAGE_AGAIN_AFTER: Duration = Duration::from_millis(200);
 /// After so many failures, a partition's parts are left until the transaction's lease has run out.
 const DISCARDINGS: usize = 6;
 const DISCARD_AGAIN_AFTER: Duration = Duration::from_secs(1);
@@ -58,11 +61,17 @@ impl Coordinator {
             let _room = self.writer.room_to_stage(bytes).await;
             let mut call = Stage { partition: partition.id, transaction, message: None, parts };
             call.message = (bytes >= LARGE_WRITE).then(|| into_message(&mut call));
-            let mut resending = Resending::of(bytes);
+            let (mut resending, began) = (Resending::of(bytes), Instant::now());
             let staged = loop {
                 match self.writer.leaders.ask(&self.writer.members(partition), &call).await {
                     Ok(staged) => break staged,
                     Err(failure) if resending.is_due_after(&failure.error).await => {}
+                    // A leader whose own disk is full soon hands over. One such partition would fail the whole transaction.
+                    Err(failure)
+                        if failure.error == log_is_full() && began.elapsed() < PATIENCE =>
+                    {
+                        tokio::time::sleep(STAGE_AGAIN_AFTER).await;
+                    }
                     // Nothing shows, whether or not the parts were logged.
                     Err(failure) => return Err(failure.error),
                 }
