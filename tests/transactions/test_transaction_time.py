@@ -5,6 +5,7 @@ import contextlib
 import pytest
 from psycopg import errors
 
+from harness.known_issues import StillBroken, known_issue
 from harness.steps.transactions import outcome
 
 STATEMENTS = [
@@ -275,3 +276,17 @@ def test_a_sweep_after_two_readings_keeps_the_marked_rows(one):
         for step in STATEMENTS[0] % 1, "UPDATE assets SET seen = now()", STATEMENTS[0] % 2, "DELETE FROM assets WHERE seen < now()":
             one.execute(step)
     assert one.execute("SELECT id FROM assets").fetchall() == [(1,)]
+
+
+@known_issue("a time is known to be the clock's only by its value")
+@pytest.mark.parametrize("one", ["WITH (shards = 1)"], indirect=True)
+@pytest.mark.parametrize("time", ["now() - interval '1.5 s'", "date_trunc('second', now())"])
+def test_a_second_reading_at_a_time_that_is_computed_from_now_is_refused_too(one, time):
+    insert = f"INSERT INTO t VALUES ({time}, 'a', %s)"
+    one.execute("BEGIN").execute(insert, [0])
+    with contextlib.suppress(errors.UniqueViolation), one.transaction():
+        one.execute(insert, [1])
+    one.execute("COMMIT")
+    if values(one) == [1]:
+        raise StillBroken("the second has replaced the first")
+    assert values(one) == [0]
