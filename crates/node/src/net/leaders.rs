@@ -223,6 +223,8 @@ impl Leaders {
         let (mut maybe_done, mut pause) = (false, Duration::ZERO);
         let (mut node, mut round) = (self.guess(group_members), Vec::new());
         let (mut broken_by, mut complaint) = (None, None);
+        // A member to which two attempts in a row have broken off. Another member's link to it may be sound.
+        let mut out_of_reach = None;
         let is_abandoned = || abandoned.is_some_and(CancellationToken::is_cancelled);
         loop {
             if is_abandoned() {
@@ -232,7 +234,7 @@ impl Leaders {
             let (mut hint, began) = (None, Instant::now());
             let reply = tokio::select! {
                 biased;
-                reply = self.call_or_relay(node, call, is_abandoned) => reply,
+                reply = self.call_or_relay(node, call, out_of_reach, is_abandoned) => reply,
                 reply = self.go_round(node, group_members, call, is_abandoned, &mut maybe_done) => {
                     return Ok(reply);
                 }
@@ -260,6 +262,7 @@ impl Leaders {
                         && broken_by.replace(node) == Some(node)
                         && complaint.as_ref().is_none_or(JoinHandle::is_finished)
                     {
+                        out_of_reach = Some(node);
                         let others = group_members.nodes.iter().copied().filter(|&it| it != node);
                         let (peers, others) = (self.peers.clone(), others.collect());
                         complaint =
@@ -272,7 +275,7 @@ impl Leaders {
             if Instant::now() > deadline {
                 return Err(Unconfirmed { maybe_done, error: group_members.has_no_leader() });
             }
-            let hint = hint.filter(|&leader| !self.peers.is_suspect(leader));
+            let hint = hint.filter(|&it| !self.peers.is_suspect(it) && out_of_reach != Some(it));
             node = group_members.next(&mut round, node, hint);
             if !pause.is_zero() {
                 sleep(pause).await;
@@ -285,15 +288,18 @@ impl Leaders {
         &self,
         node: NodeId,
         call: &C,
+        out_of_reach: Option<NodeId>,
         is_abandoned: impl Fn() -> bool,
     ) -> Result<C::Reply, NoReply>
     where
         C: Call<Reply = Result<T, LeaderError>>,
     {
+        let needs_relay = |leader| {
+            self.peers.is_suspect(leader)
+                || out_of_reach == Some(leader) && node != self.peers.me.node
+        };
         let leader = match self.peers.call(node, call).await? {
-            Err(LeaderError::NotLeader(Some(leader)))
-                if self.peers.is_suspect(leader) && !is_abandoned() =>
-            {
+            Err(LeaderError::NotLeader(Some(leader))) if needs_relay(leader) && !is_abandoned() => {
                 leader
             }
             reply => return Ok(reply),
