@@ -99,6 +99,8 @@ Every storm now has clients with transactions, and the last audit reads just bef
   The model has no such fence. At first it was taken for the replica that skipped staged parts, which explained only the other two failures.
 - A copy of a replica never ended over links that lose a fifth of all calls.
 
+With both fixed, 312 new seeds passed: 208 storms, 69 in which coordinators crash, and 35 stories of recoveries.
+
 Bugs were planted one at a time, and storms run from seed 0 until one failed:
 
 | planted | storms until it showed |
@@ -114,3 +116,4 @@ Bugs were planted one at a time, and storms run from seed 0 until one failed:
 
 The second `Publish` of a repeated commit finds no parts, and so changes no row. The withdrawal needs a commit whose answer is lost just before seconds without a leader.
 Tests of the catalog and of its leader cover both steps, but nothing yet fails if the coordinator skips the withdrawal.
+Delaying all replies to a coordinator for up to 20 s did not provoke it either.
