@@ -99,6 +99,14 @@ impl Stored {
                 {
                     let known = self.reach.values.len();
                     self.reach.values.extend(values.into_iter().skip(known));
+                    // The store may have applied the entries that staged them.
+                    for number in parts.iter() {
+                        let change =
+                            self.reach.staged_part(transaction, number).map(|it| it.change);
+                        if let Some(PartChange::Rows(rows)) = change {
+                            add_values(&mut self.reach.values, &rows);
+                        }
+                    }
                     self.reach.last_commits.extend(tables.into_iter().map(|table| (table, stamp)));
                 }
                 stamp

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use trefoil_model::format::since_18;
-use trefoil_model::{Column, LogPosition, Result, Stamp, Table, TableId, TransactionId};
+use trefoil_model::{Column, LogPosition, Part, Result, Stamp, Table, TableId, TransactionId};
 
 use super::directory::{Kind, MANIFEST, StoredFile, corrupt, failed, unseal};
 use crate::Owner;
@@ -63,7 +63,7 @@ impl Entry {
 }
 
 /// How far a replica has got, and which values its rows can have.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Default)]
 pub struct Reach {
     /// The last entry applied.
     pub position: LogPosition,
@@ -75,9 +75,15 @@ pub struct Reach {
     pub staged: BTreeMap<TransactionId, BTreeSet<u32>>,
     /// For each table that a [`Publish`](crate::Publish) has named, the stamp of the last that found all its parts.
     pub last_commits: BTreeMap<TableId, Stamp>,
+    transactions: Transactions,
 }
 
 impl Reach {
+    /// Reads a part that the replica had staged, unless that is damaged or gone.
+    pub fn staged_part(&self, transaction: TransactionId, number: u32) -> Option<Part> {
+        self.transactions.get((transaction, number))?.read().ok()
+    }
+
     /// That of the replica in `dir` as of its last flush, without opening it.
     pub fn read(dir: &Path, owner: Owner) -> Result<Self> {
         let path = dir.join(MANIFEST);
@@ -104,7 +110,14 @@ impl Reach {
             staged.entry(transaction).or_default().insert(number);
         }
         let last_commits = BTreeMap::clone(&transactions.last_commits);
-        Self { position, last_write, values: table.value_columns(), staged, last_commits }
+        Self {
+            position,
+            last_write,
+            values: table.value_columns(),
+            staged,
+            last_commits,
+            transactions: transactions.clone(),
+        }
     }
 }
 
