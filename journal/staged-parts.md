@@ -88,7 +88,7 @@ in just the chunks and segments that have changed. The record of recent writes u
 - **A branch showed a state that never was.** A transaction had updated a row, another write then changed it, and the first one's next query laid its stale row over the new snapshot. Its commit would have failed, but the bank's test saw a wrong sum first.
   A query now checks the guards of its branch, and gets `40001`.
 - **An `UPDATE` of ten million rows had the partition's live writes refused.** Their replacements counted as a backlog of 305 merges, and writers stop at 256. That is meant to slow whoever makes the backlog,
-  but a commit brings it all at once. The last large commit's part no longer counts against writers. Only the run on real nodes showed this.
+  but a commit brings it all at once. The last large commit's part no longer counts against writers. Only the run on real nodes showed this, and that `UPDATE` has not been timed there since.
 - **The manifest kept only 64 of the 1,024 repeated rows,** to stay small. After two replicas had been copied, a transaction got a needless `40001` because other rows had been sent again. It now keeps them all.
 - **The list of stamps within large writes** was searched from end to end by every query, and copied for each such write. Every commit of two parts adds to it, which is 180,000 ranges at 200 a second. It is now searched by halves, and copied a page at a time.
 - **Taking back a lost write forgot all earlier stamps, but not that it had.** A staged deletion that was counted before then would have been published with a wrong digest. The horizon now moves up.
