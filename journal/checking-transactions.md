@@ -32,6 +32,7 @@ On 72c7a752 every history, bank and script fails. On the first program with real
 | an old test, kept | `SERIALIZABLE` took its reads from a statement's words, so `s.t` and an alias counted as `public.t`. | They come from the plan. |
 | an open transaction beside two emptied disks | Its commit got a needless `40001`. | It commits. |
 | an old test, kept | One statement over 250 partitions escaped the limit on series, and took a node of 512 MiB to 1,416 MiB. | It gets `53200`. |
+| an old test, kept | A forced recovery missed a column whose only values were in staged parts. The next new column took its place, and showed 35 old values. The first guess, a race in the test, was wrong. | The survey reads those parts. |
 
 Once, by hand, transactions were left open for 17 minutes beside writers. Those with untouched rows committed, one whose row had been sent again got `40001`,
 and the staged files of one whose node had died left the disks.
