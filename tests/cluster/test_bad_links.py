@@ -24,13 +24,23 @@ def test_a_leader_whose_links_lose_one_packet_in_five_hands_its_leads_to_the_oth
         asked = next(node for node in cluster.nodes if node is not lossy)
         relays.lossy.add(lossy.number)
 
+        def mend_links():
+            relays.lossy.clear()
+            wait_until(lambda: lossy.number in leaders_of("t", asked), "it has its leads back")
+
         def has_given_up():
             eventually(lambda: asked.sql(SMALL_WRITE))
-            return GIVES_UP in lossy.log() and lossy.number not in leaders_of("t", asked)
+            if lossy.number in leaders_of("t", asked):
+                return False
+            if GIVES_UP in lossy.log():
+                return True
+            # Elections have taken its leads first, as they do about one time in seven.
+            mend_links()
+            relays.lossy.add(lossy.number)
+            return False
 
-        wait_until(has_given_up, "the node with lossy links leads nothing")
-        relays.lossy.clear()
-        wait_until(lambda: lossy.number in leaders_of("t", asked), "it has its leads back")
+        wait_until(has_given_up, "the node with lossy links has given up its leads")
+        mend_links()
 
 
 def test_a_large_write_goes_round_a_leader_on_a_slow_link(unstarted):
