@@ -41,7 +41,7 @@ pub enum Outcome {
 }
 
 impl Session {
-    /// Runs a statement. `types` are those of its [`Signature`], to which `parameters` are cast.
+    /// Runs a statement. `types` are those of its [`Signature`](crate::Signature), to which `parameters` are cast.
     /// `arrived` is a moment by which the client had asked for this.
     ///
     /// Outside a block and a [message](Self::begin_message), a statement that is done when this returns has committed.

@@ -59,7 +59,7 @@ impl Replica {
         Ok(())
     }
 
-    /// Does the work of publishing these parts [ahead](crate::transaction::prepared), for as long as that
+    /// Does the work of publishing these parts ahead, for as long as that
     /// `is_wanted`. The replica must have every write up to `snapshot`, which should be fresh. No row changes.
     pub fn prepare(
         &self,
