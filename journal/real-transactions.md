@@ -55,6 +55,58 @@ They ran alternately, three times each, on tables of one shard.
 
 The first three differ by less than the runs do. A block is now one write instead of ten.
 
+## Under the main job
+
+Release builds of 72c7a752 and 3e2f2bb7 took turns, with seeds 91731 to 91733. Six nodes and the driver had 32 virtual cores of an AMD EPYC (without AVX-512), 128 GiB and ext4.
+
+```sh
+TREFOIL_MEMORY=8GiB scripts/bench.sh --profile wide --panels varied --scenario loss --seed 91731 \
+    --history 6m --warmup 50s --duration 25s --timeout 5s --check-time 10s
+```
+
+| waits in ms | 72c7a752 | 3e2f2bb7 |
+| --- | --- | --- |
+| panels checked, of 73,000 to 81,000 answered | 2,399, 2,117, 2,394 | 2,178, 2,135, 2,354 |
+| studies checked | 267, 234, 271 | 274, 228, 249 |
+| wrong answers | none | none |
+| steady: panels missed | 0.16%, 1.42%, 0.003% | 0.04%, 1.63%, 0.62% |
+| panels' p50 | 28, 37, 14 | 22, 33, 33 |
+| panels' p99 | 466, missed, 251 | 416, missed, 1,259 |
+| writes' p50 | 19, 29, 11 | 16, 22, 22 |
+| writes' p99 | 65, 148, 38 | 67, 77, 77 |
+| the nodes' cores | 23.5, 20.9, 24.1 | 22.1, 22.6, 24.1 |
+| a node lost: panels missed | 9.2%, 15.8%, 9.1% | 9.2%, 11.0%, 10.3% |
+| panels' p50 | 91, 110, 85 | 89, 53, 85 |
+| writes' p99 | 75, 96, 64 | 73, 70, 80 |
+| the longest write | 456, 1,075, 407 | 448, 378, 421 |
+| rebuilt after, s | 40, 42, 39 | 46, 43, 40 |
+| loading the history, ns of CPU a row | 467, 464, 431 | 455, 483, 460 |
+
+Every run kept up 4.5 million rows a second, refused no write after the loss, and passed the check of all its 2.4 to 2.5 billion rows and `verify`.
+With a node lost, both versions' longest panels and p99 reached the time-out. The host's other tenants took processor time during the second seed, most of it from 72c7a752.
+
+No change in a write's cost shows, but these runs would hide one of several percent in CPU, and a larger one in waits. The third seed's steady stage was much worse with transactions,
+and the first one's a little better. Neither was repeated, so the cause is not known.
+
+### Beside small commits
+
+The whole fleet's p99 varies too much to show a tenth, so this used the default profile with varied panels (seed 91742), on 3e2f2bb7 and the same host. One cluster played `steady` again and again,
+for 20 s after 3 s of warm-up. After a first stage that was left out, the order was without, with, with, without, with, without, without, with.
+The commits came from `pgbench -c12 -R200` on one node. Each was `BEGIN`, an `UPDATE` of one random row in each of two ordinary tables of 5,000 rows, and `COMMIT`.
+
+| waits in ms | without | with 192 to 202 commits a second |
+| --- | --- | --- |
+| panels' p50 | 4.7, 4.6, 5.0, 4.9 | 4.7, 4.8, 4.9, 5.2 |
+| panels' p99 | 30.1, 28.2, 29.2, 31.9 | 31.1, 31.3, 32.2, 31.7 |
+| the sites' writes' p99 | 10.3, 9.7, 10.2, 10.7 | 11.1, 11.6, 14.0, 14.0 |
+| the nodes' cores | 1.7, 1.7, 1.7, 1.7 | 5.3, 5.5, 5.4, 5.8 |
+| a transaction's mean wait | | 24, 25, 26, 30 |
+
+The panels' mean p99 rose by 6%, where a tenth is allowed, but the stages without commits differ by 13% among themselves. The writes' rose by a quarter.
+No panel was missed, none of the 2,699 checked was wrong, and each table's sum matched the 18,145 commits.
+
+**Such a transaction costs about 19 ms of CPU,** and where that goes has not been profiled. This host had cores to spare. The whole fleet leaves few, so its p99 may well rise by more than a tenth.
+
 ## Found afterwards
 
 - In `REPEATABLE READ`, a write looks its table up at the present, and its query at the snapshot. After another's swap, an `UPDATE` so copied the old table's rows
