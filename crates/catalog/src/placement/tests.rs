@@ -284,7 +284,8 @@ fn a_lost_zone_is_rebuilt_only_while_the_others_are_under_half_full() {
 #[test]
 fn spares_bring_no_stopgap_to_a_disk_that_is_over_half_full() {
     let mut story = filled(2, 72);
-    let spares = BTreeMap::from_iter(story.catalog.partitions().map(|it| (it.id, 0)));
+    let elsewhere = story.catalog.partitions().find(|it| it.nodes().all(|it| it != NodeId(1)));
+    let spares = BTreeMap::from([(elsewhere.unwrap().id, 0)]);
     Arc::make_mut(story.health.disks.get_mut(&NodeId(1)).unwrap()).spares = spares;
     story.stop_zone("c", true);
     story.repair();

@@ -1,4 +1,4 @@
-use super::shuffle::{check, table, values};
+use super::shuffle::{check, check_refused, table, values};
 
 const NAN: f64 = f64::NAN;
 const INF: f64 = f64::INFINITY;
@@ -45,15 +45,17 @@ async fn aggregates_of_odd_values_have_one_outcome() {
         (&[-INF, -INF], "-inf -inf -inf -inf NaN -inf"),
         (&[INF, -INF], "-inf inf NaN NaN NaN NaN"),
         (&[-NAN, 1.0, 2.0], "1.0 NaN NaN NaN NaN 2.0"),
-        (
-            &[f64::MAX, f64::MAX],
-            "1.7976931348623157e308 1.7976931348623157e308 inf 1.7976931348623157e308 0.0 1.7976931348623157e308",
-        ),
     ];
     let sql = "SELECT min(v), max(v), sum(v), avg(v), stddev(v), median(v) FROM t";
     for (input, want) in cases {
         check(&values(input), &[(sql, want), (&format!("{sql} GROUP BY tag"), want)]).await;
     }
+    let largest = values(&[f64::MAX, f64::MAX]);
+    check_refused(&largest, "SELECT sum(v) FROM t", "overflow").await;
+    let sql = "SELECT min(v), max(v), avg(v), stddev(v), median(v) FROM t";
+    let want = format!("{0:e} {0:e} {0:e} 0.0 {0:e}", f64::MAX);
+    let cases = [(sql, want.as_str()), (&format!("{sql} GROUP BY tag"), &want)];
+    check(&largest, &cases).await;
 }
 
 #[tokio::test]
