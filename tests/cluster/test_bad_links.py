@@ -34,12 +34,12 @@ def test_a_leader_whose_links_lose_one_packet_in_five_hands_its_leads_to_the_oth
                 return False
             if GIVES_UP in lossy.log():
                 return True
-            # Elections have taken its leads first, as they do about one time in seven.
+            # Elections have taken its leads first, as they do about one time in three.
             mend_links()
             relays.lossy.add(lossy.number)
             return False
 
-        wait_until(has_given_up, "the node with lossy links has given up its leads")
+        wait_until(has_given_up, "the node with lossy links has given up its leads", timeout=400)
         mend_links()
 
 

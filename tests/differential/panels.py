@@ -303,6 +303,7 @@ class PanelTrial(Trial):
         if problem := self.check(query, expected, stamp, ways):
             return self.report(name, panel.zone, query, problem)
         if self.outcome.counts[OVERFLOWS] > overflows:
+            self.outcome.counts["panels whose sum overflows"] += 1
             return None
 
         [(_, scanned), (plan, read)] = self.clients[panel.node].ask(

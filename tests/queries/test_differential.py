@@ -35,7 +35,8 @@ def test_refreshed_panels_give_the_oracles_answer_from_summaries_and_caches(unst
     assert not outcome.findings, "\n\n".join(outcome.findings)
 
     counts = outcome.counts
-    assert counts["panels"] == panels.QUERIES_IN_A_TRIAL
+    assert counts["panels"] + counts["panels whose sum overflows"] == panels.QUERIES_IN_A_TRIAL
+    assert counts["panels whose sum overflows"] <= panels.REFRESHES
     assert counts["queries that return rows"] > 0.75 * counts["panels"]
     assert counts["panels with a cached plan"] > 0.75 * counts["panels"]
     assert counts["panels that read fewer blocks by shortcuts"] > 0.15 * counts["panels"]

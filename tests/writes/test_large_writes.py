@@ -322,8 +322,17 @@ def test_new_series_are_refused_before_they_take_a_nodes_memory(small):
     with pytest.raises(adbc_driver_manager.Error, match="no room for more series"):
         flight.ingest(small.node(1), "t", data)
     assert small.value("SELECT count(*) FROM t") == 0
+
+    def has_room_again():
+        try:
+            return flight.ingest(small.node(1), "t", data.slice(0, 300_000))
+        except adbc_driver_manager.Error as error:
+            assert "no room for more series" in str(error)
+
+    # The series of a refused transaction are freed within a second.
+    wait_until(has_room_again, "their room is free")
     with pytest.raises(adbc_driver_manager.Error, match="no room for more series"):
-        for first in range(0, rows, 100_000):
+        for first in range(300_000, rows, 100_000):
             flight.ingest(small.node(1), "t", data.slice(first, 100_000))
     saved = small.value("SELECT count(*) FROM t")
     known = data.slice(0, saved).set_column(0, "time", times(np.ones(saved, "int64")))
