@@ -1,5 +1,6 @@
 """A connection that goes silent gives way to a new one, and a leader on bad links gives way to its peers."""
 
+import contextlib
 import os
 import time
 
@@ -15,32 +16,28 @@ def leaders_of(table, asked):
     return {row.node for row in asked.sql("SELECT * FROM system.replicas") if row.table_name == table and row.leader}
 
 
-def test_a_leader_whose_links_lose_one_packet_in_five_hands_its_leads_to_the_others(unstarted):
-    cluster = unstarted()
-    with Relays(cluster) as relays:
+def hands_its_leads_over(cluster):
+    """False if elections take them first, as they do about one time in three."""
+    with contextlib.closing(cluster), Relays(cluster) as relays:
         fill(cluster, shards=12)
         until_whole(cluster.node(1))
         lossy = cluster.node(min(leaders_of("t", cluster.node(1))))
         asked = next(node for node in cluster.nodes if node is not lossy)
         relays.lossy.add(lossy.number)
 
-        def mend_links():
-            relays.lossy.clear()
-            wait_until(lambda: lossy.number in leaders_of("t", asked), "it has its leads back")
-
-        def has_given_up():
+        def leads_nothing():
             eventually(lambda: asked.sql(SMALL_WRITE))
-            if lossy.number in leaders_of("t", asked):
-                return False
-            if GIVES_UP in lossy.log():
-                return True
-            # Elections have taken its leads first, as they do about one time in three.
-            mend_links()
-            relays.lossy.add(lossy.number)
-            return False
+            return lossy.number not in leaders_of("t", asked)
 
-        wait_until(has_given_up, "the node with lossy links has given up its leads", timeout=400)
-        mend_links()
+        wait_until(leads_nothing, "the node with lossy links leads nothing")
+        if GIVES_UP not in lossy.log():
+            return False
+        relays.lossy.clear()
+        return wait_until(lambda: lossy.number in leaders_of("t", asked), "it has its leads back")
+
+
+def test_a_leader_whose_links_lose_one_packet_in_five_hands_its_leads_to_the_others(unstarted):
+    assert any(hands_its_leads_over(unstarted()) for _ in range(15))
 
 
 def test_a_large_write_goes_round_a_leader_on_a_slow_link(unstarted):
