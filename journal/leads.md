@@ -23,3 +23,5 @@ On d153e3d6, with transactions among the clients, five default seeds of the simu
 
 At a load of 300 on 24 cores, three process tests failed once each, and passed when run again. The catalog lost its majority in one, and a differential query timed out.
 In `test_large_overwrites_are_held_back_while_most_replicas_are_far_behind` no write was held back for 90 s, which is untraced.
+
+On a busy host, a node that had lost its leads to elections over lossy links once had none back 90 s after the links were mended. It usually takes up to 50 s. That is untraced.
