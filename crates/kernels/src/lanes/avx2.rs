@@ -43,6 +43,22 @@ fn spread(mask: u16) -> [__m256i; 4] {
     [a, b, c, d]
 }
 
+/// The same for lanes of 32 bits.
+static MASKS_32: [__m256i; 256] = {
+    let (mut table, mut at) = ([[0; 8]; 256], 0);
+    while at < 2048 {
+        table[at / 8][at % 8] = -(((at / 8) >> (at % 8) & 1) as i32);
+        at += 1;
+    }
+    unsafe { transmute(table) }
+};
+
+#[inline(always)]
+fn spread32(mask: u16) -> [__m256i; 2] {
+    let [low, high] = mask.to_le_bytes();
+    [MASKS_32[usize::from(low)], MASKS_32[usize::from(high)]]
+}
+
 /// For each mask of four lanes, the two halves of each of those in turn.
 static PICKS: [[u64; 4]; 16] = {
     let (mut table, mut mask) = ([[0; 4]; 16], 1);
@@ -194,6 +210,55 @@ impl Simd for Avx2 {
     fn extended(self, a: Self::Narrow) -> Self::Wide {
         unsafe {
             each!(at in 0 1 2 3 => _mm256_cvtepi32_epi64(transmute::<_, [__m128i; 4]>(a)[at]))
+        }
+    }
+
+    #[inline(always)]
+    fn lower(self, a: Self::Wide) -> Self::Narrow {
+        unsafe {
+            each!(at in 0 1 => {
+                let mixed = _mm256_shuffle_ps::<0x88>(transmute(a[2 * at]), transmute(a[2 * at + 1]));
+                _mm256_permute4x64_epi64::<0xd8>(transmute(mixed))
+            })
+        }
+    }
+
+    #[inline(always)]
+    fn to_singles(self, a: Self::Wide) -> Self::Narrow {
+        unsafe {
+            transmute::<[__m128; 4], _>(each!(at in 0 1 2 3 => _mm256_cvtpd_ps(transmute(a[at]))))
+        }
+    }
+
+    #[inline(always)]
+    fn joined(self, lower: Self::Narrow, upper: Self::Narrow) -> Self::Wide {
+        unsafe {
+            let [lower, upper]: [[__m128i; 4]; 2] = transmute([lower, upper]);
+            each!(at in 0 1 2 3 => _mm256_or_si256(
+                _mm256_cvtepu32_epi64(lower[at]),
+                _mm256_slli_epi64::<32>(_mm256_cvtepu32_epi64(upper[at])),
+            ))
+        }
+    }
+
+    #[inline(always)]
+    fn select32(self, mask: u16, a: Self::Narrow, b: Self::Narrow) -> Self::Narrow {
+        unsafe {
+            let [a, b, masks]: [[__m256; 2]; 3] = transmute([a, b, spread32(mask)]);
+            each!(at in 0 1 => _mm256_blendv_ps(b[at], a[at], masks[at]))
+        }
+    }
+
+    #[inline(always)]
+    fn keep32(self, mask: u16, a: Self::Narrow) -> Self::Narrow {
+        self.and32(a, spread32(mask))
+    }
+
+    #[inline(always)]
+    fn funnel32(self, lower: Self::Narrow, upper: Self::Narrow, by: Self::Narrow) -> Self::Narrow {
+        let upper = self.left32(upper, self.minus32(self.splat32(32), by));
+        unsafe {
+            each!(at in 0 1 => _mm256_or_si256(_mm256_srlv_epi32(lower[at], by[at]), upper[at]))
         }
     }
 

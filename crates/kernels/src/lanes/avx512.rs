@@ -141,6 +141,37 @@ impl Simd for Avx512 {
     }
 
     #[inline(always)]
+    fn lower(self, a: Self::Wide) -> Self::Narrow {
+        unsafe { transmute::<[__m256i; 2], _>(halves!(at => _mm512_cvtepi64_epi32(a[at]))) }
+    }
+
+    #[inline(always)]
+    fn to_singles(self, a: Self::Wide) -> Self::Narrow {
+        unsafe { transmute::<[__m256i; 2], _>(halves!(at => _mm512_cvtpd_ps(transmute(a[at])))) }
+    }
+
+    #[inline(always)]
+    fn joined(self, lower: Self::Narrow, upper: Self::Narrow) -> Self::Wide {
+        unsafe {
+            let [lower, upper]: [[__m256i; 2]; 2] = transmute([lower, upper]);
+            halves!(at => _mm512_or_si512(
+                _mm512_cvtepu32_epi64(lower[at]),
+                _mm512_slli_epi64::<32>(_mm512_cvtepu32_epi64(upper[at])),
+            ))
+        }
+    }
+
+    #[inline(always)]
+    fn select32(self, mask: u16, a: Self::Narrow, b: Self::Narrow) -> Self::Narrow {
+        unsafe { [_mm512_mask_mov_epi32(b[0], mask, a[0])] }
+    }
+
+    #[inline(always)]
+    fn funnel32(self, lower: Self::Narrow, upper: Self::Narrow, by: Self::Narrow) -> Self::Narrow {
+        unsafe { [_mm512_shrdv_epi32(lower[0], upper[0], by[0])] }
+    }
+
+    #[inline(always)]
     fn select_odd32(self, by: Self::Narrow, a: Self::Narrow, b: Self::Narrow) -> Self::Narrow {
         unsafe {
             [_mm512_mask_mov_epi32(b[0], _mm512_test_epi32_mask(by[0], _mm512_set1_epi32(1)), a[0])]

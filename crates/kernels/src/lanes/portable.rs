@@ -177,6 +177,37 @@ impl Simd for Portable {
     }
 
     #[inline(always)]
+    fn lower(self, a: Self::Wide) -> Self::Narrow {
+        a.map(|bits| bits as i32)
+    }
+
+    #[inline(always)]
+    fn to_singles(self, a: Self::Wide) -> Self::Narrow {
+        a.map(|bits| (f64::from_bits(bits) as f32).to_bits() as i32)
+    }
+
+    #[inline(always)]
+    fn joined(self, lower: Self::Narrow, upper: Self::Narrow) -> Self::Wide {
+        from_fn(|lane| u64::from(lower[lane] as u32) | u64::from(upper[lane] as u32) << 32)
+    }
+
+    #[inline(always)]
+    fn words(self, from: &[u8; 4 * LANES]) -> Self::Narrow {
+        from_fn(|lane| i32::from_le_bytes(from.as_chunks().0[lane]))
+    }
+
+    #[inline(always)]
+    fn select32(self, mask: u16, a: Self::Narrow, b: Self::Narrow) -> Self::Narrow {
+        from_fn(|lane| std::hint::select_unpredictable(mask >> lane & 1 == 1, a[lane], b[lane]))
+    }
+
+    #[inline(always)]
+    fn funnel32(self, lower: Self::Narrow, upper: Self::Narrow, by: Self::Narrow) -> Self::Narrow {
+        let both = self.joined(lower, upper);
+        from_fn(|lane| (both[lane] >> by[lane]) as i32)
+    }
+
+    #[inline(always)]
     fn select_odd32(self, by: Self::Narrow, a: Self::Narrow, b: Self::Narrow) -> Self::Narrow {
         from_fn(|lane| b[lane] ^ (a[lane] ^ b[lane]) & -(by[lane] & 1))
     }

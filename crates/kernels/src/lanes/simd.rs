@@ -75,7 +75,25 @@ pub trait Simd: Copy {
     /// The same integers, in 64 bits.
     fn extended(self, a: Self::Narrow) -> Self::Wide;
 
+    /// The lower 32 bits of each lane.
+    fn lower(self, a: Self::Wide) -> Self::Narrow;
+    /// The bits of the nearest floats.
+    fn to_singles(self, a: Self::Wide) -> Self::Narrow;
+    /// Integers that have these lower and upper 32 bits.
+    fn joined(self, lower: Self::Narrow, upper: Self::Narrow) -> Self::Wide;
+
     fn load32(self, from: &[i32; LANES]) -> Self::Narrow;
+    /// Integers of four bytes each, the lowest first.
+    fn words(self, from: &[u8; 4 * LANES]) -> Self::Narrow;
+    /// `a` in the lanes of the mask, and `b` in the others.
+    fn select32(self, mask: u16, a: Self::Narrow, b: Self::Narrow) -> Self::Narrow;
+    /// The same with zeros.
+    #[inline(always)]
+    fn keep32(self, mask: u16, a: Self::Narrow) -> Self::Narrow {
+        self.select32(mask, a, self.splat32(0))
+    }
+    /// The 32 bits from bit `by` on, which is below 32, of each lane's `lower` and `upper` bits together.
+    fn funnel32(self, lower: Self::Narrow, upper: Self::Narrow, by: Self::Narrow) -> Self::Narrow;
     fn store32(self, a: Self::Narrow) -> [i32; LANES];
     fn splat32(self, value: i32) -> Self::Narrow;
     fn plus32(self, a: Self::Narrow, b: Self::Narrow) -> Self::Narrow;
@@ -164,6 +182,11 @@ macro_rules! as_arrays {
 
         #[inline(always)]
         fn load32(self, from: &[i32; LANES]) -> Self::Narrow {
+            unsafe { transmute(*from) }
+        }
+
+        #[inline(always)]
+        fn words(self, from: &[u8; 4 * LANES]) -> Self::Narrow {
             unsafe { transmute(*from) }
         }
 

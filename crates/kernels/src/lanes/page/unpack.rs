@@ -1,0 +1,217 @@
+//! Reading [pages](super).
+
+use std::ops::Range;
+
+use trefoil_model::ColumnType;
+
+use super::{Form, PLANE_HEADER_BYTES, Page, magnitudes, powers};
+use crate::lanes::simd::Simd;
+use crate::lanes::{LANES, Magnitudes, Row};
+use crate::scale::ROUNDER;
+
+/// Vectors read up to so many bytes beyond a page, which has at most so many itself.
+const SLACK: usize = 8 * LANES;
+const MAX_BYTES: usize = 4352;
+
+/// Reads the rows of one plane in turn.
+pub(super) struct Plane<'a, S: Simd> {
+    words: &'a [u8],
+    /// The bytes of one word of all the lanes.
+    stride: usize,
+    width: usize,
+    floors: S::Narrow,
+    field: S::Narrow,
+    /// The first bit of the next row's fields, and the same within a word.
+    bit: usize,
+    shift: S::Narrow,
+}
+
+impl<'a, S: Simd> Plane<'a, S> {
+    /// The plane at the start of `bytes`, from a row on.
+    #[inline(always)]
+    pub fn new(simd: S, bytes: &'a [u8], lanes: usize, row: usize) -> Self {
+        let (head, rest) = bytes.split_first_chunk::<PLANE_HEADER_BYTES>().expect("it was parsed");
+        let [width, floor_bytes, least @ ..] = *head;
+        let own: &[u8; 4 * LANES] = rest.first_chunk().expect("slack follows");
+        let floors = match floor_bytes {
+            0 => simd.splat32(0),
+            1 => simd.bytes(own.first_chunk().expect("it is that long")),
+            2 => {
+                let mut floors = [0; LANES];
+                for (floor, &bytes) in floors.iter_mut().zip(own.as_chunks().0) {
+                    *floor = u16::from_le_bytes(bytes).into();
+                }
+                simd.load32(&floors)
+            }
+            _ => simd.words(own),
+        };
+        let width = usize::from(width);
+        Self {
+            words: &rest[lanes * usize::from(floor_bytes)..],
+            stride: 4 * lanes,
+            width,
+            floors: simd.plus32(floors, simd.splat32(i32::from_le_bytes(least))),
+            field: simd.splat32(((1u64 << width) - 1) as i32),
+            bit: row * width,
+            shift: simd.splat32((row * width % 32) as i32),
+        }
+    }
+
+    #[inline(always)]
+    pub fn next(&mut self, simd: S) -> S::Narrow {
+        let both = &self.words[self.bit / 32 * self.stride..][..8 * LANES];
+        let lower = simd.words(both.first_chunk().expect("it is that long"));
+        let upper = both[self.stride.min(4 * LANES)..].first_chunk().expect("it is that long");
+        let fields = simd.and32(simd.funnel32(lower, simd.words(upper), self.shift), self.field);
+        self.bit += self.width;
+        self.shift =
+            simd.and32(simd.plus32(self.shift, simd.splat32(self.width as i32)), simd.splat32(31));
+        simd.plus32(fields, self.floors)
+    }
+
+    /// No integer of the first so many lanes is greater in magnitude.
+    #[inline(always)]
+    pub fn most(&self, simd: S, lanes: usize) -> f64 {
+        let sizes = simd.xor32(self.floors, simd.right32(self.floors, simd.splat32(31)));
+        let sizes = simd.store32(simd.keep32(super::full_mask(lanes), sizes));
+        f64::from(sizes.into_iter().fold(0, i32::max)) + (1u64 << self.width) as f64
+    }
+}
+
+impl Page<'_> {
+    /// Its bytes with slack after them, which may take a copy.
+    #[inline(always)]
+    pub(super) fn padded<'a>(&'a self, copy: &'a mut Vec<u8>) -> &'a [u8] {
+        if self.bytes.len() >= self.len + SLACK {
+            return self.bytes;
+        }
+        debug_assert!(self.len <= MAX_BYTES);
+        copy.reserve_exact(self.len + SLACK);
+        copy.extend_from_slice(&self.bytes[..self.len]);
+        copy.resize(self.len + SLACK, 0);
+        copy
+    }
+}
+
+kernel!(
+    /// Puts some rows of a page into `out`, a `step` apart: doubles for floats, and otherwise integers. A lane that a row
+    /// lacks has anything.
+    ///
+    /// If all are known to be decimals, of which none is -0, it gives bounds on those that are not zero.
+    pub fn unpack_numbers(page: &Page, rows: Range<usize>, out: &mut [Row], step: usize) -> Option<Magnitudes> = unpack_numbers
+);
+
+#[inline(always)]
+fn unpack_numbers<S: Simd>(
+    simd: S,
+    page: &Page,
+    rows: Range<usize>,
+    out: &mut [Row],
+    step: usize,
+) -> Option<Magnitudes> {
+    assert!(rows.end <= page.rows, "the page has those rows");
+    let mut copy = Vec::new();
+    let (bytes, count) = (page.padded(&mut copy), rows.len());
+    let mut lower = Plane::new(simd, &bytes[page.lower..], page.lanes, rows.start);
+    if let Some(upper) = page.upper {
+        let upper = Plane::new(simd, &bytes[upper..], page.lanes, rows.start);
+        unpack_far(simd, page.form, [lower, upper], count, (out, step));
+        return None;
+    }
+    let Form::Decimals { places, rounded } = page.form else {
+        for at in 0..count {
+            let integers = lower.next(simd);
+            out[at * step] = simd.store(match page.form {
+                Form::SingleBits => simd.singles(integers),
+                _ => simd.extended(integers),
+            });
+        }
+        return None;
+    };
+    let powers = powers(simd, places);
+    if places == 0 && rounded == 0 {
+        for at in 0..count {
+            out[at * step] = simd.store(simd.doubles(lower.next(simd)));
+        }
+    } else {
+        for at in 0..count {
+            let wholes = simd.doubles(lower.next(simd));
+            out[at * step] = simd.store(decimals(simd, wholes, powers, rounded));
+        }
+    }
+    Some(magnitudes(places, lower.most(simd, page.lanes)))
+}
+
+#[inline(always)]
+pub(super) fn decimals<S: Simd>(
+    simd: S,
+    wholes: S::Wide,
+    powers: [S::Wide; 3],
+    rounded: u16,
+) -> S::Wide {
+    let numbers = simd.over_power(wholes, powers);
+    match rounded {
+        0 => numbers,
+        u16::MAX => simd.through_single(numbers),
+        _ => simd.select(rounded, simd.through_single(numbers), numbers),
+    }
+}
+
+#[inline(always)]
+fn unpack_far<S: Simd>(
+    simd: S,
+    form: Form,
+    [mut lower, mut upper]: [Plane<S>; 2],
+    count: usize,
+    (out, step): (&mut [Row], usize),
+) {
+    let rounder = simd.splat(ROUNDER.to_bits());
+    for at in 0..count {
+        let mut numbers = simd.joined(lower.next(simd), upper.next(simd));
+        if let Form::Decimals { places, rounded } = form {
+            let wholes = simd.sub(simd.plus(numbers, rounder), rounder);
+            numbers = decimals(simd, wholes, powers(simd, places), rounded);
+        }
+        out[at * step] = simd.store(numbers);
+    }
+}
+
+kernel!(
+    /// Fills the start of `out` with some rows of a page, as the very cells that were packed with this type.
+    pub fn unpack_cells(page: &Page, ty: ColumnType, rows: Range<usize>, out: &mut [Row]) = unpack_cells
+);
+
+#[inline(always)]
+fn unpack_cells<S: Simd>(
+    simd: S,
+    page: &Page,
+    ty: ColumnType,
+    rows: Range<usize>,
+    out: &mut [Row],
+) {
+    let (is_single, out) = (ty == ColumnType::Float32, &mut out[..rows.len()]);
+    // A NaN keeps its bits only if it is never made a double.
+    let has_bits = is_single && page.form == Form::SingleBits;
+    let page = Page { form: if has_bits { Form::Bits } else { page.form }, ..*page };
+    unpack_numbers(simd, &page, rows, out, 1);
+    for row in out.iter_mut().take_while(|_| is_single) {
+        let all = simd.load(row);
+        let bits = if has_bits { simd.lower(all) } else { simd.to_singles(all) };
+        *row = simd.store(simd.joined(bits, simd.splat32(0)));
+    }
+}
+
+kernel!(
+    /// For each lane of a page, a bit for each row in which it has a cell.
+    pub fn rows_of_lanes(page: &Page) -> [u32; LANES] = rows_of_lanes
+);
+
+#[inline(always)]
+fn rows_of_lanes<S: Simd>(simd: S, page: &Page) -> [u32; LANES] {
+    let (mut masks, mut all) = ([0; super::PAGE_ROWS], simd.splat32(0));
+    page.masks(0..page.rows, &mut masks, 1);
+    for (row, &mask) in masks.iter().enumerate() {
+        all = simd.or32(all, simd.keep32(mask, simd.splat32(1 << row)));
+    }
+    simd.store32(all).map(i32::cast_unsigned)
+}
