@@ -35,6 +35,8 @@ pub struct SegmentDescription {
     pub columns: Vec<String>,
     /// Rows, replaced ones included.
     pub rows: u64,
+    /// Those in blocks of pages, which are larger and quicker to aggregate.
+    pub paged_rows: u64,
     /// Series that have rows here.
     pub series: u64,
     /// The size of the file.
@@ -187,6 +189,7 @@ fn describe(
         grain: index.grain,
         columns: columns().map(name).collect(),
         rows: index.rows,
+        paged_rows: index.paged_rows,
         series: index.series.ranks.into(),
         bytes: segment.data.index_extent.end(),
         flushed: version.flushed.position,

@@ -23,6 +23,8 @@ impl Owner {
 pub struct Options {
     /// The rows in a block, which is the least that a scan can read.
     pub block_rows: usize,
+    /// Recent rows are stored as pages where so many series or more lie side by side, on average.
+    pub page_lanes: usize,
     /// A memtable that takes this much memory wants a flush. At twice this size it is full.
     pub buffer_bytes: usize,
     /// The largest segment, counting 16 bytes a row, 8 a value, and text. Writing one takes about
@@ -39,6 +41,7 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             block_rows: 4096,
+            page_lanes: 5,
             buffer_bytes: 32 << 20,
             segment_bytes: 1536 << 20,
             owner: Owner::NONE,

@@ -7,7 +7,9 @@
 //! Strips of few rows cost more to set up than to add. So series that a question does not tell apart may make a *stack*:
 //! the first rows of several strips, then their second rows, and so on, under the series of any one of them.
 
-use trefoil_kernels::lanes::{LANES, Magnitudes, Row, lanes_in};
+use std::ops::Range;
+
+use trefoil_kernels::lanes::{Isa, LANES, Magnitudes, Page, Row, lanes_in};
 use trefoil_model::{ColumnType, Result, TimeRange};
 
 use crate::value_column::ValueColumn;
@@ -70,6 +72,24 @@ impl Strip {
         }));
     }
 
+    /// Gives it the spans of some ticks, given when tick zero begins, their length, and bounds on the distance of a time from
+    /// the start of its tick.
+    #[inline]
+    pub fn set_ticks(&mut self, (origin, step): (i64, i64), phases: [i64; 2], rows: Range<usize>) {
+        let [early, late] = phases;
+        let span = |row: usize| {
+            let tick = origin.wrapping_add(step.wrapping_mul(row as i64));
+            TimeRange { first: tick.wrapping_add(early), last: tick.wrapping_add(late) }
+        };
+        if (self.step, self.spans.len(), self.spans.first())
+            != (step, rows.len(), Some(&span(rows.start)))
+        {
+            self.spans.clear();
+            self.spans.extend(rows.map(span));
+            self.step = step;
+        }
+    }
+
     /// Takes out the readings that some lanes have in a range of time.
     pub fn hide(&mut self, lanes: u16, time: TimeRange, time_of: TimeOf) {
         let mut rows = 0..self.spans.len();
@@ -97,6 +117,15 @@ impl Numbers {
         }
         self.nulls.clear();
         (self.are_decimals, self.magnitudes) = (false, None);
+    }
+
+    /// Takes some rows of a page as its own from this one on. All its rows come so, in order.
+    #[inline]
+    pub fn unpack(&mut self, page: &Page, rows: Range<usize>, at: usize) {
+        let own = Isa::chosen().unpack_numbers(page, rows, &mut self.rows[at..], 1);
+        let before = if at == 0 { Some(Magnitudes::NONE) } else { self.magnitudes };
+        self.magnitudes = before.zip(own).map(|(before, own)| before.with(own));
+        self.are_decimals = self.magnitudes.is_some();
     }
 
     /// Marks some lanes of a row as null, in a strip of so many rows.

@@ -25,7 +25,7 @@ use crate::predicate::Predicate;
 use crate::replacements::WithReplacements;
 use crate::rowset::{RowSet, range_of};
 use crate::segment::{
-    COHORT_PERIODS, Muster, Outline, Periods, Plan, Ranks, Runs, Segment, Writer, grain,
+    COHORT_PERIODS, Muster, Outline, Paging, Periods, Plan, Ranks, Runs, Segment, Writer, grain,
 };
 use crate::series::{Ranking, Selection};
 use crate::version::Version;
@@ -43,6 +43,14 @@ const CENSUS_SHARE: usize = 16;
 const FOREIGN_PLOTS: usize = 8;
 /// About how many times its bytes in a file a run takes in memory.
 const CODED_GROWTH: f64 = 3.0;
+
+/// Dashboards seldom look further back than a day, so rows that are this old are stored for their size.
+const PAGED_AGE: i64 = 26 * 3_600_000_000;
+
+/// Whether rows of some time are worth storing as pages `now`.
+pub fn is_recent(time: TimeRange, now: i64) -> bool {
+    now.saturating_sub(time.last) < PAGED_AGE
+}
 
 /// Makes segments for one replica.
 pub struct Rewriter<'a> {
@@ -173,7 +181,11 @@ impl Rewriter<'_> {
         let contents = grain::Contents { time, rows, series: ranks.series.len(), block_rows };
         let grain = grain::choose(&self.version.table, layout, contents);
         let (stray, horizon) = (inputs.stray, self.stamp.horizon());
-        let outline = Outline { layout, grain, stray, ranks: &ranks, periods, block_rows, horizon };
+        let (table, cohort_tags) = (&*self.version.table, self.arrangement.cohort_tags);
+        let paging = Paging::of((table, layout), cohort_tags, self.options.page_lanes)
+            .filter(|_| is_recent(time, self.version.time_of(self.stamp)));
+        let outline =
+            Outline { layout, grain, stray, ranks: &ranks, periods, block_rows, horizon, paging };
         let blank = RowSet::new(&self.version.table);
         let types: Vec<_> = blank.values.iter().map(|cells| cells.ty).collect();
         let tiers = (&types[..], &COHORT_PERIODS[..]);
@@ -235,7 +247,8 @@ impl<'a> Inputs<'a> {
         let files = || self.segments.iter().map(|input| &input.data);
         let (bytes, rows) =
             files().fold((0, 0), |(a, b), it| (a + it.index_extent.end(), b + it.index.rows));
-        CODED_GROWTH * bytes as f64 / rows as f64
+        let cells: u64 = files().map(|it| it.index.paged_rows * it.index.values as u64).sum();
+        (CODED_GROWTH * bytes as f64 + (size_of::<u64>() as u64 * cells) as f64) / rows as f64
     }
 
     /// The series that they have in `time`.

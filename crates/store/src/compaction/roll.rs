@@ -39,7 +39,8 @@ pub fn roll_up(
 
     let (periods, horizon) = (*periods, Visibility::ALWAYS);
     let (grain, block_rows, stray) = (0, 0, false);
-    let outline = Outline { layout, grain, stray, ranks, periods, block_rows, horizon };
+    let outline =
+        Outline { layout, grain, stray, ranks, periods, block_rows, horizon, paging: None };
     let mut index = empty_index(&outline, version.table.values.len());
     let indexes = || sources.iter().map(|it| &it.index);
     index.time = range_of(indexes().flat_map(|it| [it.time.first, it.time.last]));

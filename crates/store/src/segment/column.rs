@@ -18,7 +18,7 @@ use trefoil_kernels::varint::{Cursor, put_compressed, put_section, put_unsigned}
 use trefoil_model::ColumnType;
 
 use super::keys::Run;
-use super::runs::{Scaled, Stock};
+use super::runs::{Integers, Scaled, Stock};
 use crate::value_column::{ValueColumn, is_float, is_odd};
 
 /// Codes one column after another, in the same memory.
@@ -61,12 +61,21 @@ impl Encoder {
         let mut smoothed = Vec::new();
         scales.clear();
         all.clear();
+        let mut loose = 0..0;
         for (at, run) in runs.iter().enumerate() {
             if let Some(scaled) = scaled(at) {
-                scales.push(scaled.scale.into());
+                let Some(own) = stock.cells(scaled.integers, run.len as usize) else {
+                    scales.push(scaled.scale.into());
+                    continue;
+                };
+                smoothed.clear();
+                smoothed.extend(own);
+                scales.push(to_integers(cells.ty, &smoothed, integers) as i64);
+                all.extend_from_slice(integers);
                 continue;
             }
-            let rows = all.len()..all.len() + run.len as usize;
+            loose = loose.end..loose.end + run.len as usize;
+            let rows = loose.clone();
             let mut bits = &cells.bits[rows.clone()];
             if has_oddities {
                 let mut last = rows.clone().find(|&row| is_ordinary(row));
@@ -83,7 +92,7 @@ impl Encoder {
         packer.push(scales);
         let mut start = 0;
         for (at, len) in runs.iter().map(|run| run.len as usize).enumerate() {
-            match scaled(at) {
+            match scaled(at).filter(|it| !matches!(it.integers, Integers::Cells(_))) {
                 Some(scaled) => stock.pack(scaled.integers, len, packer),
                 None => {
                     packer.push(&all[start..start + len]);

@@ -26,6 +26,10 @@ impl Hidden {
         Self { keys, series }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.keys.is_empty()
+    }
+
     /// Whether a series has any.
     #[inline]
     pub fn has(&self, series: u32) -> bool {

@@ -39,6 +39,16 @@ impl Run {
     }
 }
 
+/// Those of some runs that have been replaced, as if a block had only those.
+pub fn replaced_runs(all: &[Run]) -> Vec<Run> {
+    let mut end = 0;
+    let renumber = |run: &Run| {
+        end += run.len;
+        Run { row: end - run.len, ..run.clone() }
+    };
+    all.iter().filter(|run| run.is_replaced).map(renumber).collect()
+}
+
 /// After the gap before it, a run has `kept` of its vector's times, and then lacks `skipped` of them.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Gap {

@@ -9,13 +9,15 @@ use trefoil_kernels::scale::ladder;
 use trefoil_kernels::varint::Cursor;
 use trefoil_model::{ColumnType, Result};
 
+use super::column::Pick;
 use super::keys::{Keys, Place};
 use super::read::Wanted;
 use super::runs::{Clock, Integers, Runs, Scaled};
-use super::{Reader, Segment, malformed};
+use super::{Index, Reader, Segment, malformed};
 use crate::predicate::Predicate;
 use crate::replacements::{Absorber, WithReplacements};
 use crate::rowset::RowSet;
+use crate::value_column::is_odd;
 
 /// Shorter runs take less memory and time as rows.
 const MIN_MEAN_ROWS: usize = 2;
@@ -79,6 +81,7 @@ struct Lifter {
     clocks: Vec<Option<Clock>>,
     paged: HashMap<u32, Clock>,
     scales: Vec<i64>,
+    cells: Vec<u64>,
 }
 
 impl Lifter {
@@ -94,15 +97,18 @@ impl Lifter {
         let count = self.is_lifted.iter().filter(|&&is_lifted| is_lifted).count();
         out.columns.resize(first + count * index.values, blank);
         for value in (0..index.values).filter(|_| count > 0) {
-            let (keys, bytes) = reader.column(index, value)?;
-            let mut bytes = Cursor(bytes);
-            if !bytes.section().ok_or_else(|| malformed(path))?.is_empty() {
+            let is_plain = if reader.has_pages() {
+                self.lift_pages((index, reader), (first + value, value), out)?
+            } else {
+                let (keys, bytes) = reader.column(index, value)?;
+                let outcome = self.lift_column(keys, bytes, (first + value, value), out);
+                outcome.ok_or_else(|| malformed(path))?
+            };
+            if !is_plain {
                 out.columns.truncate(first);
                 self.is_lifted.clear();
                 return Ok(());
             }
-            self.lift_column(keys, bytes.0, (first + value, value), out)
-                .ok_or_else(|| malformed(path))?;
         }
 
         self.clocks.clear();
@@ -124,15 +130,20 @@ impl Lifter {
         Ok(())
     }
 
-    /// Shelves one of the table's values, and puts it among the columns of each new piece, from a position on.
+    /// Shelves one of the table's values, and puts it among the columns of each new piece, from a position on. Says
+    /// whether it could, since the value has no oddities.
     fn lift_column(
         &mut self,
         keys: &Keys,
         bytes: &[u8],
         (mut place, value): (usize, usize),
         out: &mut Runs,
-    ) -> Option<()> {
-        let (mut pack, scales) = (Unpacker::new(bytes)?, ladder(out.rows.values[value].ty).len());
+    ) -> Option<bool> {
+        let mut bytes = Cursor(bytes);
+        if !bytes.section()?.is_empty() {
+            return Some(false);
+        }
+        let (mut pack, scales) = (Unpacker::new(bytes.0)?, ladder(out.rows.values[value].ty).len());
         pack.read(keys.runs.len(), &mut self.scales)?;
         for ((run, &scale), &is_lifted) in keys.runs.iter().zip(&self.scales).zip(&self.is_lifted) {
             if !is_lifted {
@@ -144,7 +155,32 @@ impl Lifter {
             out.columns[place] = Scaled { scale, integers };
             place += out.rows.values.len();
         }
-        Some(())
+        Some(true)
+    }
+
+    /// The same for a block of [pages](super::value_pages), whose cells it decodes.
+    fn lift_pages(
+        &mut self,
+        (index, reader): (&Index, &mut Reader),
+        (mut place, value): (usize, usize),
+        out: &mut Runs,
+    ) -> Result<bool> {
+        let lifted = reader.keys().runs.iter().enumerate().filter(|it| self.is_lifted[it.0]);
+        let picks = Vec::from_iter(lifted.map(|(run, it)| Pick { run, rows: 0..it.len as usize }));
+        let mut cells = out.rows.values[value].emptied();
+        cells.bits = std::mem::take(&mut self.cells);
+        cells.clear();
+        reader.decode_picks(index, &picks, &mut cells)?;
+        let (ty, mut rest) = (cells.ty, &cells.bits[..]);
+        let is_plain =
+            !cells.has_nulls() && !rest.iter().fold(false, |any, &it| any | is_odd(ty, it));
+        for pick in picks.iter().take_while(|_| is_plain) {
+            let own = rest.split_off(..pick.rows.len()).expect("each row has a cell");
+            out.columns[place] = out.stock.add_cells(ty, own);
+            place += out.rows.values.len();
+        }
+        self.cells = cells.bits;
+        Ok(is_plain)
     }
 }
 

@@ -1,7 +1,8 @@
 //! Segments: immutable files of rows in one layout's order.
 //!
 //! Time is sorted at a [grain], within which each series is a *run* of rows. A run's times are those of
-//! a vector that many runs share, and its values are coded by their differences.
+//! a vector that many runs share, and its values are coded by their differences, or while they are recent,
+//! as [pages](value_pages).
 //!
 //! ```text
 //! header | blocks and pages of time vectors ... | list of blocks ... | tier ... | index
@@ -48,6 +49,7 @@ mod strips;
 mod summary;
 mod survey;
 mod tiers;
+mod value_pages;
 mod vectors;
 pub(crate) mod write;
 
@@ -78,6 +80,7 @@ pub use tiers::{COHORT_PERIODS, MAX_SUMMARIES, Muster, Tier};
 use trefoil_exact::Digest;
 use trefoil_model::format::HEADER_LEN;
 use trefoil_model::{ColumnSet, Error, Layout, Result, Stamp, Table, TimeRange};
+pub use value_pages::Paging;
 pub use write::{Outline, Writer};
 
 use crate::files::directory::{StoredFile, check_header, corrupt, unreadable};
@@ -151,6 +154,9 @@ pub struct Index {
     /// if the segment was written [before its commit](crate::transaction::prepared).
     #[serde(default, deserialize_with = "trefoil_model::format::since_18")]
     stamp_shift: i64,
+    /// The rows in blocks of [pages](value_pages).
+    #[serde(default, deserialize_with = "trefoil_model::format::since_18")]
+    pub paged_rows: u64,
     /// Above every series that has rows here.
     pub series_bound: u32,
     /// How many sets of its series differ in the tags that come before the time. Zero if that is not known.

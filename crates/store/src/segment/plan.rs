@@ -103,7 +103,7 @@ impl Plan {
                     stamp_of,
                 );
                 self.cut_strand(rank, (time, order), all.rows.values.len(), &mut cuts);
-                self.strand.code(all, &cuts, &mut self.columns)?;
+                self.strand.code(all, (&cuts, order.has_pages), &mut self.columns)?;
             }
             for (mut pile, is_replaced) in [(live, false), (replaced, true)] {
                 while !pile.is_empty() {
@@ -214,8 +214,14 @@ impl Plan {
 
     /// The bytes of a run's text.
     pub fn text_bytes(&self, run: &Planned) -> usize {
-        let Source::Loose { start, .. } = run.source else { return 0 };
-        self.texts_of(&self.sorter.rows[start as usize..][..run.len as usize]).sum()
+        self.texts_of(self.loose_rows(run)).sum()
+    }
+
+    /// The positions of a run's rows, if they are loose.
+    #[inline]
+    pub fn loose_rows(&self, run: &Planned) -> &[u32] {
+        let Source::Loose { start, .. } = run.source else { return &[] };
+        &self.sorter.rows[start as usize..][..run.len as usize]
     }
 
     fn texts_of(&self, rows: &[u32]) -> impl Iterator<Item = usize> {
@@ -265,6 +271,11 @@ impl Plan {
 }
 
 impl Planned {
+    #[inline]
+    pub fn is_replaced(&self) -> bool {
+        matches!(self.source, Source::Loose { is_replaced: true, .. })
+    }
+
     #[inline]
     fn new(rank: u32, times: &[i64], fit: Fit, source: Source) -> Self {
         let time = TimeRange { first: times[0], last: times[times.len() - 1] };

@@ -7,14 +7,15 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use trefoil_kernels::varint::Cursor;
-use trefoil_model::{Result, Stamp};
+use trefoil_model::{ColumnType, Result, Stamp};
 
 use super::blocks::{Lists, part_with};
-use super::column::Decoder;
+use super::column::{Decoder, Pick};
 use super::expand::Expander;
 use super::hidden::Hidden;
-use super::keys::Keys;
+use super::keys::{Keys, Run};
 use super::reads::{MAX_REQUEST, try_extend};
+use super::value_pages::RowDecoder;
 use super::vectors::{Page, PageRef};
 use super::{Index, Segment, malformed, read_into};
 use crate::predicate::Predicate;
@@ -33,6 +34,7 @@ pub struct Reader {
     after_keys: Range<usize>,
     expander: Expander,
     decoder: Decoder,
+    of_pages: RowDecoder,
 }
 
 /// The parts of the blocks, as they come from the file.
@@ -45,6 +47,10 @@ pub struct Source {
     next: usize,
     /// For each part: bytes that were read ahead, and where in the file they begin.
     windows: Vec<(Vec<u8>, u64)>,
+    /// Where the first part of the block at hand has its directory of [pages](super::value_pages), which may be empty,
+    /// and all after that.
+    directory: Range<usize>,
+    from_keys: Range<usize>,
 }
 
 thread_local! {
@@ -72,8 +78,8 @@ impl Reader {
     /// For `blocks`, which are ascending positions in the index, and the values that `like` has.
     pub fn open(index: &Index, path: &Path, blocks: Vec<u32>, like: &RowSet) -> Result<Self> {
         let source = Source::open(index, (super::opened::open(path)?, path), blocks, &like.values)?;
-        let (keys, expander, decoder) = Default::default();
-        Ok(Self { source, hidden: None, keys, after_keys: 0..0, expander, decoder })
+        let (keys, expander, decoder, of_pages) = Default::default();
+        Ok(Self { source, hidden: None, keys, after_keys: 0..0, expander, decoder, of_pages })
     }
 
     /// Appends the rows of the next block that pass, or says that there is no block left.
@@ -155,8 +161,27 @@ impl Reader {
         predicate: &Predicate,
         wanted: Wanted,
     ) -> Result<bool> {
-        let found = self.source.next_keys(index, predicate, Some(wanted), &mut self.keys)?;
-        Ok(found.map(|after_keys| self.after_keys = after_keys).is_some())
+        let has_one = self.source.advance()?;
+        if has_one {
+            self.after_keys = self.source.keys(index, predicate, Some(wanted), &mut self.keys)?;
+        }
+        Ok(has_one)
+    }
+
+    /// Whether the block at hand has [pages](super::value_pages).
+    pub(super) fn has_pages(&self) -> bool {
+        self.source.directory().is_some()
+    }
+
+    /// Appends some rows of one of the values that the block at hand has.
+    pub(super) fn decode_picks(
+        &mut self,
+        index: &Index,
+        picks: &[Pick],
+        out: &mut ValueColumn,
+    ) -> Result<()> {
+        let Self { source, keys, after_keys, decoder, of_pages, .. } = self;
+        source.decode((index, after_keys), (&keys.runs, picks), (decoder, of_pages), out)
     }
 
     /// The keys of the block at hand, and the bytes of one of the values that it has.
@@ -188,21 +213,14 @@ impl Reader {
         taken: &[bool],
         out: &mut RowSet,
     ) -> Result<()> {
-        let Self { source, keys, after_keys, expander, decoder, .. } = self;
+        let Self { source, keys, after_keys, expander, decoder, of_pages, .. } = self;
         let (file, pages) = ((&*source.file, &*source.path), source.pages());
         let picks = expander.expand((index, file, pages), keys, (predicate, wanted), taken, out)?;
         if picks.is_empty() {
             return Ok(());
         }
         for cells in &mut out.values {
-            let Some((part, range)) = source.fetch_value(index, cells.value, after_keys)? else {
-                let added = cells.bits.len()..out.series.len();
-                cells.bits.resize(added.end, 0);
-                added.rev().for_each(|row| cells.set_null(row));
-                continue;
-            };
-            let outcome = decoder.decode(source.bytes(part, range), &keys.runs, picks, cells);
-            outcome.ok_or_else(|| malformed(&source.path))?;
+            source.decode((index, after_keys), (&keys.runs, picks), (decoder, of_pages), cells)?;
         }
         Ok(())
     }
@@ -235,22 +253,51 @@ impl Source {
             blocks,
             next: 0,
             windows: (0..=last_part).map(|_| (SPARE_WINDOW.take(), u64::MAX)).collect(),
+            directory: 0..0,
+            from_keys: 0..0,
         })
     }
 
-    /// Moves on to the next block, unless there is none, and decodes its keys. Says where the bytes after
-    /// those are. Runs are listed only for a reader `of_rows`.
-    pub fn next_keys(
-        &mut self,
+    /// Moves on to the next block, or says that there is none.
+    pub fn advance(&mut self) -> Result<bool> {
+        if self.next == self.blocks.len() {
+            return Ok(false);
+        }
+        self.next += 1;
+        (self.directory, self.from_keys) = (0..0, self.fetch(0)?);
+        if let [0, rest @ ..] = self.bytes(0, self.from_keys.clone()) {
+            let mut rest = Cursor(rest);
+            let len = rest.section().map(<[u8]>::len).filter(|&len| len > 0);
+            let (len, end) =
+                (len.ok_or_else(|| malformed(&self.path))?, self.from_keys.end - rest.0.len());
+            (self.directory, self.from_keys.start) = (end - len..end, end);
+        }
+        Ok(true)
+    }
+
+    /// That of the block at hand, if it has [pages](super::value_pages).
+    #[inline]
+    pub fn directory(&self) -> Option<&[u8]> {
+        (!self.directory.is_empty()).then(|| self.bytes(0, self.directory.clone()))
+    }
+
+    /// Where the bytes after the keys of the block at hand are.
+    pub fn skip_keys(&self) -> Result<Range<usize>> {
+        let mut bytes = Cursor(self.bytes(0, self.from_keys.clone()));
+        bytes.section().and_then(|_| bytes.section()).ok_or_else(|| malformed(&self.path))?;
+        Ok(self.from_keys.end - bytes.0.len()..self.from_keys.end)
+    }
+
+    /// The same, once it has decoded the keys. Runs are listed only for a reader `of_rows`.
+    pub fn keys(
+        &self,
         index: &Index,
         predicate: &Predicate,
         of_rows: Option<Wanted>,
         keys: &mut Keys,
-    ) -> Result<Option<Range<usize>>> {
-        let Some(&at) = self.blocks.get(self.next) else { return Ok(None) };
-        self.next += 1;
-        let (block, first_part) = (*self.lists.block(at), self.fetch(0)?);
-        let mut bytes = Cursor(self.bytes(0, first_part.clone()));
+    ) -> Result<Range<usize>> {
+        let block = *self.lists.block(self.blocks[self.next - 1]);
+        let mut bytes = Cursor(self.bytes(0, self.from_keys.clone()));
         let mut decode_keys = || {
             let known = (block.bounds.time.first, block.rows, index.series_bound);
             keys.decode(bytes.section()?, known, |series| predicate.wants(series))?;
@@ -267,7 +314,27 @@ impl Source {
             Some(())
         };
         decode_keys().ok_or_else(|| malformed(&self.path))?;
-        Ok(Some(first_part.end - bytes.0.len()..first_part.end))
+        Ok(self.from_keys.end - bytes.0.len()..self.from_keys.end)
+    }
+
+    /// Appends some rows of one value of the block at hand.
+    fn decode(
+        &mut self,
+        (index, after_keys): (&Index, &Range<usize>),
+        (runs, picks): (&[Run], &[Pick]),
+        (decoder, of_pages): (&mut Decoder, &mut RowDecoder),
+        out: &mut ValueColumn,
+    ) -> Result<()> {
+        let Some((part, range)) = self.fetch_value(index, out.value, after_keys)? else {
+            out.push_nulls(picks.iter().map(|pick| pick.rows.len()).sum());
+            return Ok(());
+        };
+        let bytes = self.bytes(part, range);
+        let outcome = match self.directory().filter(|_| out.ty != ColumnType::Text) {
+            Some(directory) => of_pages.decode([directory, bytes], (runs, picks), decoder, out),
+            None => decoder.decode(bytes, runs, picks, out),
+        };
+        outcome.ok_or_else(|| malformed(&self.path))
     }
 
     /// The pages of time vectors that the block at hand may use.
@@ -293,6 +360,12 @@ impl Source {
     #[inline]
     pub fn bytes(&self, part: usize, range: Range<usize>) -> &[u8] {
         &self.windows[part].0[range]
+    }
+
+    /// The same with whatever follows them in memory, which vectors may read but do not use.
+    #[inline]
+    pub fn bytes_from(&self, part: usize, start: usize) -> &[u8] {
+        &self.windows[part].0[start..]
     }
 
     /// Brings a part of the block at hand into its window, checked, and says where in that it lies.

@@ -11,7 +11,7 @@ use std::ops::Range;
 use trefoil_kernels::bitset::BitSet;
 use trefoil_kernels::rice::{Packer, Shelf, Shelved};
 use trefoil_kernels::scale::{ladder, to_cells};
-use trefoil_model::{ErrorKind, Result, Stamp, TimeRange};
+use trefoil_model::{ColumnType, ErrorKind, Result, Stamp, TimeRange};
 
 use super::keys::{Gap, Keys, Run, for_each_kept};
 use crate::rowset::{RowSet, Visibility};
@@ -42,6 +42,8 @@ pub(super) enum Integers {
     Coded(Shelved),
     /// From this position of [`Stock::plain`] on.
     Plain(u32),
+    /// The same, but they are cells for which no scale has been sought. They have the ladder's last.
+    Cells(u32),
 }
 
 /// The integers of pieces, and of the runs that are made from them.
@@ -144,9 +146,7 @@ impl Runs {
         self.pieces.push(Piece { series, len, clock, gaps, restamped: 0..0 });
         for (scale, integers) in columns {
             assert_eq!(integers.len(), len as usize, "each row has an integer");
-            let at = self.stock.plain.len() as u32;
-            self.stock.plain.extend_from_slice(integers);
-            self.columns.push(Scaled { scale, integers: Integers::Plain(at) });
+            self.columns.push(self.stock.add_integers(scale, integers));
         }
         assert_eq!(self.columns.len(), self.pieces.len() * self.rows.values.len());
     }
@@ -249,7 +249,7 @@ impl Stock {
             Integers::Coded(at) => self.shelf.read(at, out).ok_or_else(|| {
                 ErrorKind::Corrupt.error("a run passes its checksum but does not decode")
             }),
-            Integers::Plain(at) => {
+            Integers::Plain(at) | Integers::Cells(at) => {
                 out.copy_from_slice(&self.plain[at as usize..][..out.len()]);
                 Ok(())
             }
@@ -260,8 +260,30 @@ impl Stock {
     pub fn pack(&self, integers: Integers, len: usize, packer: &mut Packer) {
         match integers {
             Integers::Coded(at) => self.shelf.put(at, len, packer),
-            Integers::Plain(at) => packer.push(&self.plain[at as usize..][..len]),
+            Integers::Plain(at) | Integers::Cells(at) => {
+                packer.push(&self.plain[at as usize..][..len]);
+            }
         }
+    }
+
+    /// Keeps some integers that have a scale.
+    pub fn add_integers(&mut self, scale: u8, integers: &[i64]) -> Scaled {
+        self.plain.extend_from_slice(integers);
+        Scaled { scale, integers: Integers::Plain((self.plain.len() - integers.len()) as u32) }
+    }
+
+    /// Keeps some cells, none of which is odd.
+    pub fn add_cells(&mut self, ty: ColumnType, cells: &[u64]) -> Scaled {
+        let integers = Integers::Cells(self.plain.len() as u32);
+        self.plain.extend(cells.iter().map(|&cell| cell as i64));
+        Scaled { scale: ladder(ty).len() as u8 - 1, integers }
+    }
+
+    /// So many cells, if those are what it has kept.
+    #[inline]
+    pub fn cells(&self, integers: Integers, len: usize) -> Option<impl Iterator<Item = u64>> {
+        let Integers::Cells(at) = integers else { return None };
+        Some(self.plain[at as usize..][..len].iter().map(|&cell| cell as u64))
     }
 }
 
@@ -277,8 +299,6 @@ pub(super) fn within(times: &[i64], range: TimeRange) -> Range<usize> {
 
 #[cfg(test)]
 mod tests {
-    use trefoil_model::ColumnType;
-
     use super::*;
     use crate::value_column::ValueColumn;
 

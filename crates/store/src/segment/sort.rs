@@ -38,6 +38,8 @@ pub struct Order<'a> {
     pub ranks: &'a Ranks,
     pub grain: i64,
     pub max_run: usize,
+    /// Whether most runs are likely to go into [pages](super::value_pages), so that packing them would be a waste.
+    pub has_pages: bool,
     /// Rows that were replaced by then are left out.
     pub horizon: Stamp,
 }

@@ -72,11 +72,12 @@ impl Strand {
         self.loose.extend_from_slice(loose);
     }
 
-    /// Appends the columns of the run at each of `cuts`, which are ascending positions in [`Self::times`].
+    /// Appends the columns of the run at each of `cuts`, which are ascending positions in [`Self::times`]. If they are
+    /// `for_pages`, it does not pack them.
     pub fn code(
         &mut self,
         runs: &mut Runs,
-        cuts: &[Range<usize>],
+        (cuts, for_pages): (&[Range<usize>], bool),
         out: &mut Vec<Scaled>,
     ) -> Result<()> {
         let width = runs.rows.values.len();
@@ -88,20 +89,23 @@ impl Strand {
             let must_decode = self.wholes.contains(&None);
             let common = if must_decode { self.decode(runs, column)? } else { None };
             for (at, (cut, whole)) in cuts.iter().zip(&self.wholes).enumerate() {
-                let (scale, integers) = match (whole, common) {
-                    (Some(piece), _) => {
-                        out[first + at * width + column] =
-                            runs.columns[*piece as usize * width + column];
-                        continue;
-                    }
-                    (None, Some(scale)) => (scale, &self.integers[cut.clone()]),
-                    (None, None) => {
-                        let scale = to_integers(ty, &self.cells[cut.clone()], &mut self.integers);
-                        (scale as u8, &self.integers[..])
-                    }
+                let stock = &mut runs.stock;
+                let mut packed = |scale, integers: &[i64]| Scaled {
+                    scale,
+                    integers: Integers::Coded(stock.shelf.code(integers)),
                 };
-                let integers = Integers::Coded(runs.stock.shelf.code(integers));
-                out[first + at * width + column] = Scaled { scale, integers };
+                out[first + at * width + column] = match (whole, common, for_pages) {
+                    (Some(piece), ..) => runs.columns[*piece as usize * width + column],
+                    (None, Some(scale), false) => packed(scale, &self.integers[cut.clone()]),
+                    (None, None, false) => {
+                        let scale = to_integers(ty, &self.cells[cut.clone()], &mut self.integers);
+                        packed(scale as u8, &self.integers)
+                    }
+                    (None, Some(scale), true) => {
+                        stock.add_integers(scale, &self.integers[cut.clone()])
+                    }
+                    (None, None, true) => stock.add_cells(ty, &self.cells[cut.clone()]),
+                };
             }
         }
         Ok(())
@@ -132,7 +136,9 @@ impl Strand {
             runs.stock.read(of(piece.0).integers, &mut self.integers[rows(piece)])?;
         }
         let scale = of(self.pieces[0].0).scale;
-        if self.loose.is_empty() && self.pieces.iter().all(|it| of(it.0).scale == scale) {
+        let has_it =
+            |own: Scaled| own.scale == scale && !matches!(own.integers, Integers::Cells(_));
+        if self.loose.is_empty() && self.pieces.iter().all(|it| has_it(of(it.0))) {
             self.moves.apply(&mut self.integers, |it| it, |it| it);
             return Ok(Some(scale));
         }

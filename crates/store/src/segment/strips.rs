@@ -1,6 +1,6 @@
 //! Reading blocks as [strips](crate::strip).
 //!
-//! Each wanted run is half decoded as its block is read, and becomes a lane of a strip that is still
+//! A block of [pages](super::value_pages) has its strips ready. In any other, each wanted run is half decoded as its block is read, and becomes a lane of a strip that is still
 //! *gathering* runs of the same period. With 16 of them, or at the end, they are all decoded at once. A run
 //! with nulls, or with integers that are too far apart, is decoded [by itself](super::column) instead.
 
@@ -19,11 +19,12 @@ use super::column::{Decoder, Pick};
 use super::hidden::Hidden;
 use super::keys::Keys;
 use super::read::Source;
+use super::value_pages::PagedBlock;
 use super::{Index, Segment, malformed};
 use crate::predicate::Predicate;
 use crate::replacements::WithReplacements;
 use crate::rowset::range_of;
-use crate::strip::{Strip, Visit};
+use crate::strip::{Strip, TimeOf, Visit};
 use crate::value_column::ValueColumn;
 
 /// So many strips gather at once, for as many periods, and their vectors have about so many times.
@@ -58,7 +59,6 @@ struct Column {
 struct Strips {
     clocks: Clocks,
     gathering: Vec<Gathering>,
-    /// Found at the first strip.
     hidden: Option<Hidden>,
     strip: Strip,
 }
@@ -119,12 +119,18 @@ impl StripReader {
             return Ok(false);
         };
         let index = &*of.data.index;
-        let Some(after_keys) = source.next_keys(index, predicate, None, keys)? else {
+        if !source.advance()? {
             strips.finish(of, predicate, visit)?;
             (self.source, strips.hidden) = (None, None);
             return Ok(false);
+        }
+        let has_pages = source.directory().is_some();
+        let after_keys = if has_pages {
+            source.skip_keys()?
+        } else {
+            source.keys(index, predicate, None, keys)?
         };
-        if keys.columns.len == 0 {
+        if !has_pages && keys.columns.len == 0 {
             return Ok(true);
         }
         if strips.clocks.times > MAX_HELD_TIMES {
@@ -132,6 +138,19 @@ impl StripReader {
         }
         for column in &mut *columns {
             column.bytes = source.fetch_value(index, column.cells.value, &after_keys)?;
+        }
+        if let Some(directory) = source.directory() {
+            let (source, Strips { clocks, hidden, strip, .. }) = (&*source, strips);
+            let bytes =
+                |it: &Column| it.bytes.as_ref().map(|it| source.bytes_from(it.0, it.1.start));
+            let columns = &Vec::from_iter(columns.iter().map(bytes));
+            let after_keys = source.bytes(0, after_keys);
+            let block = PagedBlock { index, source, directory, after_keys, columns };
+            block.read(predicate, (strip, clocks), &mut |strip, time_of| {
+                hide((strip, time_of), hidden, (of, predicate));
+                visit(strip, time_of)
+            })?;
+            return Ok(true);
         }
         let (source, mut packs) = (&*source, Vec::with_capacity(columns.len()));
         for column in columns {
@@ -362,7 +381,7 @@ impl Strips {
             strip.spans.extend(strip.present.iter().enumerate().map(span));
             strip.step = 0;
         } else {
-            set_spans(strip, *axis, *phases, first..rows.end);
+            strip.set_ticks((axis.origin, axis.step), *phases, first..rows.end);
         }
 
         for (numbers, gathered) in strip.columns.iter_mut().zip(&mut *columns) {
@@ -387,34 +406,29 @@ impl Strips {
             gathered.sequences.clear();
         }
 
-        let hidden = hidden.get_or_insert_with(|| Hidden::new(&of.replacements, predicate));
-        for (lane, &series) in series.iter().enumerate().filter(|it| hidden.has(*it.1)) {
-            for time in hidden.times_of(series) {
-                strip.hide(1 << lane, TimeRange { first: time, last: time }, time_of);
-            }
-        }
-        for tombstone in of.replacements.tombstones.as_of(predicate.stamp) {
-            let own = series.iter().enumerate().filter(|(_, it)| tombstone.has(**it));
-            strip.hide(own.fold(0, |all, (lane, _)| all | 1 << lane), tombstone.time, time_of);
-        }
+        hide((strip, time_of), hidden, (of, predicate));
         places.clear(rows);
         visit(strip, time_of)
     }
 }
 
-/// Gives a strip the spans of some ticks, unless it has them still.
+/// Takes out of a strip the readings that have been replaced or deleted. `hidden` is found at the first strip.
 #[inline]
-fn set_spans(strip: &mut Strip, Axis { step, origin }: Axis, phases: [i64; 2], rows: Range<usize>) {
-    let [early, late] = phases;
-    let span = |row: usize| {
-        let tick = origin.wrapping_add(step.wrapping_mul(row as i64));
-        TimeRange { first: tick.wrapping_add(early), last: tick.wrapping_add(late) }
-    };
-    if (strip.step, strip.spans.len(), strip.spans.first())
-        != (step, rows.len(), Some(&span(rows.start)))
-    {
-        strip.spans.clear();
-        strip.spans.extend(rows.map(span));
-        strip.step = step;
+fn hide(
+    (strip, time_of): (&mut Strip, TimeOf),
+    hidden: &mut Option<Hidden>,
+    (of, predicate): Wanted,
+) {
+    let hidden = hidden.get_or_insert_with(|| Hidden::new(&of.replacements, predicate));
+    for lane in 0..if hidden.is_empty() { 0 } else { strip.series.len() } {
+        if hidden.has(strip.series[lane]) {
+            for time in hidden.times_of(strip.series[lane]) {
+                strip.hide(1 << lane, TimeRange { first: time, last: time }, time_of);
+            }
+        }
+    }
+    for tombstone in of.replacements.tombstones.as_of(predicate.stamp) {
+        let own = strip.series.iter().enumerate().filter(|(_, it)| tombstone.has(**it));
+        strip.hide(own.fold(0, |all, (lane, _)| all | 1 << lane), tombstone.time, time_of);
     }
 }

@@ -13,6 +13,8 @@
 //! vector = length | first time | unit | pack of: the steps between times, in that unit; the stamps
 //! ```
 
+use std::ops::Range;
+
 use trefoil_kernels::rice::{Packer, Unpacker};
 use trefoil_kernels::varint::{Cursor, put_section, put_signed, put_unsigned};
 
@@ -157,8 +159,14 @@ impl Page {
 
     /// Where the vector at this position begins, if it has `len` times.
     pub fn start_of(&self, vector: usize, len: usize) -> Option<usize> {
+        self.positions_of(vector).filter(|own| own.len() == len).map(|own| own.start)
+    }
+
+    /// Where the times of the vector at this position are.
+    #[inline]
+    pub fn positions_of(&self, vector: usize) -> Option<Range<usize>> {
         let start = vector.checked_sub(1).map_or(Some(&0), |before| self.ends.get(before))?;
-        (*self.ends.get(vector)? == start + len).then_some(*start)
+        Some(*start..*self.ends.get(vector)?)
     }
 }
 

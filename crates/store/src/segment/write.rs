@@ -12,18 +12,20 @@ use std::ops::Range;
 use foldhash::HashMap;
 use trefoil_exact::Digest;
 use trefoil_kernels::rice::Packer;
-use trefoil_model::{Layout, Result, Stamp, TimeRange};
+use trefoil_kernels::varint::put_section;
+use trefoil_model::{ColumnType, Layout, Result, Stamp, TimeRange};
 
 use super::blocks::{Block, Blocks, List, MAX_BLOCK_ROWS, Stripe, part_with, parts_of};
 use super::census::Census;
 use super::column::Encoder;
-use super::keys::{Keys, Place, Run, VectorRef};
+use super::keys::{Keys, Place, Run, VectorRef, replaced_runs};
 use super::output::Output;
 use super::page::PAGE_RANKS;
 use super::plan::{Plan, Planned, Source};
 use super::sort::{Order, Ranks};
 use super::survey::Survey;
 use super::tiers::{Muster, Places, Tier};
+use super::value_pages::{Context, PageEncoder, Paging, Planner};
 use super::vectors::{MAX_TIMES, MIN_PAGED, PageWriter};
 use super::{Bounds, Extent, Index, Periods, Runs, Segment};
 use crate::files::directory::{Directory, Kind, StoredFile};
@@ -40,6 +42,8 @@ pub(super) const BLOCK_BYTES: usize = 8 << 20;
 /// Runs of so many rows have so few keys that setting out on a block costs more than those, so they get larger blocks,
 /// unless several values make each as large already.
 const LONG_RUN: u32 = 128;
+/// A block of pages is so many times as large as the usual one, since it has whole strips.
+const PAGED_TIMES: usize = 4;
 
 /// What must be known of a segment before its first row.
 pub struct Outline<'a> {
@@ -52,6 +56,7 @@ pub struct Outline<'a> {
     pub block_rows: usize,
     /// Rows that were replaced by then are left out.
     pub horizon: Stamp,
+    pub paging: Option<Paging>,
 }
 
 pub struct Writer<'a> {
@@ -64,14 +69,16 @@ pub struct Writer<'a> {
     muster: Option<Muster>,
     plan: Plan,
     pages: PageWriter,
-    /// Where each of the shared vectors is, with its page's position, once it has one.
-    places: Vec<Option<(Place, u32)>>,
+    /// Where each of the shared vectors is, with its number and its page's position, once it has those.
+    places: Vec<Option<(Place, u32, u32)>>,
     /// The block at hand: its keys, the position there of each shared vector, and its loose rows' values.
     keys: Keys,
     own_vectors: HashMap<u32, u32>,
     values: Vec<ValueColumn>,
     packer: Packer,
     encoder: Encoder,
+    planner: Planner,
+    page_encoder: PageEncoder,
     /// The parts of the blocks that are yet to be written.
     group: Vec<Vec<Vec<u8>>>,
     /// All the blocks so far, the places of their parts, and each block's pages of vectors.
@@ -104,6 +111,8 @@ impl<'a> Writer<'a> {
             values: blank.values,
             packer: Packer::default(),
             encoder: Encoder::default(),
+            planner: Planner::default(),
+            page_encoder: PageEncoder::default(),
             group: Vec::new(),
             blocks: Vec::new(),
             extents: Vec::new(),
@@ -117,11 +126,12 @@ impl<'a> Writer<'a> {
 
     /// Sorts and writes the rows of some ranks in some time. They all belong after those written so far.
     pub fn append(&mut self, runs: &mut Runs, some: Range<u32>, time: TimeRange) -> Result<()> {
-        let Outline { ranks, grain, horizon, block_rows, .. } = self.outline;
+        let Outline { ranks, grain, horizon, block_rows, paging, .. } = self.outline;
         let row_bytes = runs.rows.fixed_bytes(1);
-        let [block_rows, of_long_runs] = [block_rows, 2 * block_rows]
-            .map(|it| it.min(MAX_BLOCK_ROWS).min((BLOCK_BYTES / row_bytes).max(1)));
-        let order = Order { ranks, grain, horizon, max_run: block_rows.min(MAX_TIMES / 2) };
+        let [block_rows, of_long_runs, of_pages] = [1, 2, PAGED_TIMES]
+            .map(|it| (it * block_rows).min(MAX_BLOCK_ROWS).min((BLOCK_BYTES / row_bytes).max(1)));
+        let max_run = block_rows.min(MAX_TIMES / 2);
+        let order = Order { ranks, grain, horizon, max_run, has_pages: paging.is_some() };
         let mut plan = std::mem::take(&mut self.plan);
         plan.make(runs, (some, time), &order)?;
         self.left_out += runs.rows.digest_of(&plan.sorter.expired, self.dictionary);
@@ -134,45 +144,82 @@ impl<'a> Writer<'a> {
         self.index.last_written =
             stamps.fold(self.index.last_written, |last, &it| last.max(Stamp(it)));
         self.places.resize(plan.sharing.vectors.len(), None);
-        let (mut block, mut in_block, mut text_in_block) = (Vec::new(), 0, 0);
-        for run in plan.in_order() {
-            let most = if run.len >= LONG_RUN && self.index.values == 1 {
-                of_long_runs
-            } else {
-                block_rows
-            };
-            let text = plan.text_bytes(run);
-            if in_block + run.len as usize > most
-                || (in_block > 0 && text_in_block + text > BLOCK_BYTES)
-            {
-                self.write_block(runs, &plan, &block)?;
-                block.clear();
-                (in_block, text_in_block) = (0, 0);
+        let (all, mut written, mut planned) = (Vec::from_iter(plan.in_order()), 0, 0);
+        while let Some(paging) = paging.filter(|_| planned < all.len()) {
+            let (series, most) = (self.dictionary.read(), [of_pages, BLOCK_BYTES]);
+            let context = Context { paging, plan: &plan, ranks, series: &series, grain, most };
+            let (count, suits_pages) = self.planner.plan(&all[planned..], &context);
+            drop(series);
+            let block = &all[planned..planned + count];
+            if suits_pages && self.page_encoder.encode((runs, &plan), block, &self.planner)? {
+                self.write_packed(
+                    (runs, &plan),
+                    &all[written..planned],
+                    [block_rows, of_long_runs],
+                )?;
+                self.write_block((runs, &plan), block, true)?;
+                written = planned + count;
             }
-            block.push(run);
-            in_block += run.len as usize;
-            text_in_block += text;
+            planned += count;
         }
-        if !block.is_empty() {
-            self.write_block(runs, &plan, &block)?;
-        }
+        self.write_packed((runs, &plan), &all[written..], [block_rows, of_long_runs])?;
         plan.sharing.end_batch();
         self.places.truncate(plan.sharing.written);
+        self.planner.truncate(plan.sharing.written);
         self.plan = plan;
         Ok(())
     }
 
-    fn write_block(&mut self, all: &Runs, plan: &Plan, runs: &[&Planned]) -> Result<()> {
+    /// Writes some runs in blocks without pages, which have at most so many rows, or so many if their runs are long.
+    fn write_packed(
+        &mut self,
+        batch @ (_, plan): (&Runs, &Plan),
+        mut runs: &[&Planned],
+        [usual, of_long_runs]: [usize; 2],
+    ) -> Result<()> {
+        while let [first, later @ ..] = runs {
+            let (mut rows, mut text) = (first.len as usize, plan.text_bytes(first));
+            let fits = |run: &&&Planned| {
+                let is_long = run.len >= LONG_RUN && self.index.values == 1;
+                (rows, text) = (rows + run.len as usize, text + plan.text_bytes(run));
+                rows <= if is_long { of_long_runs } else { usual } && text <= BLOCK_BYTES
+            };
+            let (block, rest) = runs.split_at(1 + later.iter().take_while(fits).count());
+            self.write_block(batch, block, false)?;
+            runs = rest;
+        }
+        Ok(())
+    }
+
+    /// If it `has_pages`, those have just been coded.
+    fn write_block(
+        &mut self,
+        (all, plan): (&Runs, &Plan),
+        runs: &[&Planned],
+        has_pages: bool,
+    ) -> Result<()> {
+        let mut parts = vec![Vec::new(); parts_of(self.index.values)];
+        if has_pages {
+            let (encoder, planner) =
+                (std::mem::take(&mut self.page_encoder), std::mem::take(&mut self.planner));
+            let ranks = self.outline.ranks;
+            let series = |run: &Planned| ranks.series[run.rank as usize];
+            let vector = |run: &Planned| Ok(self.page_vector(plan, run.fit.vector)?.1);
+            encoder.put_directory((runs, &planner), series, vector, &mut parts[0])?;
+            (self.page_encoder, self.planner) = (encoder, planner);
+        }
+        let is_paged = |cells: &ValueColumn| has_pages && cells.ty != ColumnType::Text;
         self.keys.clear();
         self.own_vectors.clear();
         self.values.iter_mut().for_each(ValueColumn::clear);
         for run in runs {
             self.add_keys(plan, run)?;
-            let Source::Loose { start, is_replaced } = run.source else { continue };
-            let positions = plan.sorter.rows[start as usize..][..run.len as usize].iter();
-            let positions = positions.map(|&row| row as usize);
+            let Source::Loose { is_replaced, .. } = run.source else { continue };
+            let positions = plan.loose_rows(run).iter().map(|&row| row as usize);
             for (cells, all) in self.values.iter_mut().zip(&all.rows.values) {
-                cells.extend(all, positions.clone());
+                if is_replaced || !is_paged(cells) {
+                    cells.extend(all, positions.clone());
+                }
             }
             if is_replaced {
                 self.keys.untils.extend(positions.map(|row| all.rows.visibility_of(row).until.0));
@@ -184,6 +231,7 @@ impl<'a> Writer<'a> {
         index.last_replaced = index.last_replaced.max(last);
         index.replaced_rows += keys.untils.len() as u64;
         index.rows += keys.rows() as u64;
+        index.paged_rows += if has_pages { keys.rows() as u64 } else { 0 };
         index.row_bytes += all.rows.fixed_bytes(keys.rows()) as u64;
         let stretches = runs.chunk_by(|a, b| b.rank.wrapping_sub(a.rank) <= 1);
         let bounds = Bounds::new(
@@ -193,10 +241,18 @@ impl<'a> Writer<'a> {
         );
         self.blocks.push(Block { rows: keys.rows() as u32, bounds });
 
-        let mut parts = vec![Vec::new(); parts_of(index.values)];
         keys.encode(bounds.time.first, &mut self.packer, &mut parts[0]);
         for cells in &self.values {
             let part = &mut parts[part_with(cells.value, index.values)];
+            if is_paged(cells) {
+                let (replaced, mut packed) = (replaced_runs(&keys.runs), Vec::new());
+                if !replaced.is_empty() {
+                    self.encoder.encode(&replaced, (|_| None, &all.stock), cells, &mut packed);
+                }
+                put_section(part, &packed);
+                self.page_encoder.put_pages(cells.value, part);
+                continue;
+            }
             let scaled = |at: usize| plan.scaled(runs[at], cells.value);
             self.encoder.encode(&keys.runs, (scaled, &all.stock), cells, part);
         }
@@ -226,27 +282,38 @@ impl<'a> Writer<'a> {
             gaps: first_gap..keys.gaps.len() as u32,
             row,
             len: run.len,
-            is_replaced: matches!(run.source, Source::Loose { is_replaced: true, .. }),
+            is_replaced: run.is_replaced(),
         });
         Ok(())
     }
 
-    /// Lists a shared vector in the block at hand. Vectors go into pages as they are first used, so that those
-    /// of neighbouring blocks lie together.
-    fn add_vector(&mut self, plan: &Plan, at: u32) -> Result<u32> {
-        let (shared, keys) = (&plan.sharing.vectors[at as usize], &mut self.keys);
-        let paged = &mut self.places[at as usize];
-        if paged.is_none() && shared.times.len() >= MIN_PAGED {
-            let (number, page) = self.pages.add(shared, &mut self.packer);
-            let regular = |step| Place::Regular { number, first: shared.times[0], step };
-            *paged = Some((shared.step().map_or(Place::Paged(number), regular), page));
-            if self.pages.is_full() {
-                self.pages.end_page(|bytes| self.out.put_bytes(bytes))?;
+    /// Gives the place and the number of a shared vector, which the block at hand finds in a page. Vectors go into pages as
+    /// they are first used, so that those of neighbouring blocks lie together.
+    fn page_vector(&mut self, plan: &Plan, at: u32) -> Result<(Place, u32)> {
+        let shared = &plan.sharing.vectors[at as usize];
+        let (place, number, page) = match self.places[at as usize] {
+            Some(known) => known,
+            None => {
+                let (number, page) = self.pages.add(shared, &mut self.packer);
+                if self.pages.is_full() {
+                    self.pages.end_page(|bytes| self.out.put_bytes(bytes))?;
+                }
+                let regular = |step| Place::Regular { number, first: shared.times[0], step };
+                let place = shared.step().map_or(Place::Paged(number), regular);
+                *self.places[at as usize].insert((place, number, page))
             }
-        }
-        let place = if let Some((place, page)) = *paged {
-            let used = (self.blocks.len(), page);
-            self.pages_used.extend((self.pages_used.last() != Some(&used)).then_some(used));
+        };
+        let used = (self.blocks.len(), page);
+        self.pages_used.extend((self.pages_used.last() != Some(&used)).then_some(used));
+        Ok((place, number))
+    }
+
+    /// Lists a shared vector in the block at hand.
+    fn add_vector(&mut self, plan: &Plan, at: u32) -> Result<u32> {
+        let shared = &plan.sharing.vectors[at as usize];
+        let paged = (shared.times.len() >= MIN_PAGED).then(|| self.page_vector(plan, at));
+        let (paged, keys) = (paged.transpose()?, &mut self.keys);
+        let place = if let Some((place, _)) = paged {
             place
         } else {
             keys.times.extend(&shared.times);
@@ -366,6 +433,7 @@ pub(crate) fn empty_index(outline: &Outline, values: usize) -> Index {
         last_replaced: Visibility::ALWAYS,
         last_written: Visibility::ALWAYS,
         stamp_shift: 0,
+        paged_rows: 0,
         series_bound: series.iter().max().map_or(0, |id| id + 1),
         groups: outline.ranks.groups.chunk_by(|a, b| a == b).count() as u32,
         blocks: Blocks::default(),

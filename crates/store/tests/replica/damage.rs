@@ -11,6 +11,7 @@ use trefoil_store::{MANIFEST_NAME, Options, Owner, Replica, Scrub, still_to_copy
 use crate::model::{Cell, EPOCH, Model, open, position, scan, stage, table};
 
 const OPTIONS: Options = Options {
+    page_lanes: 5,
     block_rows: 8,
     buffer_bytes: 1 << 20,
     segment_bytes: 1 << 20,

@@ -63,6 +63,7 @@ impl Random {
             block_rows: one_of(&[3, 16, 100, 4096]),
             segment_bytes: one_of(&[20_000, 300_000, 80 << 20]),
             buffer_bytes: 10_000,
+            page_lanes: 0,
             ..Options::default()
         }
     }
