@@ -12,7 +12,7 @@ use crate::segment::sort::Ranks;
 use crate::segment::vectors::{MIN_PAGED, TimeVector};
 use crate::series::Series;
 
-/// A strip with so many lanes ends with its cohort, since questions often tell cohorts apart.
+/// A strip that has so many lanes of one cohort ends with that, since questions often tell cohorts apart.
 const ENOUGH_LANES: usize = LANES / 2;
 /// A block with this share of its most rows ends with its group, sensor or period, since filters often do.
 const ENOUGH_SHARE: usize = 4;
@@ -128,7 +128,7 @@ impl Planner {
         self.vectors.resize(plan.sharing.vectors.len(), Known::default());
         self.strips.clear();
         let (leader, mut taken) = (series.cohort_leader(paging.cohort_tags), [0; 2]);
-        let (mut live_rows, mut before) = (0, None);
+        let (mut live_rows, mut before, mut in_cohort) = (0, None, 0);
         for (at, &run) in runs.iter().enumerate() {
             let size = [taken[0] + run.len as usize, taken[1] + plan.text_bytes(run)];
             if size[0] > most[0] || size[1] > most[1] {
@@ -150,7 +150,8 @@ impl Planner {
             let lanes = self.strips.last().map_or(LANES, |it| it.lanes);
             let may_join = own.0 == last.0
                 && lanes < LANES
-                && (lanes < ENOUGH_LANES || (own.1, own.2) == (last.1, last.2));
+                && (own == last || in_cohort.min(lanes) < ENOUGH_LANES);
+            in_cohort = if own == last { in_cohort + 1 } else { 1 };
             let vector = &plan.sharing.vectors[run.fit.vector as usize];
             if !(may_join && self.join(run, vector)) {
                 let is_apart = (own.0, own.1) != (last.0, last.1);
