@@ -20,7 +20,6 @@ use trefoil_resources::Share;
 
 use super::needs::Needs;
 use super::partial::Slab;
-use super::plates::{Label, Rack};
 use super::scope::{KeptScope, Scope};
 use super::tiles::SECOND;
 use super::{Totals, Whole};
@@ -35,9 +34,6 @@ const CROWD: usize = 32;
 const SCOPES_SHARE: u64 = 7;
 /// The share of the cache for the totals of [whole replicas](super::wholes).
 const WHOLES_SHARE: u64 = 16;
-/// That for [plates](super::plates), and what a rack of them is expected to weigh.
-const PLATES_SHARE: u64 = 3;
-const USUAL_RACK_BYTES: u64 = 256 << 10;
 /// An entry has at most so many windows, and drops one that has not been asked for in so long.
 const MAX_WINDOWS: usize = 4;
 const MAX_IDLE: i64 = 900 * SECOND;
@@ -52,7 +48,6 @@ pub struct Cache {
     tiles: Named<Key, Entry>,
     scopes: Named<Series, Arc<KeptScope>>,
     wholes: Named<Whole, Totals>,
-    plates: Named<Label, Arc<Rack>>,
     has_tiles: bool,
 }
 
@@ -62,14 +57,12 @@ pub type Entry = Arc<[Arc<Window>]>;
 impl Cache {
     /// A cache of about so many bytes at most.
     pub fn new(bytes: u64) -> Self {
-        let [scopes, wholes, plates] =
-            [SCOPES_SHARE, WHOLES_SHARE, PLATES_SHARE].map(|share| bytes / share);
-        let tiles = bytes - scopes - wholes - plates;
+        let [scopes, wholes] = [SCOPES_SHARE, WHOLES_SHARE].map(|share| bytes / share);
+        let tiles = bytes - scopes - wholes;
         Self {
             tiles: Named::new("tiles", Share::Tiles, tiles, USUAL_BYTES),
             scopes: Named::new("selections", Share::Tiles, scopes, USUAL_BYTES),
             wholes: Named::new("partition_totals", Share::Tiles, wholes, USUAL_BYTES),
-            plates: Named::new("plates", Share::Tiles, plates, USUAL_RACK_BYTES),
             has_tiles: true,
         }
     }
@@ -85,7 +78,7 @@ impl Cache {
 
     /// The bytes that it holds.
     pub fn bytes(&self) -> u64 {
-        self.tiles.bytes() + self.scopes.bytes() + self.wholes.bytes() + self.plates.bytes()
+        self.tiles.bytes() + self.scopes.bytes() + self.wholes.bytes()
     }
 
     /// Keeps the totals of a whole replica.
@@ -119,25 +112,6 @@ impl Cache {
             self.scopes.insert(key.series, Arc::new(kept), bytes as u64);
         }
         Ok(resolved)
-    }
-
-    /// The rack of this label, or else a `new` one.
-    pub(super) fn rack(&self, label: Label, new: impl FnOnce() -> Rack) -> Arc<Rack> {
-        self.plates.get(&label).unwrap_or_else(|| {
-            let rack = Arc::new(new());
-            self.weigh(&rack);
-            rack
-        })
-    }
-
-    /// The share of the room for plates that is taken.
-    pub(super) fn fullness_of_plates(&self) -> f32 {
-        (self.plates.bytes() + 1) as f32 / (self.plates.capacity() + 1) as f32
-    }
-
-    /// Keeps a rack, with the plates that it has now.
-    pub(super) fn weigh(&self, rack: &Arc<Rack>) {
-        self.plates.insert(rack.label, Arc::clone(rack), rack.bytes() as u64);
     }
 
     pub(super) fn get(&self, key: &Key) -> Option<Entry> {

@@ -46,7 +46,6 @@ mod packed;
 mod partial;
 mod parts;
 mod patches;
-mod plates;
 mod question;
 mod reuse;
 mod rows;
@@ -243,7 +242,6 @@ fn plan(question: &Arc<Question>, searches: bool) -> Result<(Sweep, Strategy)> {
             (Reusable::of(found.as_ref(), question, &resolved), (key, found.clone()));
         let (tiling, gaps) =
             Tiling::new((question, &resolved), entry, (tiles, &reusable), &mut sweep.partial);
-        sweep.is_refresh = found.is_some();
         sweep.cover(&gaps);
         return Ok((sweep, Strategy::Tiled(tiling)));
     }
@@ -416,7 +414,6 @@ impl Aggregation {
         let Some((resolved, times)) = tiling.patches.pop() else { return false };
         let mut sweep = Sweep::new(&self.sweep.question, &resolved);
         std::mem::swap(&mut sweep.partial, &mut self.sweep.partial);
-        sweep.is_refresh = true;
         sweep.cover(&times);
         (self.blocks_before, self.sweep) = (self.blocks_read(), sweep);
         true

@@ -173,7 +173,6 @@ impl Nested {
         }
         let mut sweep = Sweep::new(&self.question, &self.resolved);
         sweep.partial.add_intervals(slice.iter().flat_map(|&time| intervals(time, Some(grid))));
-        sweep.is_refresh = self.tiling.as_ref().is_some_and(Tiling::is_refresh);
         sweep.cover(&slice);
         self.slice = slice;
         Ok(Some((sweep, Strategy::Whole)))

@@ -10,7 +10,6 @@ use super::deleted::Deleted;
 
 use super::groups::Resolved;
 use super::partial::Partial;
-use super::plates::{Edges, Rest};
 use super::question::{Question, Shortcuts};
 use super::rows::Adder;
 use super::sources::{Source, Taken, segments_of};
@@ -55,8 +54,6 @@ enum Work {
     Skim(Skim, u64),
     /// Nothing: all the rows of a [slice](super::slices) have been read.
     Close,
-    /// They have times of their own.
-    Edges(Edges),
 }
 
 /// What is being read. Segments are named by their positions.
@@ -74,7 +71,6 @@ impl Task {
             Work::Blocks(_, blocks) => blocks.len() as u64,
             Work::Skim(skim, feared) => skim.pages() + feared,
             Work::Close => 0,
-            Work::Edges(_) => 0,
         }
     }
 }
@@ -94,8 +90,6 @@ pub struct Sweep {
     pub question: Arc<Question>,
     pub resolved: Arc<Resolved>,
     pub partial: Partial,
-    /// Whether its question has been asked before, so that short ranges are likely to be the [`Edges`] of a sliding window.
-    pub is_refresh: bool,
     /// Its time is that of the task in hand.
     predicate: Predicate,
     /// What takes its place for a task that has series of its own.
@@ -127,7 +121,6 @@ impl Sweep {
             resolved: Arc::clone(resolved),
             partial: Partial::new(parts, resolved.groups.len(), has_row_keys),
             predicate: Predicate { stamp: *stamp, time: filter.time, series, ..Predicate::ALL },
-            is_refresh: false,
             narrower: None,
             shortcuts: question.shortcuts(),
             adder: Adder::new(question, resolved),
@@ -180,7 +173,6 @@ impl Sweep {
                     + of_rows(file.cost_of_blocks(*feared, share, time))
             }
             Work::Close => Cost::default(),
-            Work::Edges(edges) => edges.cost(),
         };
         self.tasks.iter().map(cost).sum()
     }
@@ -211,44 +203,19 @@ impl Sweep {
     pub fn cover(&mut self, ranges: &[TimeRange]) {
         if self.question.aggregate.has_walk() {
             for time in super::slices::of(ranges, &self.question.version, &self.predicate) {
-                self.cover_from_sources(&[time], None);
+                self.cover_from_sources(&[time]);
                 self.tasks.push_back(Task { time, series: None, work: Work::Close });
                 self.unnamed += 1;
             }
             return;
         }
-        if self.strips.is_none() || self.shortcuts.stems {
-            return self.cover_from_sources(ranges, None);
-        }
-        let series = (self.predicate.series.as_ref(), self.resolved.groups.series_bound);
-        let (edges, rest) = Edges::take(&self.question, self.is_refresh, series, ranges);
-        self.cover_edges(edges, rest);
+        self.cover_from_sources(ranges);
     }
 
-    fn cover_edges(&mut self, edges: Edges, rest: Vec<Rest>) {
-        let of_all = Vec::from_iter(rest.iter().filter(|it| it.1.is_none()).map(|it| it.0));
-        self.cover_from_sources(&of_all, None);
-        for (time, series) in rest.into_iter().filter(|it| it.1.is_some()) {
-            self.cover_from_sources(&[time], series);
-        }
-        if !edges.is_empty() {
-            self.unnamed += usize::from(self.unnamed >= self.tasks.len());
-            self.tasks.push_front(Task {
-                time: TimeRange::default(),
-                series: None,
-                work: Work::Edges(edges),
-            });
-        }
-    }
-
-    /// The same without plates, and for only `some` series if any are given.
-    fn cover_from_sources(&mut self, ranges: &[TimeRange], some: Option<Selection>) {
+    fn cover_from_sources(&mut self, ranges: &[TimeRange]) {
         self.predicate.time = TimeRange::default();
-        let narrower = some.map(|series| self.predicate_of(TimeRange::default(), series));
-        let (version, predicate) =
-            (&*self.question.version, narrower.as_ref().unwrap_or(&self.predicate));
-        let shortcuts =
-            Shortcuts { cohorts: self.shortcuts.cohorts && narrower.is_none(), ..self.shortcuts };
+        let (version, predicate, shortcuts) =
+            (&*self.question.version, &self.predicate, self.shortcuts);
         let (mut pruner, mut tasks) = (predicate.pruner(version), Vec::new());
         for &time in ranges {
             let summaries_of = self.shortcuts.summaries.then_some(predicate);
@@ -283,11 +250,6 @@ impl Sweep {
             let task =
                 |some: &[usize]| Task { time, series: None, work: Work::Chunks(some.into()) };
             tasks.extend(chunks.chunks(at_once).map(task));
-        }
-        if let Some(series) = narrower.as_ref().and_then(|it| it.series.clone()).map(Arc::new) {
-            tasks
-                .iter_mut()
-                .for_each(|task| task.series = task.series.take().or_else(|| Some(series.clone())));
         }
         self.blocks += tasks.iter().map(Task::blocks).sum::<u64>();
         self.unnamed += tasks.len();
@@ -511,23 +473,7 @@ impl Sweep {
                 self.adder.whole = Some(time);
                 self.finish()?;
             }
-            Work::Edges(edges) => self.read_edges(edges)?,
         }
-        Ok(())
-    }
-
-    fn read_edges(&mut self, mut edges: Edges) -> Result<()> {
-        let Self { question, partial, adder, strips: Some(strips), workspace, .. } = self else {
-            unreachable!("they were taken for strips")
-        };
-        let workspace = workspace.get_or_insert_with(Workspace::take);
-        let progress = edges.step(question, workspace, |strip, time, room| {
-            strips.add(strip, (time, false), (partial, adder), room)
-        });
-        let (read, rest) = progress?;
-        (self.blocks, self.blocks_read) = (self.blocks + read, self.blocks_read + read);
-        self.unnamed = self.unnamed.min(self.tasks.len());
-        self.cover_edges(edges, rest);
         Ok(())
     }
 

@@ -90,11 +90,6 @@ impl Tiling {
         adds.then(|| self.key.digest())
     }
 
-    /// Whether its aggregate has been asked before.
-    pub fn is_refresh(&self) -> bool {
-        self.found.is_some()
-    }
-
     /// Whether another query has changed its entry since it was planned.
     pub fn is_overtaken(&self, cache: &Cache) -> bool {
         let address = |entry: Option<&Entry>| entry.map(|it| it.as_ptr());

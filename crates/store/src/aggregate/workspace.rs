@@ -3,7 +3,6 @@
 
 use std::cell::Cell;
 
-use super::plates::PlateReader;
 use super::strips::Room;
 use crate::memtable::FrameReader;
 use crate::segment::StripReader;
@@ -12,7 +11,6 @@ use crate::segment::StripReader;
 pub struct Workspace {
     pub blocks: StripReader,
     pub frames: FrameReader,
-    pub plates: PlateReader,
     pub room: Room,
 }
 

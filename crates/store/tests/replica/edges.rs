@@ -1,4 +1,4 @@
-//! Sliding windows whose edges are read from plates, held against the same aggregates without any shortcut.
+//! Sliding windows, held against the same aggregates without any shortcut.
 
 use rand::prelude::*;
 use trefoil_model::ColumnType::{Float32, Float64, Int32, Int64, Timestamp};
@@ -16,8 +16,8 @@ use crate::strips::{reading, time_of};
 
 const MACHINES: i64 = 70;
 const SENSORS: i64 = 5;
-/// So many viewers of a panel make plates worth while.
-const VIEWERS: usize = 5;
+/// Each viewer of a panel after the first finds its tiles.
+const VIEWERS: usize = 2;
 
 fn only(values: impl IntoIterator<Item = i64>) -> TagSet {
     TagSet::of(values.into_iter().map(Tag::Integer))
@@ -119,46 +119,7 @@ fn edges_give_the_bits_of_a_scan_with_any_clocks_whatever_has_happened() {
 }
 
 #[test]
-fn an_edge_that_many_want_is_read_once_whatever_is_corrected_flushed_or_merged() {
-    let (mut model, dir, rng) =
-        (model(0), tempfile::tempdir().unwrap(), &mut StdRng::seed_from_u64(1));
-    let replica = open(dir.path(), &model.table, 1, &Options::default()).unwrap();
-    let batches = Vec::from_iter((0..200).map(|second| batch(second, (2, 0, false), rng)));
-    batches.iter().for_each(|batch| model.write(SECOND, batch));
-    let (cache, start) = (Cache::new(256 << 20), (EPOCH / (30 * SECOND) + 3) * 30 * SECOND);
-    let blocks = |model: &Model, function, second: i64| {
-        model.catch_up(&replica);
-        replica.flush().unwrap();
-        while replica.merge().unwrap() {}
-        let time =
-            TimeRange { first: start + second * SECOND + 400_000, last: start + 60 * SECOND - 1 };
-        let filter = Filter { time, tags: [(3, only([0]))].into(), ..Filter::default() };
-        let grouping = by(vec![1], None, vec![Measure::of(function, 4)]);
-        let ask =
-            |cache| aggregate(&replica.view(), model.stamp(), &filter, &grouping, cache).unwrap();
-        let (totals, blocks) = ask(Some(&cache));
-        assert_eq!(
-            rows(totals, &model.table, &grouping),
-            rows(ask(None).0, &model.table, &grouping)
-        );
-        blocks
-    };
-    assert!(blocks(&model, Function::Max, 1) > 0);
-    for _ in 0..4 * VIEWERS {
-        blocks(&model, Function::Sum, 1);
-    }
-    assert_eq!([3, 14].map(|second| blocks(&model, Function::Max, second)), [0; 2]);
-    let mut of_sensor = batches[((start - EPOCH) / SECOND) as usize + 27]
-        .iter()
-        .filter(|it| it[3] == Cell::Integer(0));
-    let (one, other) = (of_sensor.next().unwrap(), of_sensor.next().unwrap());
-    assert_ne!(one[4], other[4]);
-    model.write(1, &[[&one[..4], &other[4..]].concat()]);
-    assert_eq!(blocks(&model, Function::Sum, 25), 0);
-}
-
-#[test]
-fn first_sights_read_a_popular_sensor_from_plates_and_the_others_from_their_files() {
+fn first_sights_of_some_sensors_give_the_bits_of_a_scan_with_any_clocks() {
     for seed in seeds(0..6) {
         println!("seed {seed}");
         let (mut random, mut model, dir) =
@@ -173,42 +134,34 @@ fn first_sights_read_a_popular_sensor_from_plates_and_the_others_from_their_file
             }
         }
         model.catch_up(&replica);
-        let blocks = |grouping: &Grouping, sensors: TagSet, [first, last]: [i64; 2]| {
+        let check = |grouping: &Grouping, sensors: TagSet, [first, last]: [i64; 2]| {
             let time = TimeRange { first: EPOCH + first, last: EPOCH + last };
             let filter = Filter { time, tags: [(3, sensors)].into(), ..Filter::default() };
             let ask = |cache| {
                 aggregate(&replica.view(), model.stamp(), &filter, grouping, cache).unwrap()
             };
-            let (totals, blocks) = ask(Some(&cache));
             assert_eq!(
-                rows(totals, &table, grouping),
+                rows(ask(Some(&cache)).0, &table, grouping),
                 rows(ask(None).0, &table, grouping),
                 "{filter:?} {grouping:?}"
             );
-            blocks
         };
-        let new_chart = |origin| {
-            let grouping = by(
-                vec![],
-                Some(Grid { width: 7 * SECOND, origin }),
-                vec![Measure::of(Function::Max, 4)],
-            );
-            blocks(&grouping, only([1]), [100 * SECOND, 380 * SECOND])
-        };
-        let all = Vec::from_iter((0..20).map(new_chart));
-        assert!(all[0] > 0 && (all[19] == 0 || seed % 6 == 4), "{all:?}");
+        for origin in 0..3 {
+            let grid = Some(Grid { width: 7 * SECOND, origin });
+            let grouping = by(vec![], grid, vec![Measure::of(Function::Max, 4)]);
+            check(&grouping, only([1]), [100 * SECOND, 380 * SECOND]);
+        }
         for _ in 0..10 {
             let (grouping, rng) = (panel(&mut random, &table).1, &mut random.rng);
             let time =
                 [rng.random_range(0..200 * SECOND), rng.random_range(280 * SECOND..420 * SECOND)];
-            blocks(&grouping, only([1, rng.random_range(0..SENSORS)]), time);
+            check(&grouping, only([1, rng.random_range(0..SENSORS)]), time);
         }
     }
 }
 
-/// There are more sensors than a question may have racks, and more series than one rack has.
 #[test]
-fn overviews_of_all_sensors_share_their_edges_and_give_the_bits_of_a_scan() {
+fn overviews_of_all_sensors_give_the_bits_of_a_scan() {
     for seed in seeds(0..3) {
         println!("seed {seed}");
         let (mut random, mut model, dir) =
@@ -224,7 +177,7 @@ fn overviews_of_all_sensors_share_their_edges_and_give_the_bits_of_a_scan() {
         });
         let measures = [Function::Mean, Function::Max].map(|it| Measure::of(it, 4));
         panels[0] = (Filter::default(), by(vec![3], None, measures.into()));
-        let (mut sent, mut were_spared) = (Vec::<Row>::new(), false);
+        let mut sent = Vec::<Row>::new();
         for second in 0..24 {
             let (rng, mut fresh) = (&mut random.rng, Vec::new());
             for machine in 0..190 {
@@ -255,19 +208,16 @@ fn overviews_of_all_sensors_share_their_edges_and_give_the_bits_of_a_scan() {
                     aggregate(&replica.view(), model.stamp(), &filter, grouping, cache).unwrap()
                 };
                 let expected = rows(ask(None).0, &table, grouping);
-                for (totals, blocks) in [(); 2 * VIEWERS].map(|()| ask(Some(&cache))) {
+                for (totals, _) in [(); VIEWERS].map(|()| ask(Some(&cache))) {
                     assert_eq!(rows(totals, &table, grouping), expected, "{filter:?} {grouping:?}");
-                    were_spared |= blocks == 0 && *grouping == panels[0].1;
                 }
             }
         }
-        // Machines that seldom report come last, and leave their rack too empty for plates.
-        assert!((were_spared || seed % 3 == 1) && replica.stats().series > 16 << 10);
     }
 }
 
 #[test]
-fn rows_that_do_not_suit_plates_are_read_from_their_files() {
+fn a_series_may_report_far_more_often_than_its_neighbours() {
     let (mut model, dir, rng) =
         (model(0), tempfile::tempdir().unwrap(), &mut StdRng::seed_from_u64(1));
     let replica = open(dir.path(), &model.table, 1, &Options::default()).unwrap();
@@ -281,7 +231,7 @@ fn rows_that_do_not_suit_plates_are_read_from_their_files() {
     model.catch_up(&replica);
     let (cache, grouping) =
         (Cache::new(256 << 20), by(vec![3], None, vec![Measure::of(Function::Sum, 4)]));
-    for second in 0..4 * VIEWERS as i64 {
+    for second in 0..20 {
         let time = TimeRange { first: EPOCH + second * SECOND + 1, last: EPOCH + 50 * SECOND };
         let filter = Filter { time, ..Filter::default() };
         let ask =
@@ -389,7 +339,7 @@ fn a_series_may_come_between_the_slices_of_an_outer_aggregate() {
     newcomer[2] = Cell::Integer(MACHINES);
     model.write(1, &[newcomer]);
     model.catch_up(&replica);
-    for viewer in 0..4 * VIEWERS as i64 {
+    for viewer in 0..VIEWERS as i64 {
         let grouping = chart(vec![1], 7 * SECOND + viewer);
         aggregate(&replica.view(), model.stamp(), &filter, &grouping, Some(&cache)).unwrap();
     }
