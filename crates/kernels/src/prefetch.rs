@@ -18,19 +18,3 @@ pub fn prefetch<T>(items: &[T]) {
         }
     }
 }
-
-/// Loads some `columns` of some `rows` of a matrix that is so wide. A processor drops most of a long burst of mere
-/// requests, so this reads an item of each line.
-#[inline]
-pub fn load_each<T: Copy>(all: &[T], width: usize, rows: Range<usize>, columns: Range<usize>) {
-    let load = |items: &[T]| {
-        for &item in items.iter().step_by(LINE_BYTES.div_ceil(size_of::<T>())) {
-            std::hint::black_box(item);
-        }
-    };
-    let all = &all[rows.start * width..rows.end * width];
-    match (width - columns.len()) * size_of::<T>() < LINE_BYTES {
-        true => load(all),
-        false => all.chunks(width).for_each(|row| load(&row[columns.clone()])),
-    }
-}

@@ -9,7 +9,9 @@
 
 use std::ops::Range;
 
-use trefoil_kernels::lanes::{Isa, LANES, Magnitudes, Page, Row, lanes_in};
+use trefoil_kernels::lanes::{
+    DigitRow, DigitScale, Digits, Isa, LANES, Magnitudes, Page, Row, lanes_in,
+};
 use trefoil_model::{ColumnType, Result, TimeRange};
 
 use crate::value_column::ValueColumn;
@@ -41,8 +43,6 @@ pub struct Strip {
     pub spans: Vec<TimeRange>,
     /// Unless it is zero, each span is that before it, so much later.
     pub step: i64,
-    /// Whether its spans are known to be those of the strip that was last given to the same taker, for the same time.
-    pub repeats_spans: bool,
     pub is_stack: bool,
     /// The values that are read, none of which is text.
     pub columns: Vec<Numbers>,
@@ -52,8 +52,11 @@ pub struct Strip {
 pub struct Numbers {
     pub value: usize,
     pub ty: ColumnType,
-    /// There may be more than the strip has.
+    /// There may be more than the strip has. They mean nothing while it has [digits](Self::digits).
     pub rows: Vec<Row>,
+    digits: Vec<DigitRow>,
+    /// That of the digits, and a bound on their magnitudes, if it has those.
+    scale: Option<(DigitScale, u32)>,
     /// For each row, the lanes that are null. It is empty if none is.
     pub nulls: Vec<u16>,
     /// Whether all are known to be zero, or doubles between 10^-9 and 2^52 in magnitude, and none is -0.
@@ -67,8 +70,9 @@ impl Strip {
     pub fn set_values(&mut self, like: &[ValueColumn]) {
         let mut old = std::mem::take(&mut self.columns).into_iter();
         self.columns.extend(like.iter().map(|&ValueColumn { value, ty, .. }| {
-            let rows = old.next().map_or_else(Vec::new, |it| it.rows);
-            Numbers { value, ty, rows, nulls: Vec::new(), are_decimals: false, magnitudes: None }
+            let (rows, digits) = old.next().map(|it| (it.rows, it.digits)).unwrap_or_default();
+            let (scale, nulls, are_decimals, magnitudes) = Default::default();
+            Numbers { value, ty, rows, digits, scale, nulls, are_decimals, magnitudes }
         }));
     }
 
@@ -116,16 +120,45 @@ impl Numbers {
             self.rows.resize(rows, Row::default());
         }
         self.nulls.clear();
-        (self.are_decimals, self.magnitudes) = (false, None);
+        (self.are_decimals, self.magnitudes, self.scale) = (false, None, None);
     }
 
-    /// Takes some rows of a page as its own from this one on. All its rows come so, in order.
+    /// Takes some rows of a page as its own from this one on. All its rows come so, in order. It keeps them as digits for as long
+    /// as they have one scale.
     #[inline]
     pub fn unpack(&mut self, page: &Page, rows: Range<usize>, at: usize) {
-        let own = Isa::chosen().unpack_numbers(page, rows, &mut self.rows[at..], 1);
+        let (isa, before) = (Isa::chosen(), if at == 0 { None } else { self.scale });
+        if at == 0 || before.is_some() {
+            self.digits.resize(self.rows.len(), DigitRow::default());
+            if let Some((scale, most)) =
+                isa.unpack_digits(page, rows.clone(), &mut self.digits[at..])
+                && before.is_none_or(|it| it.0 == scale)
+            {
+                let most = before.map_or(most, |it| it.1.max(most));
+                (self.scale, self.magnitudes) = (Some((scale, most)), Some(scale.magnitudes(most)));
+                self.are_decimals = true;
+                return;
+            }
+            self.widen(at);
+        }
+        let own = isa.unpack_numbers(page, rows, &mut self.rows[at..], 1);
         let before = if at == 0 { Some(Magnitudes::NONE) } else { self.magnitudes };
         self.magnitudes = before.zip(own).map(|(before, own)| before.with(own));
         self.are_decimals = self.magnitudes.is_some();
+    }
+
+    /// Its first so many rows, if it has them as digits.
+    #[inline]
+    pub fn digits(&self, len: usize) -> Option<Digits<'_>> {
+        self.scale.map(|(scale, most)| Digits { rows: &self.digits[..len], scale, most })
+    }
+
+    /// Has those as doubles from now on.
+    #[inline]
+    pub fn widen(&mut self, len: usize) {
+        if let Some((scale, most)) = self.scale.take() {
+            Isa::chosen().widen(Digits { rows: &self.digits[..len], scale, most }, &mut self.rows);
+        }
     }
 
     /// Marks some lanes of a row as null, in a strip of so many rows.

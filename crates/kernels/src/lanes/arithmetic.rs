@@ -1,7 +1,8 @@
 //! Arithmetic of a double with constants, such as a change of units.
 
+use super::digits::by_way;
 use super::simd::Simd;
-use super::{Magnitudes, Row, Step};
+use super::{Digits, Magnitudes, Row, Step};
 
 /// Constants and values other than zero lie within these factors of one, and there are at most so many
 /// steps. So no result overflows, and none becomes zero by underflow.
@@ -39,6 +40,12 @@ impl Arithmetic {
             Step::Multiply(it) | Step::Divide(it) => it < 0.0,
             Step::AtLeast(it) | Step::AtMost(it) => it == 0.0 && it.is_sign_negative(),
         })
+    }
+
+    /// Whether a greater value never has a smaller result, and no result is -0 unless its value is.
+    #[inline]
+    pub fn keeps_order(&self) -> bool {
+        !self.may_negate_zero() && !self.0.iter().any(|step| matches!(step, Step::Absolute))
     }
 
     /// Those of its results, given those of some usual values. A sum may be as small as any.
@@ -92,48 +99,61 @@ kernel!(
 fn compute<S: Simd>(simd: S, arithmetic: &Arithmetic, rows: &[Row], out: &mut [Row]) {
     // Two rows at a time share the choice of each step.
     let ((pairs, last), out) = (rows.as_chunks(), &mut out[..rows.len()]);
-    for (pair, out) in pairs.iter().zip(out.as_chunks_mut().0) {
-        *out = compute_some::<S, 2>(simd, arithmetic, pair);
+    for ([a, b], out) in pairs.iter().zip(out.as_chunks_mut().0) {
+        let [a, b] = arithmetic.apply(simd, [simd.load(a), simd.load(b)]);
+        *out = [simd.store(a), simd.store(b)];
     }
-    if let (Some(last), Some(out)) = (last.first_chunk(), out.last_chunk_mut()) {
-        *out = compute_some::<S, 1>(simd, arithmetic, last);
+    if let (Some(last), Some(out)) = (last.first(), out.last_mut()) {
+        *out = simd.store(arithmetic.apply(simd, [simd.load(last)])[0]);
     }
 }
 
+kernel!(
+    /// The same for the numbers that some digits stand for.
+    pub fn compute_from_digits(arithmetic: &Arithmetic, digits: Digits, out: &mut [Row]) = compute_from_digits
+);
+
 #[inline(always)]
-fn compute_some<S: Simd, const N: usize>(
-    simd: S,
-    arithmetic: &Arithmetic,
-    rows: &[Row; N],
-) -> [Row; N] {
-    let (mut all, mut out) = ([simd.splat(0); N], [Row::default(); N]);
-    macro_rules! each {
-        ($operation:ident, $bits:expr) => {
-            for values in &mut all {
-                *values = simd.$operation(*values, simd.splat($bits));
-            }
-        };
-        ($bits:expr, $operation:ident) => {
-            for values in &mut all {
-                *values = simd.$operation(simd.splat($bits), *values);
-            }
-        };
-    }
-    for (values, row) in all.iter_mut().zip(rows) {
-        *values = simd.load(row);
-    }
-    for step in &arithmetic.0 {
-        match *step {
-            Step::Add(it) => each!(add, it.to_bits()),
-            Step::Multiply(it) => each!(mul, it.to_bits()),
-            Step::Divide(it) => each!(div, it.to_bits()),
-            Step::Absolute => each!(and, i64::MAX as u64),
-            Step::AtLeast(it) => each!(it.to_bits(), larger),
-            Step::AtMost(it) => each!(it.to_bits(), smaller),
+fn compute_from_digits<S: Simd>(simd: S, arithmetic: &Arithmetic, digits: Digits, out: &mut [Row]) {
+    let (Digits { rows, scale, .. }, out) = (digits, &mut out[..digits.rows.len()]);
+    by_way!(WAY = scale => for at in (0..rows.len()).step_by(2) {
+        let next = (at + 1).min(rows.len() - 1);
+        let a = scale.numbers::<S, WAY>(simd, simd.load32(&rows[at].0));
+        let b = scale.numbers::<S, WAY>(simd, simd.load32(&rows[next].0));
+        let [a, b] = arithmetic.apply(simd, [a, b]);
+        (out[at], out[next]) = (simd.store(a), simd.store(b));
+    });
+}
+
+impl Arithmetic {
+    #[inline(always)]
+    pub(super) fn apply<S: Simd, const N: usize>(
+        &self,
+        simd: S,
+        mut all: [S::Wide; N],
+    ) -> [S::Wide; N] {
+        macro_rules! each {
+            ($operation:ident, $bits:expr) => {
+                for values in &mut all {
+                    *values = simd.$operation(*values, simd.splat($bits));
+                }
+            };
+            ($bits:expr, $operation:ident) => {
+                for values in &mut all {
+                    *values = simd.$operation(simd.splat($bits), *values);
+                }
+            };
         }
+        for step in &self.0 {
+            match *step {
+                Step::Add(it) => each!(add, it.to_bits()),
+                Step::Multiply(it) => each!(mul, it.to_bits()),
+                Step::Divide(it) => each!(div, it.to_bits()),
+                Step::Absolute => each!(and, i64::MAX as u64),
+                Step::AtLeast(it) => each!(it.to_bits(), larger),
+                Step::AtMost(it) => each!(it.to_bits(), smaller),
+            }
+        }
+        all
     }
-    for (out, &values) in out.iter_mut().zip(&all) {
-        *out = simd.store(values);
-    }
-    out
 }

@@ -214,6 +214,24 @@ impl Simd for Avx2 {
     }
 
     #[inline(always)]
+    fn single_quotients(self, a: Self::Narrow, divisor: f32) -> Self::Narrow {
+        unsafe {
+            each!(at in 0 1 => _mm256_div_ps(_mm256_cvtepi32_ps(a[at]), _mm256_set1_ps(divisor)))
+        }
+    }
+
+    // A NaN loses to the second operand, and making one is quicker than blending.
+    #[inline(always)]
+    fn larger_in(self, mask: u16, a: Self::Wide, b: Self::Wide) -> Self::Wide {
+        self.larger(self.or(a, spread(!mask)), b)
+    }
+
+    #[inline(always)]
+    fn smaller_in(self, mask: u16, a: Self::Wide, b: Self::Wide) -> Self::Wide {
+        self.smaller(self.or(a, spread(!mask)), b)
+    }
+
+    #[inline(always)]
     fn lower(self, a: Self::Wide) -> Self::Narrow {
         unsafe {
             each!(at in 0 1 => {

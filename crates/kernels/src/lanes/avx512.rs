@@ -141,6 +141,11 @@ impl Simd for Avx512 {
     }
 
     #[inline(always)]
+    fn single_quotients(self, a: Self::Narrow, divisor: f32) -> Self::Narrow {
+        unsafe { [transmute(_mm512_div_ps(_mm512_cvtepi32_ps(a[0]), _mm512_set1_ps(divisor)))] }
+    }
+
+    #[inline(always)]
     fn lower(self, a: Self::Wide) -> Self::Narrow {
         unsafe { transmute::<[__m256i; 2], _>(halves!(at => _mm512_cvtepi64_epi32(a[at]))) }
     }

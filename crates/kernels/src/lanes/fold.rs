@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use trefoil_exact::{rank, unrank};
+use trefoil_exact::rank;
 
 use super::simd::Simd;
 use super::{LANES, Magnitudes, Row};
@@ -24,11 +24,11 @@ pub struct Band {
 impl Band {
     /// Its own of all the rows, each with the lanes that count there.
     #[inline(always)]
-    pub(super) fn of<'a>(
+    pub(super) fn of<'a, T>(
         &self,
-        rows: &'a [Row],
+        rows: &'a [T],
         masks: &'a [u16],
-    ) -> impl Iterator<Item = (&'a Row, u16)> {
+    ) -> impl Iterator<Item = (&'a T, u16)> {
         let (own, lanes) = (self.rows.start as usize..self.rows.end as usize, self.lanes);
         rows[own.clone()].iter().zip(&masks[own]).map(move |(row, mask)| (row, mask & lanes))
     }
@@ -210,7 +210,7 @@ fn greatest<S: Simd>(
 }
 
 kernel!(
-    /// The same for doubles of which none is NaN or -0, where `flip` has all its bits set or none.
+    /// The same for doubles of which none is infinite, NaN or -0, where `flip` has all its bits set or none.
     pub fn greatest_number(flip: i64, rows: &[Row], portions: Portions, totals: &mut Vec<Row>) = greatest_number
 );
 
@@ -223,22 +223,32 @@ fn greatest_number<S: Simd>(
     totals: &mut Vec<Row>,
 ) {
     begin(totals, portions.bands.len(), i64::MIN as u64);
-    // Minus infinity or a NaN, either of which loses to any number.
-    let none = simd.splat(unrank(i64::MIN ^ flip).to_bits());
+    let none = simd.splat(if flip == 0 { f64::NEG_INFINITY } else { f64::INFINITY }.to_bits());
     for (band, total) in portions.bands.iter().zip(totals) {
-        let mut best = none;
+        let (mut best, mut any) = (none, 0);
         if flip == 0 {
             for (row, mask) in band.of(rows, portions.masks) {
-                best = simd.select(mask, simd.larger(best, simd.load(row)), best);
+                (best, any) = (simd.larger_in(mask, simd.load(row), best), any | mask);
             }
         } else {
             for (row, mask) in band.of(rows, portions.masks) {
-                best = simd.select(mask, simd.smaller(best, simd.load(row)), best);
+                (best, any) = (simd.smaller_in(mask, simd.load(row), best), any | mask);
             }
         }
-        let keys = Order::new(true).keys(simd, &simd.store(best));
-        *total = simd.store(simd.max(simd.load(total), simd.xor(keys, simd.splat(flip as u64))));
+        take_in_greatest(simd, (best, any), flip, total);
     }
+}
+
+/// Takes the keys of the doubles in some lanes into a total, after their bits in `flip` have been inverted.
+#[inline(always)]
+pub(super) fn take_in_greatest<S: Simd>(
+    simd: S,
+    (numbers, lanes): (S::Wide, u16),
+    flip: i64,
+    total: &mut Row,
+) {
+    let keys = simd.xor(Order::new(true).keys(simd, &simd.store(numbers)), simd.splat(flip as u64));
+    *total = simd.store(simd.select(lanes, simd.max(simd.load(total), keys), simd.load(total)));
 }
 
 kernel!(

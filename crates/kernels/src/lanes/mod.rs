@@ -42,6 +42,7 @@ mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod avx512;
 mod decode;
+mod digits;
 mod fold;
 mod gather;
 mod heads;
@@ -59,6 +60,7 @@ use std::sync::OnceLock;
 
 pub use arithmetic::Arithmetic;
 pub use decode::{Sequences, Take, number};
+pub use digits::{DigitRow, DigitScale, Digits, Extremes};
 pub use fold::{Band, INTEGER_PARTS, Order, Portions, Reduction};
 pub use heads::Heads;
 pub use page::{PAGE_ROWS, Page};

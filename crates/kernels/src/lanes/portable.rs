@@ -177,6 +177,11 @@ impl Simd for Portable {
     }
 
     #[inline(always)]
+    fn single_quotients(self, a: Self::Narrow, divisor: f32) -> Self::Narrow {
+        a.map(|it| ((f64::from(it) / f64::from(divisor)) as f32).to_bits() as i32)
+    }
+
+    #[inline(always)]
     fn lower(self, a: Self::Wide) -> Self::Narrow {
         a.map(|bits| bits as i32)
     }

@@ -39,6 +39,15 @@ pub trait Simd: Copy {
     fn larger(self, a: Self::Wide, b: Self::Wide) -> Self::Wide;
     /// `a` if it is smaller, and otherwise `b`.
     fn smaller(self, a: Self::Wide, b: Self::Wide) -> Self::Wide;
+    /// The same in the lanes of the mask, and `b` in the others. Neither is a NaN there.
+    #[inline(always)]
+    fn larger_in(self, mask: u16, a: Self::Wide, b: Self::Wide) -> Self::Wide {
+        self.select(mask, self.larger(a, b), b)
+    }
+    #[inline(always)]
+    fn smaller_in(self, mask: u16, a: Self::Wide, b: Self::Wide) -> Self::Wide {
+        self.select(mask, self.smaller(a, b), b)
+    }
     /// Rounded to the nearest float.
     fn through_single(self, a: Self::Wide) -> Self::Wide;
     /// Puts the lanes of the mask at the start of `out`, whose rest has anything.
@@ -75,6 +84,8 @@ pub trait Simd: Copy {
     /// The same integers, in 64 bits.
     fn extended(self, a: Self::Narrow) -> Self::Wide;
 
+    /// The bits of the floats nearest to some integers over a float. None is above 2^24 in magnitude.
+    fn single_quotients(self, a: Self::Narrow, divisor: f32) -> Self::Narrow;
     /// The lower 32 bits of each lane.
     fn lower(self, a: Self::Wide) -> Self::Narrow;
     /// The bits of the nearest floats.

@@ -4,8 +4,9 @@
 //! rounded off is added to a smaller constant in the same way. If nothing is left of any value after the
 //! last, then each total less its constant is exact, and so is the sum of that over the lanes.
 
+use super::digits::{SINGLES, WHOLE, by_way};
 use super::simd::Simd;
-use super::{Isa, LANES, Portions, Row};
+use super::{Digits, Isa, LANES, Portions, Row};
 
 /// The doubles that make up a sum of values, and a sum of their squares.
 pub const SUM_PARTS: usize = 2;
@@ -87,13 +88,44 @@ impl Sums {
         is_added
     }
 
-    /// The same on new grids, for one that has no totals. It is false if the values are not all finite, or their
+    /// The same for the numbers that some digits stand for. It begins new grids if it has no totals.
+    #[inline]
+    pub fn add_digits(&mut self, isa: Isa, digits: Digits, portions: Portions) -> bool {
+        let Magnitudes { least, most } = digits.scale.magnitudes(digits.most.max(1));
+        // Whole numbers and floats end in zeros, as doubles that are so much greater do not.
+        let coarseness = match digits.scale.way() {
+            WHOLE => 1u64 << 51,
+            SINGLES => 1 << 28,
+            _ => 1,
+        };
+        let magnitudes = Magnitudes { least: least * coarseness as f64, most };
+        let suits = |it: &Self| it.rows + portions.longest <= it.most_rows && it.suits(magnitudes);
+        if !suits(self) && self.totals.is_empty() {
+            // Each doubling of the rows takes two bits. Any strip with as many digits should suit the grids.
+            let spare_bits = 38 - digits.most.max(1).ilog2();
+            self.set_grids(most.to_bits(), (4.0, 1), portions);
+            self.most_rows = self.most_rows.max(1 << (spare_bits / 2));
+        }
+        let is_added = !self.are_of_squares && suits(self);
+        if is_added {
+            isa.sum_digits(self, digits, portions);
+            self.rows += portions.longest;
+        }
+        is_added
+    }
+
+    /// Has grids for values so many times larger than a magnitude, and so many times more rows than some portions have.
+    fn set_grids(&mut self, largest: u64, (larger, more): (f64, usize), portions: Portions) {
+        self.ceiling = 2.0 * larger * f64::from_bits(largest & f64::INFINITY.to_bits());
+        self.most_rows = more * portions.longest.next_power_of_two();
+    }
+
+    /// The same as [`add`](Self::add) on new grids, for one that has no totals. It is false if the values are not all finite, or their
     /// magnitudes are too far apart. Squares are only exact if the values themselves can be summed.
     pub fn begin(&mut self, isa: Isa, rows: &[Row], portions: Portions) -> bool {
         let largest = isa.largest(rows, portions.masks);
-        let mut with = |(larger, more): (f64, usize)| {
-            self.ceiling = 2.0 * larger * f64::from_bits(largest & f64::INFINITY.to_bits());
-            self.most_rows = more * portions.longest.next_power_of_two();
+        let mut with = |margin| {
+            self.set_grids(largest, margin, portions);
             self.add(isa, rows, portions)
         };
         largest <= RANGE.to_bits() && MARGINS.into_iter().any(&mut with)
@@ -188,6 +220,43 @@ fn sum<S: Simd, const PARTS: usize, const IS_SURE: bool>(
     IS_SURE
         || simd.above(simd.and(left, magnitude), zero) == 0
             && simd.above(simd.splat(sums.ceiling.to_bits()), largest) == u16::MAX
+}
+
+kernel!(fn sum_digits(sums: &mut Sums, digits: Digits, portions: Portions) = sum_digits);
+
+/// Adds to totals whose grids are known to suit the digits.
+#[inline(always)]
+fn sum_digits<S: Simd>(simd: S, sums: &mut Sums, digits: Digits, portions: Portions) {
+    let (Digits { rows, scale, most }, constants) = (digits, sums.constants::<SUM_PARTS>());
+    while sums.totals.len() < SUM_PARTS * portions.bands.len() {
+        sums.totals.extend(constants.map(|it| Row([it.to_bits(); LANES])));
+    }
+    // A band's whole numbers then add up in 32 bits, and its floats in one double, with nothing lost.
+    let is_short = u64::from(most) * portions.longest as u64 <= 1 << 27;
+    let bands = portions.bands.iter().zip(sums.totals.as_chunks_mut::<SUM_PARTS>().0);
+    by_way!(WAY = scale => for (band, own) in bands {
+        let mut totals = [simd.load(&own[0]), simd.load(&own[1])];
+        if WAY == WHOLE && is_short {
+            let mut sum = simd.splat32(0);
+            for (row, mask) in band.of(rows, portions.masks) {
+                sum = simd.plus32(sum, simd.keep32(mask, simd.load32(&row.0)));
+            }
+            add(simd, simd.doubles(sum), &mut totals);
+        } else if WAY == SINGLES && is_short {
+            let mut sum = simd.splat(0);
+            for (row, mask) in band.of(rows, portions.masks) {
+                let terms = scale.numbers::<S, WAY>(simd, simd.keep32(mask, simd.load32(&row.0)));
+                sum = simd.add(sum, terms);
+            }
+            add(simd, sum, &mut totals);
+        } else {
+            for (row, mask) in band.of(rows, portions.masks) {
+                let terms = scale.numbers::<S, WAY>(simd, simd.keep32(mask, simd.load32(&row.0)));
+                add(simd, terms, &mut totals);
+            }
+        }
+        *own = [simd.store(totals[0]), simd.store(totals[1])];
+    });
 }
 
 /// Adds as much of each term to each total in turn as its grid takes, and gives what is left.

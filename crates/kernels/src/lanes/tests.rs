@@ -295,7 +295,7 @@ fn plain_numbers_have_the_same_extremes_by_either_kernel() {
     let mut rng = StdRng::seed_from_u64(6);
     for (len, flip) in (0..50).zip([0, -1].into_iter().cycle()) {
         let (rows, mut masks, _) = doubles(&mut rng, len);
-        let ranges = [[i64::MIN, rank(-0.0) - 1], [rank(0.0), rank(f64::INFINITY)]];
+        let ranges = [[i64::MIN, rank(-0.0) - 1], [rank(0.0), rank(f64::MAX)]];
         Isa::chosen().keep_within(Order::new(true), &ranges, &rows, &mut masks);
         let bands = [0, 1, len].map(|end| Band { rows: 0..end.min(len) as u32, lanes: 0x7fff });
         let portions = Portions { masks: &masks, bands: &bands, longest: len, magnitudes: None };
@@ -306,6 +306,92 @@ fn plain_numbers_have_the_same_extremes_by_either_kernel() {
             assert_eq!(quick, general, "{isa:?}");
         }
     }
+}
+
+/// Some rows of decimals, as a page gives them.
+fn digits_of(isa: Isa, rows: &[Row], masks: &[u16]) -> (Vec<DigitRow>, DigitScale, u32) {
+    let (mut bytes, mut out) = (Vec::new(), vec![DigitRow::default(); rows.len()]);
+    isa.pack_pages(ColumnType::Float64, rows, masks, &mut bytes);
+    let found = isa.unpack_digits(&Page::parse(&bytes).unwrap(), 0..rows.len(), &mut out);
+    let (scale, most) = found.unwrap();
+    (out, scale, most)
+}
+
+#[test]
+fn digits_give_the_tests_extremes_and_sums_of_their_doubles() {
+    let rng = &mut StdRng::seed_from_u64(7);
+    let mut summed = 0;
+    for _ in 0..400 {
+        let (len, power) = (rng.random_range(1..=PAGE_ROWS), 10f64.powi(rng.random_range(0..5)));
+        let (reach, calls) = (1 << rng.random_range(0..22), rng.random_range(1..30));
+        let strips = Vec::from_iter((0..calls).map(|_| {
+            let rounded = *[0, u16::MAX, rng.random()].choose(rng).unwrap();
+            let mut number = |lane: usize| {
+                let decimal = f64::from(rng.random_range(-reach..=reach)) / power;
+                if rounded >> lane & 1 == 1 { f64::from(decimal as f32) } else { decimal }.to_bits()
+            };
+            let rows = Vec::from_iter((0..len).map(|_| Row(std::array::from_fn(&mut number))));
+            (rows, Vec::from_iter((0..len).map(|_| rng.random::<u16>() | 1)))
+        }));
+        let bands = [0..0, 0..1, 1..len as u32].map(|rows| Band { rows, lanes: rng.random() });
+        let steps = [Step::Multiply(1.8), Step::Add(-32.0), Step::AtMost(0.0), Step::Divide(60.0)];
+        let then = steps.into_iter().filter(|_| rng.random());
+        let (then, flip) =
+            (then.fold(Arithmetic::default(), |it, step| it.then(step).unwrap()), -calls % 2);
+        let mut key = || match rng.random_range(0..8) {
+            0 => {
+                *[i64::MIN, i64::MAX, rank(-0.0), rank(f64::NAN), rank(-1e300)].choose(rng).unwrap()
+            }
+            _ => {
+                rank(f64::from_bits(strips[0].0[0].0[rng.random_range(0..LANES)]))
+                    + rng.random_range(-1..=1)
+            }
+        };
+        let ranges = Vec::from_iter((0..calls % 3).map(|_| [key(), key()]));
+        for isa in Isa::all() {
+            let (mut extremes, mut sums) = (Extremes::default(), Sums::default());
+            let ([mut found, mut expected], mut exact) =
+                ([Vec::new(), Vec::new()], vec![Sum::default(); 3]);
+            for (rows, masks) in &strips {
+                let (own, scale, most) = digits_of(isa, rows, masks);
+                let digits = Digits { rows: &own, scale, most };
+                let portions = Portions { masks, bands: &bands, longest: len, magnitudes: None };
+                let [mut passing, mut of_doubles] = [masks.clone(), masks.clone()];
+                isa.keep_digits_within(&ranges, digits, &mut passing);
+                isa.keep_within(Order::new(true), &ranges, rows, &mut of_doubles);
+                assert_eq!(passing, of_doubles, "{ranges:?}");
+
+                let [mut wide, mut results, mut computed] = [(); 3].map(|()| rows.clone());
+                isa.widen(digits, &mut wide);
+                isa.compute_from_digits(&then, digits, &mut computed);
+                isa.compute(&then, rows, &mut results);
+                for (row, lane) in
+                    (0..len).flat_map(|at| lanes_in(masks[at]).map(move |it| (at, it)))
+                {
+                    assert_eq!(wide[row].0[lane], rows[row].0[lane]);
+                    assert_eq!(computed[row].0[lane], results[row].0[lane]);
+                }
+                extremes.add(isa, flip, digits, portions);
+                isa.greatest(Order::new(true), flip, &results, portions, &mut expected);
+
+                if !sums.add_digits(isa, digits, portions) {
+                    take_off(isa, &mut sums, &[u16::MAX], &mut exact);
+                    assert!(sums.add_digits(isa, digits, portions));
+                }
+                for (band, sum) in bands.iter().zip(&mut exact) {
+                    for (row, mask) in band.of(rows, masks) {
+                        lanes_in(mask).for_each(|lane| sum.add(f64::from_bits(row.0[lane])));
+                        summed += mask.count_ones();
+                    }
+                }
+            }
+            extremes.drain(isa, (flip, &then), &mut found);
+            assert_eq!(found, expected, "{isa:?}");
+            take_off(isa, &mut sums, &[u16::MAX], &mut exact);
+            assert!(exact.iter().all(|it| it.value() == 0.0), "{isa:?}");
+        }
+    }
+    assert!(summed > 100_000);
 }
 
 #[test]

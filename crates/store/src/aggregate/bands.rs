@@ -58,7 +58,7 @@ impl Bands {
     ) {
         let first = strip.spans.first().filter(|_| strip.step > 0);
         let pattern = first.map(|&first| (time, first, strip.step, strip.spans.len()));
-        let repeats = strip.repeats_spans || pattern.is_some() && pattern == self.pattern;
+        let repeats = pattern.is_some() && pattern == self.pattern;
         let has_other_cuts = !(repeats && self.is_by_spans);
         if has_other_cuts {
             self.is_by_spans = self.next.find((strip, time_of), time, partial);

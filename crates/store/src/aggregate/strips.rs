@@ -10,7 +10,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use trefoil_exact::Moments;
-use trefoil_kernels::lanes::{Arithmetic, Isa, LANES, Order, Reduction, Row, lanes_in};
+use trefoil_kernels::lanes::{
+    Arithmetic, Digits, Isa, LANES, Order, Portions, Reduction, Row, lanes_in,
+};
 use trefoil_model::{ColumnType, Condition, Operand, Result, TimeRange};
 
 use super::bands::Bands;
@@ -62,8 +64,9 @@ pub struct StripAdder {
     /// For each part that is a call with such states: those of each cell, once it has had a row.
     moments: Vec<Vec<Moments>>,
     held: Option<Box<Held>>,
-    /// How many rows it has left to formulas.
+    /// How many rows it has left to formulas in this step, and how many rows of strips it has passed over for its parts.
     pub slow_rows: usize,
+    pub passes: usize,
 }
 
 /// What some strips have come to that is not in any cell yet.
@@ -94,6 +97,8 @@ pub struct Room {
     computed: Vec<Row>,
     /// The parts that the strip at hand is still to be added to.
     left: Vec<usize>,
+    /// Those of the job at hand that digits have not served.
+    undone: Vec<usize>,
 }
 
 impl AllSubtotals {
@@ -162,6 +167,7 @@ impl StripAdder {
             moments: Vec::new(),
             held: None,
             slow_rows: 0,
+            passes: 0,
         }
     }
 
@@ -212,7 +218,7 @@ impl StripAdder {
     /// For when the thread may go on to other work.
     pub fn end_step(&mut self, partial: &mut Partial) {
         self.settle(partial);
-        self.slow_rows = 0;
+        (self.slow_rows, self.passes) = (0, 0);
     }
 
     /// Adds the readings that a strip has in `time`, which the intervals of `partial` cover. If they
@@ -225,13 +231,20 @@ impl StripAdder {
         (partial, adder): (&mut Partial, &mut Adder),
         room: &mut Room,
     ) -> Result<()> {
-        self.hold(strip.columns.iter().all(|it| it.nulls.is_empty()), partial);
-        let Self { question, resolved, jobs, whole, moments, held: Some(held), slow_rows } = self
+        let has_nulls = strip.columns.iter().any(|it| !it.nulls.is_empty());
+        self.hold(!has_nulls, partial);
+        self.passes += strip.present.len() * (1 + self.question.parts.len());
+        let wants_rows = |job: &Job| matches!(job.input, Input::Rows);
+        if has_nulls || are_counted || self.whole.is_some() || self.jobs.iter().any(wants_rows) {
+            strip.columns.iter_mut().for_each(|it| it.widen(strip.present.len()));
+        }
+        let Self { question, resolved, jobs, whole, moments, held: Some(held), slow_rows, .. } =
+            self
         else {
             unreachable!("it holds some")
         };
         let (isa, grouping) = (Isa::chosen(), question.grouping());
-        let (Held { bands, subtotals }, Room { masks, not_null, computed, left }) =
+        let (Held { bands, subtotals }, Room { masks, not_null, computed, left, undone }) =
             (&mut **held, room);
         let settle = |bands: &Bands, partial: &mut Partial| {
             subtotals.settle(bands, &mut partial.sheet, moments)
@@ -287,7 +300,10 @@ impl StripAdder {
             }
             if let Input::Formula(at, feed) = input {
                 let numbers = &strip.columns[*at];
-                let rows = &numbers.rows[..len];
+                let rows = match numbers.digits(len) {
+                    Some(digits) => computed_from(digits, &Arithmetic::default(), computed),
+                    None => &numbers.rows[..len],
+                };
                 let suits =
                     !feed.computes() || numbers.are_decimals || isa.are_usual(rows, passing);
                 match suits && numbers.nulls.is_empty() && !are_counted {
@@ -301,15 +317,26 @@ impl StripAdder {
             }
             let (mut rows, mut nulls, mut ty) = (&[][..], &[][..], ColumnType::Timestamp);
             let (mut are_ordered, mut portions) = (false, bands.portions(passing));
+            undone.clear();
+            undone.extend(parts);
             if let Input::Value(at, arithmetic) = input {
                 let numbers = &strip.columns[*at];
                 (rows, nulls, ty) = (&numbers.rows[..len], &numbers.nulls, numbers.ty);
                 are_ordered = numbers.are_decimals && !arithmetic.may_negate_zero();
                 portions.magnitudes = numbers.magnitudes.and_then(|it| arithmetic.magnitudes(it));
-                if !arithmetic.is_empty() {
+                if let Some(digits) = numbers.digits(len) {
+                    undone.retain(|&at| {
+                        let state = (&mut partial.sheet.columns[at], &mut subtotals.parts[at]);
+                        let readings = (bands as &Bands, (strip, time_of), portions);
+                        !add_digits(state, question.parts[at].kind, (digits, arithmetic), readings)
+                    });
+                    if undone.iter().any(|&at| question.parts[at].kind != Kind::Count) {
+                        rows = computed_from(digits, arithmetic, computed);
+                    }
+                } else if !arithmetic.is_empty() {
                     if !(nulls.is_empty() && (numbers.are_decimals || isa.are_usual(rows, passing)))
                     {
-                        left.extend(parts);
+                        left.extend(&*undone);
                         continue;
                     }
                     computed.resize(computed.len().max(len), Row::default());
@@ -323,7 +350,7 @@ impl StripAdder {
                 portions.masks = not_null;
             }
 
-            for at in parts {
+            for &at in &*undone {
                 let own = &mut subtotals.parts[at];
                 let flip = -i64::from(matches!(question.parts[at].kind, Kind::Least | Kind::First));
                 match &mut partial.sheet.columns[at] {
@@ -438,16 +465,52 @@ impl StripAdder {
     }
 }
 
+/// What some arithmetic makes of the numbers that digits stand for.
+#[inline]
+fn computed_from<'a>(digits: Digits, arithmetic: &Arithmetic, room: &'a mut Vec<Row>) -> &'a [Row] {
+    room.resize(room.len().max(digits.rows.len()), Row::default());
+    Isa::chosen().compute_from_digits(arithmetic, digits, room);
+    &room[..digits.rows.len()]
+}
+
+/// Adds what some arithmetic makes of digits to a part, and says so, unless that takes all their doubles.
+#[inline]
+fn add_digits(
+    (column, own): (&mut Column, &mut Subtotals),
+    kind: Kind,
+    (digits, arithmetic): (Digits, &Arithmetic),
+    (bands, (strip, time_of), portions): (&Bands, (&Strip, TimeOf), Portions),
+) -> bool {
+    let (isa, flip) = (Isa::chosen(), -i64::from(matches!(kind, Kind::Least | Kind::First)));
+    match column {
+        Column::Sums(all) if arithmetic.is_empty() => {
+            return own.add_digits_to_sums(bands, (digits, portions), |at, it| all[at].add(it));
+        }
+        Column::Least(_) | Column::Greatest(_) if arithmetic.keeps_order() => {
+            own.add_digits_to_extremes(flip, (digits, portions), arithmetic);
+        }
+        Column::Latest(all) => {
+            let key_of = |row: usize, lanes: u16, _| {
+                let mut numbers = [Row::default()];
+                isa.compute_from_digits(arithmetic, digits.only(row..row + 1), &mut numbers);
+                Some(isa.greatest_in(Order::new(true), flip, &numbers[0], lanes))
+            };
+            add_latest(all, bands, (strip, time_of, portions.masks), flip, key_of);
+        }
+        _ => return false,
+    }
+    true
+}
+
 /// Leaves in `masks` only the readings that pass a condition's tests of values.
 fn keep_passing(question: &Question, condition: &Condition, strip: &Strip, masks: &mut [u16]) {
     for set in &condition.on_values {
         let numbers = &strip.columns[question.position_of(set.column)];
-        Isa::chosen().keep_within(
-            Order::new(is_float(numbers.ty)),
-            &set.keys,
-            &numbers.rows,
-            masks,
-        );
+        let (isa, order) = (Isa::chosen(), Order::new(is_float(numbers.ty)));
+        match numbers.digits(masks.len()) {
+            Some(digits) => isa.keep_digits_within(&set.keys, digits, masks),
+            None => isa.keep_within(order, &set.keys, &numbers.rows, masks),
+        }
         masks.iter_mut().zip(&numbers.nulls).for_each(|(mask, nulls)| *mask &= !nulls);
     }
 }

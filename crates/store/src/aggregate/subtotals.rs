@@ -5,7 +5,8 @@
 
 use trefoil_exact::Moments;
 use trefoil_kernels::lanes::{
-    INTEGER_PARTS, Isa, Portions, Reduction, Row, SQUARE_PARTS, SUM_PARTS, Sums,
+    Arithmetic, Digits, Extremes, INTEGER_PARTS, Isa, Portions, Reduction, Row, SQUARE_PARTS,
+    SUM_PARTS, Sums,
 };
 
 use super::bands::Bands;
@@ -18,6 +19,9 @@ pub struct Subtotals {
     pub integers: Vec<Row>,
     sums: Sums,
     squares: Sums,
+    /// Those that are still digits, and what is to be done to their numbers.
+    extremes: Extremes,
+    then: Arithmetic,
 }
 
 /// Some doubles of a strip.
@@ -28,6 +32,7 @@ impl Subtotals {
     pub fn reset(&mut self) {
         self.sums.reset(false);
         self.squares.reset(true);
+        self.then = Arithmetic::default();
     }
 
     /// Adds doubles to sums, which `add` does in the end for a cell.
@@ -41,6 +46,35 @@ impl Subtotals {
         if !hold(&mut self.sums, bands, doubles, &mut add) {
             for_each_double(bands, doubles, add);
         }
+    }
+
+    /// The same for digits. Says whether it could.
+    #[inline]
+    pub fn add_digits_to_sums(
+        &mut self,
+        bands: &Bands,
+        (digits, portions): (Digits, Portions),
+        add: impl FnMut(usize, f64),
+    ) -> bool {
+        self.sums.add_digits(Isa::chosen(), digits, portions) || {
+            drain(&mut self.sums, bands, add);
+            self.sums.add_digits(Isa::chosen(), digits, portions)
+        }
+    }
+
+    /// Takes in the greatest or, with all the bits of `flip` set, the least of what some arithmetic makes of digits. That
+    /// keeps their order, and is the same for all strips.
+    #[inline]
+    pub fn add_digits_to_extremes(
+        &mut self,
+        flip: i64,
+        (digits, portions): (Digits, Portions),
+        then: &Arithmetic,
+    ) {
+        if self.then.steps().len() != then.steps().len() {
+            self.then.clone_from(then);
+        }
+        self.extremes.add(Isa::chosen(), flip, digits, portions);
     }
 
     pub fn add_to_moments(&mut self, bands: &Bands, doubles: Doubles, all: &mut [Moments]) {
@@ -59,6 +93,8 @@ impl Subtotals {
     /// Moves them into their part's column, or into the moments that stand in for it.
     pub fn settle(&mut self, bands: &Bands, column: &mut Column, moments: &mut [Moments]) {
         use Reduction::{GreatestInteger, SumOfDoubles, SumOfIntegers};
+        let flip = -i64::from(matches!(column, Column::Least(_)));
+        self.extremes.drain(Isa::chosen(), (flip, &self.then), &mut self.integers);
         let integers = &mut self.integers[..];
         match column {
             Column::Counts(all) => {

@@ -29,6 +29,8 @@ use crate::strip::{Strip, TimeOf};
 
 /// The blocks that one step reads. A page of summaries is about as large, and counts as one.
 const STEP_BLOCKS: usize = 64;
+/// A step also ends once it has passed over so many rows of strips, which takes about a quarter of a millisecond.
+const STEP_PASSES: usize = 64 << 10;
 /// Rows are gathered until there are so many, and then added.
 const BATCH_ROWS: usize = 2048;
 const BATCH_BYTES: usize = 4 << 20;
@@ -417,8 +419,11 @@ impl Sweep {
     }
 
     fn has_batch(&self) -> bool {
-        let slow_rows = self.strips.as_ref().map_or(0, |it| it.slow_rows);
-        self.rows.len() + slow_rows >= BATCH_ROWS || self.rows.bytes() >= BATCH_BYTES
+        let (slow_rows, passes) =
+            self.strips.as_ref().map_or((0, 0), |it| (it.slow_rows, it.passes));
+        self.rows.len() + slow_rows >= BATCH_ROWS
+            || self.rows.bytes() >= BATCH_BYTES
+            || passes >= STEP_PASSES
     }
 
     /// Completes the partial aggregate, once it is done.

@@ -359,22 +359,6 @@ impl Series {
         self.tags.len()
     }
 
-    /// Those that have this code as their last tag's.
-    pub fn with_last_code(&self, code: u32) -> Vec<u32> {
-        self.postings(self.tags.len() - 1)[code as usize].runs().flatten().collect()
-    }
-
-    /// How many those are.
-    pub fn count_with_last_code(&self, code: u32) -> usize {
-        self.tags[self.tags.len() - 1].counts[code as usize] as usize
-    }
-
-    /// Whether any from one to another may be among them. That is only looked into if they are few.
-    pub fn may_have_last_code(&self, [first, last]: [u32; 2], code: u32) -> bool {
-        let mut ids = (first..=last).take_while(|&id| (id as usize) < self.len());
-        last.saturating_sub(first) > TILE as u32 || ids.any(|id| self.last_code(id) == code)
-    }
-
     /// The first series of the set that has this one.
     #[inline]
     pub fn leader(&self, series_grouping: SeriesGrouping, id: u32) -> u32 {

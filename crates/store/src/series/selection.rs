@@ -9,7 +9,7 @@ use trefoil_model::{ColumnRole, Filter, TagSet};
 
 use super::outline::{self, Outline, Place};
 use super::verdicts::Failures;
-use super::{Dictionary, Ranking, Series, TagValues};
+use super::{Dictionary, Ranking, TagValues};
 
 /// So many runs of a posting are read in the time that finding one series' code takes.
 const RUNS_PER_LOOKUP: usize = 8;
@@ -203,21 +203,6 @@ impl Selection {
     /// The codes that members may have as a tag's, if their filter names those.
     pub fn codes_of(&self, tag: usize) -> Option<&BitSet> {
         self.allowed.iter().find(|it| it.0 == tag).map(|it| &it.1)
-    }
-
-    /// The same series, which are known to have only these codes as a tag's.
-    pub fn having(self, tag: usize, codes: BitSet) -> Self {
-        Self { allowed: [(tag, codes)].into(), ..self }
-    }
-
-    /// The codes that members may have as their last tag's, if their filter names those or they are only a `few`.
-    pub fn last_codes(&self, all: &Series, few: usize) -> Option<Vec<u32>> {
-        if let Some(codes) = self.codes_of(all.tag_count() - 1) {
-            return Some(codes.iter().collect());
-        }
-        let codes = self.ids.iter().map(|&id| all.last_code(id));
-        (self.len() <= few)
-            .then(|| BitSet::of(all.codes_of(all.tag_count() - 1), codes).iter().collect())
     }
 
     /// The members as they lie in a layout's order. Only the first so many series need to.

@@ -5,8 +5,9 @@ use std::ops::Range;
 use trefoil_model::ColumnType;
 
 use super::{Form, PLANE_HEADER_BYTES, Page, magnitudes, powers};
+use crate::lanes::digits::MAX_DIGITS;
 use crate::lanes::simd::Simd;
-use crate::lanes::{LANES, Magnitudes, Row};
+use crate::lanes::{DigitRow, DigitScale, LANES, Magnitudes, Row};
 use crate::scale::ROUNDER;
 
 /// Vectors read up to so many bytes beyond a page, which has at most so many itself.
@@ -21,9 +22,8 @@ pub(super) struct Plane<'a, S: Simd> {
     width: usize,
     floors: S::Narrow,
     field: S::Narrow,
-    /// The first bit of the next row's fields, and the same within a word.
+    /// The first bit of the next row's fields.
     bit: usize,
-    shift: S::Narrow,
 }
 
 impl<'a, S: Simd> Plane<'a, S> {
@@ -53,28 +53,26 @@ impl<'a, S: Simd> Plane<'a, S> {
             floors: simd.plus32(floors, simd.splat32(i32::from_le_bytes(least))),
             field: simd.splat32(((1u64 << width) - 1) as i32),
             bit: row * width,
-            shift: simd.splat32((row * width % 32) as i32),
         }
     }
 
     #[inline(always)]
     pub fn next(&mut self, simd: S) -> S::Narrow {
+        let shift = simd.splat32((self.bit % 32) as i32);
         let both = &self.words[self.bit / 32 * self.stride..][..8 * LANES];
         let lower = simd.words(both.first_chunk().expect("it is that long"));
         let upper = both[self.stride.min(4 * LANES)..].first_chunk().expect("it is that long");
-        let fields = simd.and32(simd.funnel32(lower, simd.words(upper), self.shift), self.field);
+        let fields = simd.and32(simd.funnel32(lower, simd.words(upper), shift), self.field);
         self.bit += self.width;
-        self.shift =
-            simd.and32(simd.plus32(self.shift, simd.splat32(self.width as i32)), simd.splat32(31));
         simd.plus32(fields, self.floors)
     }
 
     /// No integer of the first so many lanes is greater in magnitude.
     #[inline(always)]
-    pub fn most(&self, simd: S, lanes: usize) -> f64 {
+    pub fn most(&self, simd: S, lanes: usize) -> u64 {
         let sizes = simd.xor32(self.floors, simd.right32(self.floors, simd.splat32(31)));
         let sizes = simd.store32(simd.keep32(super::full_mask(lanes), sizes));
-        f64::from(sizes.into_iter().fold(0, i32::max)) + (1u64 << self.width) as f64
+        sizes.into_iter().fold(0, i32::max) as u64 + (1 << self.width)
     }
 }
 
@@ -139,7 +137,7 @@ fn unpack_numbers<S: Simd>(
             out[at * step] = simd.store(decimals(simd, wholes, powers, rounded));
         }
     }
-    Some(magnitudes(places, lower.most(simd, page.lanes)))
+    Some(magnitudes(places, lower.most(simd, page.lanes) as f64))
 }
 
 #[inline(always)]
@@ -174,6 +172,35 @@ fn unpack_far<S: Simd>(
         }
         out[at * step] = simd.store(numbers);
     }
+}
+
+kernel!(
+    /// Fills the start of `out` with some rows of a page, if it has decimals of few digits. It then gives their scale, and a
+    /// bound on their magnitudes. A lane that a row lacks has anything.
+    pub fn unpack_digits(page: &Page, rows: Range<usize>, out: &mut [DigitRow]) -> Option<(DigitScale, u32)> = unpack_digits
+);
+
+#[inline(always)]
+fn unpack_digits<S: Simd>(
+    simd: S,
+    page: &Page,
+    rows: Range<usize>,
+    out: &mut [DigitRow],
+) -> Option<(DigitScale, u32)> {
+    assert!(rows.end <= page.rows, "the page has those rows");
+    let (Form::Decimals { places, rounded }, None) = (page.form, page.upper) else { return None };
+    let mut copy = Vec::new();
+    let mut plane = Plane::new(simd, &page.padded(&mut copy)[page.lower..], page.lanes, rows.start);
+    let most = Some(plane.most(simd, page.lanes)).filter(|&it| it <= MAX_DIGITS.into())?;
+    let out = &mut out[..rows.len()];
+    if plane.width == 0 {
+        out.fill(DigitRow(simd.store32(plane.floors)));
+    } else {
+        for row in out {
+            row.0 = simd.store32(plane.next(simd));
+        }
+    }
+    Some((DigitScale { places, rounded: if places == 0 { 0 } else { rounded } }, most as u32))
 }
 
 kernel!(
