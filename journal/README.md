@@ -58,6 +58,7 @@ Why things are as they are, with what was tried and what failed.
 - [Every aggregate is incremental](incremental-aggregates.md)
 - [Series as lanes: one vector engine for aggregates](lanes.md)
 - [What a refresh reads and keeps on a replica](plates.md)
+- [Pages: storing what the vector kernels want](pages.md)
 - [What a first sight costs, and why it is not less](first-sights.md)
 - [What is pushed down, and what tiles keep](what-tiles-keep.md)
 - [What replicas send at a refresh](what-replicas-send.md)

@@ -1,5 +1,7 @@
 # What a refresh reads and keeps on a replica
 
+[Pages](pages.md) have since replaced the plates that this entry describes.
+
 ## The problem
 
 On the whole fleet, scans took 14 of 28 cores, and most of that went to panels of a region, a model or the fleet. Those make about 16,000 requests of partitions a second.
@@ -26,7 +28,7 @@ The host was crowded, and one program's figure moved by up to twice. So each run
 | Decoded blocks, by segment | not built | Corrections scatter one second over ten segments, and each flush or merge would start again. |
 | **Plates: one sensor of a whole partition for some seconds, true at a stamp** | built | One lookup serves a sensor. Lanes have one order, so a group's turbines lie together. |
 
-A [plate](../crates/store/src/aggregate/plates) is made only for a span whose lanes have lately been wanted several times over, so a lone panel reads its files as before.
+A *plate* is made only for a span whose lanes have lately been wanted several times over, so a lone panel reads its files as before.
 
 ## What each step gave
 

@@ -102,6 +102,8 @@ pub struct Version {
     pub alarm: Arc<Alarm>,
     /// Shared by all versions of a replica. See [`Self::time_of`].
     pub time_offset: Arc<AtomicI64>,
+    /// Likewise: the last time that it was [told](crate::Replica::set_time), since its stamps stand still without writes.
+    pub time_told: Arc<AtomicI64>,
 }
 
 impl Version {
@@ -128,6 +130,7 @@ impl Version {
             repeats: Arc::default(),
             alarm: Arc::default(),
             time_offset: Arc::default(),
+            time_told: Arc::new(i64::MIN.into()),
         }
     }
 
@@ -135,6 +138,14 @@ impl Version {
     /// caching or merging. No answer depends on it.
     pub fn time_of(&self, stamp: Stamp) -> i64 {
         stamp.0.saturating_add(self.time_offset.load(Ordering::Relaxed))
+    }
+
+    /// Whether rows of some time are worth storing as pages at a recent stamp.
+    pub fn is_recent(&self, time: TimeRange, stamp: Stamp) -> bool {
+        /// Dashboards seldom look further back than a day, so rows that are this old are stored for their size.
+        const PAGED_AGE: i64 = 26 * 3_600_000_000;
+        let now = self.time_of(stamp).max(self.time_told.load(Ordering::Relaxed));
+        now.saturating_sub(time.last) < PAGED_AGE
     }
 
     /// The same version, with its dictionary at hand even if the replica is dormant.

@@ -119,6 +119,9 @@ fn show(segment: &SegmentDescription, max_blocks: usize) {
     fact("time", format!("{} to {}", time(segment.time.first), time(segment.time.last)));
     let (series, blocks) = (count(segment.series), counted(segment.blocks.len(), "block"));
     fact("size", format!("{}, {series} series, {blocks}", weight(segment.rows, segment.bytes)));
+    if segment.paged_rows > 0 {
+        fact("pages", format!("{} of the rows", count(segment.paged_rows)));
+    }
 
     let blocks = &segment.blocks[..max_blocks.min(segment.blocks.len())];
     part(block_listing(blocks), blocks.len(), segment.blocks.len(), "block");

@@ -8,4 +8,4 @@
 
 **Fix.** A question without a filter takes no plates once the replica has series that it does not know.
 
-**Test.** `a_series_may_come_between_the_slices_of_an_outer_aggregate` in `store/tests/replica/plates.rs`.
+**Test.** `a_series_may_come_between_the_slices_of_an_outer_aggregate` in `store/tests/replica/edges.rs`.

@@ -17,6 +17,7 @@ use super::compaction_throttle::{LONGEST_WAIT, SortOrder};
 use super::local::{LocalReplicas, ReplicaContext};
 use super::retry::Backoff;
 use crate::net::call::{Call, Handlers};
+use crate::runtime::clock::wall_time;
 use crate::runtime::threads::{Pool, blocking};
 
 /// A memtable that is not full is flushed once writes have paused for this long...
@@ -27,6 +28,8 @@ const FLUSH_EVERY: Duration = Duration::from_secs(30);
 const UNHURRIED_FROM: Duration = Duration::from_secs(2);
 /// After so long without a flush, merging stops waiting for late rows, and the store goes dormant.
 const AT_REST_AFTER: Duration = Duration::from_secs(60);
+/// A replica at rest is told the time this often, for as long as it has pages that will grow old.
+const PAGES_CHECKED_EVERY: Duration = Duration::from_secs(10 * 60);
 /// The backlog of merges, in segments, from which a replica is overdue: that of two spells.
 const HURRY_FROM: u64 = 16;
 /// Work that is no part of the backlog, such as gathering an hour, is spread over up to this much longer.
@@ -105,12 +108,17 @@ impl Replica {
         loop {
             let outcome = self.merge(context, false).await;
             if outcome.is_ok() {
+                let pause = if is_at_rest { PAGES_CHECKED_EVERY } else { AT_REST_AFTER };
                 tokio::select! {
                     _ = flushes.changed() => is_at_rest = false,
-                    () = tokio::time::sleep(AT_REST_AFTER), if !is_at_rest => {
-                        self.come_to_rest().await;
+                    () = tokio::time::sleep(pause), if !is_at_rest || self.store.has_pages() => {
                         let replica = self.clone();
-                        blocking(move || replica.store.doze()).await;
+                        if is_at_rest {
+                            blocking(move || replica.store.set_time(wall_time())).await;
+                        } else {
+                            self.come_to_rest().await;
+                            blocking(move || replica.store.doze()).await;
+                        }
                         is_at_rest = true;
                     }
                 }

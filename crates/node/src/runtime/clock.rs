@@ -71,9 +71,13 @@ impl RunningClock {
     }
 
     pub fn reading(&self) -> Reading {
-        let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64;
-        Reading { wall, running: self.read() }
+        Reading { wall: wall_time(), running: self.read() }
     }
+}
+
+/// This machine's time of day, in microseconds since the epoch.
+pub fn wall_time() -> i64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64
 }
 
 /// How long the machine has been suspended since it booted. Its monotonic clock leaves that out.

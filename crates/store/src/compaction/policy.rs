@@ -123,6 +123,8 @@ pub struct Candidate {
     pub expired_rows: u64,
     /// See [`are_tombstones_due`].
     pub has_due_tombstones: bool,
+    /// Whether it has pages whose rows are no longer recent, and would be smaller packed.
+    pub has_old_pages: bool,
     /// See [`is_in_slivers`].
     pub is_in_slivers: bool,
     /// Those of its finest tier of cohorts.
@@ -144,7 +146,7 @@ pub struct Situation {
 impl Situation {
     /// The positions of the segments to rewrite next, if any.
     ///
-    /// Every choice leaves fewer segments, or fewer that are foreign, marked or expired, so merging
+    /// Every choice leaves fewer segments, or fewer that are foreign, marked, expired or paged, so merging
     /// comes to an end.
     pub fn next_merge(&self) -> Option<Vec<usize>> {
         if let cheap @ Some(_) = self.cheap_merge() {
@@ -163,6 +165,7 @@ impl Situation {
                     segment.replacements * MARKED_SHARE > segment.rows
                         || is_worth_dropping(segment.expired_rows, segment.rows)
                         || segment.has_due_tombstones
+                        || segment.has_old_pages
                 });
                 let too_many = self.excess_replacements() > 0;
                 let marked = those(|segment| segment.replacements > 0).filter(|_| too_many);

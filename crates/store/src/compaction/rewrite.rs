@@ -44,14 +44,6 @@ const FOREIGN_PLOTS: usize = 8;
 /// About how many times its bytes in a file a run takes in memory.
 const CODED_GROWTH: f64 = 3.0;
 
-/// Dashboards seldom look further back than a day, so rows that are this old are stored for their size.
-const PAGED_AGE: i64 = 26 * 3_600_000_000;
-
-/// Whether rows of some time are worth storing as pages `now`.
-pub fn is_recent(time: TimeRange, now: i64) -> bool {
-    now.saturating_sub(time.last) < PAGED_AGE
-}
-
 /// Makes segments for one replica.
 pub struct Rewriter<'a> {
     pub directory: &'a Directory,
@@ -183,7 +175,7 @@ impl Rewriter<'_> {
         let (stray, horizon) = (inputs.stray, self.stamp.horizon());
         let (table, cohort_tags) = (&*self.version.table, self.arrangement.cohort_tags);
         let paging = Paging::of((table, layout), cohort_tags, self.options.page_lanes)
-            .filter(|_| is_recent(time, self.version.time_of(self.stamp)));
+            .filter(|_| self.version.is_recent(time, self.stamp));
         let outline =
             Outline { layout, grain, stray, ranks: &ranks, periods, block_rows, horizon, paging };
         let blank = RowSet::new(&self.version.table);

@@ -308,6 +308,18 @@ impl Replica {
         }
     }
 
+    /// Whether any of its segments has pages, which merging packs once they are old.
+    pub fn has_pages(&self) -> bool {
+        self.version().segments.iter().any(|it| it.data.index.paged_rows > 0)
+    }
+
+    /// Says what time it is, which a replica without writes cannot tell. Only its size and speed depend on that.
+    pub fn set_time(&self, now: i64) {
+        let _no_commit = self.saved.lock();
+        self.version().time_told.store(now, Ordering::Relaxed);
+        self.reconsider_merging();
+    }
+
     /// Has `listener` told of the first damage that any view comes across. Installing a checkpoint
     /// forgets it.
     pub fn on_damage(&self, listener: impl FnOnce(Error) + Send + 'static) {
@@ -992,7 +1004,9 @@ impl Replica {
         let old_alarm = Arc::clone(&self.version().alarm);
         self.commit(Some(writers.clone()), |version, applier| {
             let (order, time_offset) = (version.order.clone(), version.time_offset.clone());
-            *version = Version { order, time_offset, window: version.window, ..new.clone() };
+            let time_told = version.time_told.clone();
+            *version =
+                Version { order, time_offset, time_told, window: version.window, ..new.clone() };
             if let Some(applier) = applier {
                 *applier = Applier::new(writers.clone());
             }
@@ -1181,6 +1195,7 @@ impl Replica {
                 grain: index.grain,
                 replacements,
                 expired_rows: if all_expired { index.replaced_rows } else { 0 },
+                has_old_pages: index.paged_rows > 0 && !version.is_recent(index.time, stamp),
                 has_due_tombstones: policy::are_tombstones_due(
                     segment.replacements.tombstones.as_of(stamp).count(),
                     segment.replacements.tombstones.as_of(stamp.horizon()).count(),

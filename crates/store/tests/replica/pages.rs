@@ -120,3 +120,24 @@ fn only_recent_rows_of_enough_like_series_are_stored_as_pages() {
         model.check_all(&replica.view());
     }
 }
+
+#[test]
+fn pages_are_packed_once_their_rows_are_old_even_if_nothing_is_written() {
+    const HOUR: i64 = 3_600 * SECOND;
+    let (mut model, dir) = (Model::new(&machines(1)), tempfile::tempdir().unwrap());
+    let habits = Habits { machines: 16, sensors: 3, loss: 0.03, is_uneven: true, disorder: 0.002 };
+    report(&mut model, habits, 0..300, &mut StdRng::seed_from_u64(1));
+    let replica = open(dir.path(), &model.table, BY_SENSOR, &Options::default()).unwrap();
+    model.catch_up(&replica);
+    settle(&replica);
+    replica.doze();
+    let (bytes, audit) = (replica.stats().bytes, replica.view().audit().unwrap());
+    replica.set_time(EPOCH + 25 * HOUR);
+    assert!(replica.has_pages() && !replica.wants_merge());
+    replica.set_time(EPOCH + 27 * HOUR);
+    assert!(replica.wants_merge() && replica.merge_backlog() == 0);
+    while replica.merge().unwrap() {}
+    assert!(!replica.has_pages() && replica.stats().bytes < bytes);
+    assert_eq!(replica.view().audit().unwrap(), audit);
+    model.check_all(&replica.view());
+}
