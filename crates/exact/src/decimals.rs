@@ -41,6 +41,9 @@ thread_local! {
 }
 
 impl Decimals {
+    /// The most places that a short decimal has.
+    pub const MAX_PLACES: u8 = POWERS.len() as u8 - 1;
+
     /// Counts some values, unless there are none or one is no short decimal. Nor is -0.
     pub fn of(values: &[f64]) -> Option<Self> {
         let (total, mut places, mut telling) =
@@ -58,14 +61,25 @@ impl Decimals {
                     values.iter().find(|&&it| !code_of(it, POWERS[places]).1)?,
                 );
             };
-            let codes = codes[..values.len()].iter();
-            let codes =
-                count_densely(codes.clone().map(|&code| (code, 1)), ends).unwrap_or_else(|| {
-                    let all = crate::tally(&Vec::from_iter(codes.map(|&code| code.into())));
-                    all.into_iter().map(|(code, count)| (code as i32, count)).collect()
-                });
-            Some(Self { places: places as u8, total, tidy: codes.len(), codes })
+            Some(Self::count((places as u8, total), &codes[..values.len()], ends))
         })
+    }
+
+    /// The same for the codes of decimals that have so many places. A code is twice the digits, plus one if rounding to a
+    /// float has changed the decimal.
+    pub fn of_codes(places: u8, codes: &[i32]) -> Option<Self> {
+        (places <= Self::MAX_PLACES && !codes.is_empty()).then_some(())?;
+        Some(Self::count((places, codes.len().try_into().ok()?), codes, ends_of(codes)))
+    }
+
+    fn count((places, total): (u8, u32), codes: &[i32], ends: [i32; 2]) -> Self {
+        let codes = count_densely(codes.iter().map(|&code| (code, 1)), ends).unwrap_or_else(|| {
+            let mut all = Vec::from_iter(codes.iter().map(|&code| (code, 1)));
+            sort(&mut all, ends);
+            add_up_equals(&mut all);
+            all
+        });
+        Self { places, total, tidy: codes.len(), codes }
     }
 
     /// How many it lists. Unless it is tidy, some may be the same.
@@ -196,6 +210,16 @@ fn to_codes(values: &[f64], power: f64, codes: &mut [i32]) -> Option<[i32; 2]> {
         (*own, least, most, all_fit) = (code, least.min(code), most.max(code), all_fit & fits);
     }
     all_fit.then_some([least, most])
+}
+
+/// The least and the greatest.
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
+fn ends_of(codes: &[i32]) -> [i32; 2] {
+    let (mut least, mut most) = (i32::MAX, i32::MIN);
+    for &code in codes {
+        (least, most) = (least.min(code), most.max(code));
+    }
+    [least, most]
 }
 
 #[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]

@@ -79,10 +79,15 @@ impl Sketch {
     /// Adds what some steps make of each of some values.
     pub fn add_after(&mut self, steps: &[Step], values: &[f64]) {
         match Decimals::of(values) {
-            Some(decimals) => self.count(Counted { steps: steps.into(), decimals }.into()),
+            Some(decimals) => self.add_decimals(steps, decimals),
             None if steps.is_empty() && values.len() >= WAITING => self.take_in_values(values),
             None => self.wait(values.iter().map(|&value| Step::apply_all(steps, value))),
         }
+    }
+
+    /// The same for values that have been counted.
+    pub fn add_decimals(&mut self, steps: &[Step], decimals: Decimals) {
+        self.count(Counted { steps: steps.into(), decimals }.into());
     }
 
     /// Adds all that was added to `other`.

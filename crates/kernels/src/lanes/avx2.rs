@@ -8,7 +8,7 @@
 use std::arch::x86_64::*;
 use std::mem::transmute;
 
-use super::simd::{Simd, as_arrays, by_register};
+use super::simd::{SET_BITS, Simd, as_arrays, by_register};
 use super::{LANES, Row};
 
 #[derive(Clone, Copy, Debug)]
@@ -270,6 +270,19 @@ impl Simd for Avx2 {
     #[inline(always)]
     fn keep32(self, mask: u16, a: Self::Narrow) -> Self::Narrow {
         self.and32(a, spread32(mask))
+    }
+
+    #[inline(always)]
+    fn compress32(self, mask: u16, a: Self::Narrow, out: &mut [i32; LANES]) {
+        let masks = mask.to_le_bytes();
+        let [low, high]: [[i32; 8]; 2] = unsafe {
+            each!(at in 0 1 => {
+                let picks = _mm_cvtsi64_si128(SET_BITS[usize::from(masks[at])] as i64);
+                _mm256_permutevar8x32_epi32(a[at], _mm256_cvtepu8_epi32(picks))
+            })
+        };
+        out[..8].copy_from_slice(&low);
+        out[masks[0].count_ones() as usize..][..8].copy_from_slice(&high);
     }
 
     #[inline(always)]

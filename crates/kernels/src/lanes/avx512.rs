@@ -172,6 +172,12 @@ impl Simd for Avx512 {
     }
 
     #[inline(always)]
+    fn compress32(self, mask: u16, a: Self::Narrow, out: &mut [i32; LANES]) {
+        // Some processors wait for the old contents of a register that this instruction zeroes.
+        *out = unsafe { transmute(_mm512_mask_compress_epi32(a[0], mask, a[0])) };
+    }
+
+    #[inline(always)]
     fn funnel32(self, lower: Self::Narrow, upper: Self::Narrow, by: Self::Narrow) -> Self::Narrow {
         unsafe { [_mm512_shrdv_epi32(lower[0], upper[0], by[0])] }
     }

@@ -95,6 +95,12 @@ impl DigitScale {
         }
     }
 
+    /// The decimals' places.
+    #[inline]
+    pub fn places(self) -> u8 {
+        self.places
+    }
+
     /// Bounds on the numbers whose digits are at most so great in magnitude.
     #[inline(always)]
     pub fn magnitudes(self, most: u32) -> Magnitudes {

@@ -207,6 +207,15 @@ impl Simd for Portable {
     }
 
     #[inline(always)]
+    fn compress32(self, mask: u16, a: Self::Narrow, out: &mut [i32; LANES]) {
+        let mut len = 0;
+        for (lane, &own) in a.iter().enumerate() {
+            out[len % LANES] = own;
+            len += usize::from(mask >> lane & 1);
+        }
+    }
+
+    #[inline(always)]
     fn funnel32(self, lower: Self::Narrow, upper: Self::Narrow, by: Self::Narrow) -> Self::Narrow {
         let both = self.joined(lower, upper);
         from_fn(|lane| (both[lane] >> by[lane]) as i32)

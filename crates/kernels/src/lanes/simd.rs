@@ -103,6 +103,8 @@ pub trait Simd: Copy {
     fn keep32(self, mask: u16, a: Self::Narrow) -> Self::Narrow {
         self.select32(mask, a, self.splat32(0))
     }
+    /// Puts the lanes of the mask at the start of `out`, whose rest has anything.
+    fn compress32(self, mask: u16, a: Self::Narrow, out: &mut [i32; LANES]);
     /// The 32 bits from bit `by` on, which is below 32, of each lane's `lower` and `upper` bits together.
     fn funnel32(self, lower: Self::Narrow, upper: Self::Narrow, by: Self::Narrow) -> Self::Narrow;
     fn store32(self, a: Self::Narrow) -> [i32; LANES];
@@ -149,7 +151,7 @@ pub trait Simd: Copy {
 }
 
 /// For each byte, the positions of its set bits, a byte each.
-static SET_BITS: [u64; 256] = {
+pub(super) static SET_BITS: [u64; 256] = {
     let (mut table, mut byte) = ([0; 256], 1);
     while byte < 256 {
         table[byte] = table[byte & (byte - 1)] << 8 | byte.trailing_zeros() as u64;

@@ -1,7 +1,7 @@
 //! Every set of instructions against plain arithmetic, bit for bit.
 
 use rand::prelude::*;
-use trefoil_exact::{Sum, rank};
+use trefoil_exact::{Decimals, Sum, rank};
 use trefoil_model::ColumnType::{Float32, Float64, Int64};
 
 use super::*;
@@ -371,6 +371,14 @@ fn digits_give_the_tests_extremes_and_sums_of_their_doubles() {
                     assert_eq!(wide[row].0[lane], rows[row].0[lane]);
                     assert_eq!(computed[row].0[lane], results[row].0[lane]);
                 }
+                let (mut doubles, mut codes, mut ends) = ([0.0; 1024], [0; 1024], Vec::new());
+                isa.gather(rows, portions, &[0xf0f0, 0x0f0f], (&mut doubles, &mut ends));
+                isa.gather_codes(digits, portions, &[0xf0f0, 0x0f0f], (&mut codes, &mut ends));
+                let (doubles, codes) = (&doubles[..ends[5] as usize], &codes[..ends[5] as usize]);
+                let listed =
+                    |it: Decimals| Vec::from_iter(it.iter().map(|it| (it.0.to_bits(), it.1)));
+                let of_codes = Decimals::of_codes(scale.places(), codes).map(listed);
+                assert_eq!(of_codes, Decimals::of(doubles).map(listed));
                 extremes.add(isa, flip, digits, portions);
                 isa.greatest(Order::new(true), flip, &results, portions, &mut expected);
 

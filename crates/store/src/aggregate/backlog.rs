@@ -4,7 +4,7 @@
 //! time that it is added to. So values wait until there are many, and then go cell by cell.
 
 use parking_lot::Mutex;
-use trefoil_kernels::lanes::{Isa, LANES, Row};
+use trefoil_kernels::lanes::LANES;
 use trefoil_kernels::prefetch::prefetch;
 use trefoil_model::Result;
 
@@ -14,18 +14,37 @@ use crate::segment::deal;
 /// So many wait at most, or so many once the strips have moved on to later intervals.
 const MAX_VALUES: usize = 256 << 10;
 const MANY_VALUES: usize = 16 << 10;
+/// A cell's values are handed over so many bytes at a time.
+const BYTES_AT_ONCE: usize = 128 << 10;
 /// A cell's pieces lie far apart. So many values of each are asked for so many pieces before they are needed.
 const VALUES_AHEAD: usize = 128;
 const PIECES_AHEAD: usize = 3;
 /// Fresh memory costs more than the values that fill it, so a process keeps that of so many.
 const MAX_SPARE: usize = 8;
 
-static SPARE: Mutex<Vec<Vec<f64>>> = Mutex::new(Vec::new());
+/// What waits: a double, or the code of a [decimal](trefoil_exact::Decimals).
+pub trait Value: Copy + Default + 'static {
+    fn spare() -> &'static Mutex<Vec<Vec<Self>>>;
+}
+
+impl Value for f64 {
+    fn spare() -> &'static Mutex<Vec<Vec<Self>>> {
+        static SPARE: Mutex<Vec<Vec<f64>>> = Mutex::new(Vec::new());
+        &SPARE
+    }
+}
+
+impl Value for i32 {
+    fn spare() -> &'static Mutex<Vec<Vec<Self>>> {
+        static SPARE: Mutex<Vec<Vec<i32>>> = Mutex::new(Vec::new());
+        &SPARE
+    }
+}
 
 #[derive(Default)]
-pub struct Backlog {
+pub struct Backlog<T: Value> {
     /// Longer than `len`, since a value is stored before it is known to count.
-    values: Vec<f64>,
+    values: Vec<T>,
     len: usize,
     /// A cell, and where some of its values begin and end.
     pieces: Vec<[u32; 3]>,
@@ -34,16 +53,21 @@ pub struct Backlog {
     latest: usize,
 }
 
-impl Backlog {
-    /// Takes the readings that `masks` has.
-    pub fn push(&mut self, bands: &Bands, rows: &[Row], masks: &[u16]) {
+impl<T: Value> Backlog<T> {
+    /// Takes the readings of so many rows, which `gather` lists by set and band as [the kernel](trefoil_kernels::lanes::Isa::gather)
+    /// of that name does.
+    pub fn push(
+        &mut self,
+        bands: &Bands,
+        rows: usize,
+        gather: impl FnOnce((&mut [T], &mut Vec<u32>)),
+    ) {
         if self.values.is_empty() {
-            self.values = SPARE.lock().pop().unwrap_or_default();
+            self.values = T::spare().lock().pop().unwrap_or_default();
         }
-        let most = self.len + LANES * (rows.len() + 1);
-        self.values.resize(self.values.len().max(most), 0.0);
-        let out = (&mut self.values[self.len..], &mut self.ends);
-        Isa::chosen().gather(rows, bands.portions(masks), &bands.sets, out);
+        let most = self.len + LANES * (rows + 1);
+        self.values.resize(self.values.len().max(most), T::default());
+        gather((&mut self.values[self.len..], &mut self.ends));
         let before = self.len as u32;
         for ((_, first), ends) in bands.iter().zip(self.ends.chunks_exact(bands.sets.len())) {
             for (group, end) in bands.set_groups.iter().zip(ends) {
@@ -66,11 +90,11 @@ impl Backlog {
     }
 
     pub fn bytes(&self) -> usize {
-        size_of::<f64>() * self.len + size_of_val(&self.pieces[..])
+        size_of::<T>() * self.len + size_of_val(&self.pieces[..])
     }
 
     /// Gives `add` each cell and its values, in order of cells. Very many come in several calls.
-    pub fn drain(&mut self, mut add: impl FnMut(u32, &[f64]) -> Result<()>) -> Result<()> {
+    pub fn drain(&mut self, mut add: impl FnMut(u32, &[T]) -> Result<()>) -> Result<()> {
         let cells = self.pieces.iter().map(|piece| piece[0] as usize);
         let Some((first, last)) = cells.clone().min().zip(cells.clone().max()) else {
             return Ok(());
@@ -85,8 +109,9 @@ impl Backlog {
         while let Some((cell, values)) = pieces.next() {
             coming.next().inspect(|(_, it)| prefetch(&it[..it.len().min(VALUES_AHEAD)]));
             let len = own.len() + values.len();
-            let goes_on =
-                pieces.peek().is_some_and(|it| it.0 == cell && len + it.1.len() <= MANY_VALUES);
+            let goes_on = pieces.peek().is_some_and(|it| {
+                it.0 == cell && size_of::<T>() * (len + it.1.len()) <= BYTES_AT_ONCE
+            });
             if own.is_empty() && !goes_on {
                 add(cell, values)?;
                 continue;
@@ -103,10 +128,10 @@ impl Backlog {
     }
 }
 
-impl Drop for Backlog {
+impl<T: Value> Drop for Backlog<T> {
     fn drop(&mut self) {
         if !self.values.is_empty()
-            && let mut spare = SPARE.lock()
+            && let mut spare = T::spare().lock()
             && spare.len() < MAX_SPARE
         {
             spare.push(std::mem::take(&mut self.values));

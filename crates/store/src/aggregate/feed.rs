@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use foldhash::HashMap;
 use trefoil_exact::{Decimals, Sketch};
-use trefoil_kernels::lanes::{Arithmetic, Row};
+use trefoil_kernels::lanes::{Arithmetic, Digits, Isa, Row};
 use trefoil_model::Result;
 
 use super::backlog::Backlog;
@@ -18,6 +18,7 @@ use super::rows::Adder;
 use super::sheet::Column;
 use super::stretches::Stretches;
 use crate::rowset::RowSet;
+use crate::strip::Numbers;
 
 /// A formula is given about so many values at a time.
 const BATCH_VALUES: usize = 16 << 10;
@@ -34,11 +35,28 @@ enum Purpose {
     Question,
 }
 
+impl Purpose {
+    /// Whether a value must come as often as it was read.
+    fn needs_each(&self) -> bool {
+        matches!(self, Self::Parts { ignore_repeats: false, .. })
+    }
+}
+
+/// Some values of one cell.
+enum Values<'a> {
+    Doubles(&'a [f64]),
+    /// With how many readings they stand for.
+    Counted(Decimals, usize),
+}
+
 pub struct Feed {
     purpose: Purpose,
     /// The position of its value among those that are read.
     value: usize,
-    backlog: Backlog,
+    backlog: Backlog<f64>,
+    /// The codes of decimals that have so many places.
+    codes: Backlog<i32>,
+    places: u8,
     /// That of each cell, and their memory.
     sketches: HashMap<u32, Sketch>,
     sketch_bytes: usize,
@@ -63,12 +81,13 @@ impl Feed {
     }
 
     fn new(purpose: Purpose, value: usize) -> Box<Self> {
-        let (backlog, sketches) = Default::default();
-        Box::new(Self { purpose, value, backlog, sketches, sketch_bytes: 0 })
+        let (backlog, codes, sketches) = Default::default();
+        Box::new(Self { purpose, value, backlog, codes, places: 0, sketches, sketch_bytes: 0 })
     }
 
     pub fn bytes(&self) -> usize {
         self.backlog.bytes()
+            + self.codes.bytes()
             + self.sketch_bytes
             + self.sketches.capacity() * size_of::<(u32, Sketch)>()
     }
@@ -78,15 +97,33 @@ impl Feed {
         matches!(&self.purpose, Purpose::Sketch(_, it) if !it.is_empty())
     }
 
-    /// Takes the readings that some masks have. Says how many values it gave to formulas.
+    /// Takes the readings that some masks have, and may use some `room` for rows. Says how many values it gave to formulas.
     pub fn add(
         &mut self,
         bands: &Bands,
-        (rows, masks): (&[Row], &[u16]),
+        (numbers, masks): (&Numbers, &[u16]),
+        room: &mut Vec<Row>,
         target: Target,
     ) -> Result<usize> {
+        let (isa, len, portions) = (Isa::chosen(), masks.len(), bands.portions(masks));
+        let digits = numbers.digits(len);
+        let counts =
+            |it: &Digits| !self.purpose.needs_each() && it.scale.places() <= Decimals::MAX_PLACES;
+        if let Some(digits) = digits.filter(counts) {
+            let is_due = self.codes.is_due(bands) || self.places != digits.scale.places();
+            let given = if is_due { self.drain(target)? } else { 0 };
+            self.places = digits.scale.places();
+            self.codes.push(bands, len, |out| isa.gather_codes(digits, portions, &bands.sets, out));
+            return Ok(given);
+        }
+        let mut rows = &numbers.rows;
+        if let Some(digits) = digits {
+            room.resize(room.len().max(len), Row::default());
+            isa.widen(digits, room);
+            rows = room;
+        }
         let given = if self.backlog.is_due(bands) { self.drain(target)? } else { 0 };
-        self.backlog.push(bands, rows, masks);
+        self.backlog.push(bands, len, |out| isa.gather(&rows[..len], portions, &bands.sets, out));
         Ok(given)
     }
 
@@ -109,12 +146,24 @@ impl Feed {
     }
 
     fn drain(&mut self, (question, partial, adder): Target) -> Result<usize> {
-        let Self { purpose, value, backlog, sketches, sketch_bytes } = self;
+        let Self { purpose, value, backlog, codes, places, sketches, sketch_bytes } = self;
+        let mut drain_both = |add: &mut dyn FnMut(u32, Values) -> Result<()>| {
+            backlog.drain(|cell, values| add(cell, Values::Doubles(values)))?;
+            codes.drain(|cell, codes| {
+                let counted = Decimals::of_codes(*places, codes).expect("they have few places");
+                add(cell, Values::Counted(counted, codes.len()))
+            })
+        };
         if let Purpose::Sketch(_, arithmetic) = purpose {
-            backlog.drain(|cell, values| {
+            drain_both(&mut |cell, values| {
                 let sketch = sketches.entry(cell).or_default();
                 *sketch_bytes -= sketch.heap_bytes();
-                sketch.add_after(arithmetic.steps(), values);
+                match values {
+                    Values::Doubles(values) => sketch.add_after(arithmetic.steps(), values),
+                    Values::Counted(decimals, _) => {
+                        sketch.add_decimals(arithmetic.steps(), decimals)
+                    }
+                }
                 *sketch_bytes += sketch.heap_bytes();
                 Ok(())
             })?;
@@ -138,18 +187,27 @@ impl Feed {
             *readings = 0;
             Ok(())
         };
-        let needs_each = matches!(purpose, Purpose::Parts { ignore_repeats: false, .. });
-        backlog.drain(|cell, values| {
-            let bits = &mut batch.rows.values[*value].bits;
-            if !needs_each && let Some(different) = Decimals::of(values) {
-                bits.extend(different.iter().map(|it| it.0.to_bits()));
-                batch.repeats.extend(different.iter().map(|it| it.1));
-            } else {
-                bits.extend(values.iter().map(|it| it.to_bits()));
-                batch.repeats.resize(bits.len(), 1);
+        drain_both(&mut |cell, mut values| {
+            if let Values::Doubles(doubles) = values
+                && let Some(different) =
+                    (!purpose.needs_each()).then(|| Decimals::of(doubles)).flatten()
+            {
+                values = Values::Counted(different, doubles.len());
             }
+            let bits = &mut batch.rows.values[*value].bits;
+            batch.readings += match values {
+                Values::Counted(different, readings) => {
+                    bits.extend(different.iter().map(|it| it.0.to_bits()));
+                    batch.repeats.extend(different.iter().map(|it| it.1));
+                    readings
+                }
+                Values::Doubles(doubles) => {
+                    bits.extend(doubles.iter().map(|it| it.to_bits()));
+                    batch.repeats.resize(bits.len(), 1);
+                    doubles.len()
+                }
+            };
             batch.stretches.extend(cell, bits.len());
-            batch.readings += values.len();
             if batch.readings >= BATCH_VALUES { give(&mut batch) } else { Ok(()) }
         })?;
         give(&mut batch)?;

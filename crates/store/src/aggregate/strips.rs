@@ -235,7 +235,7 @@ impl StripAdder {
         self.hold(!has_nulls, partial);
         self.passes += strip.present.len() * (1 + self.question.parts.len());
         let wants_rows = |job: &Job| matches!(job.input, Input::Rows);
-        if has_nulls || are_counted || self.whole.is_some() || self.jobs.iter().any(wants_rows) {
+        if has_nulls || are_counted || self.jobs.iter().any(wants_rows) {
             strip.columns.iter_mut().for_each(|it| it.widen(strip.present.len()));
         }
         let Self { question, resolved, jobs, whole, moments, held: Some(held), slow_rows, .. } =
@@ -261,11 +261,8 @@ impl StripAdder {
             if !numbers.nulls.is_empty() {
                 return self.add_by_rows((strip, time_of), &[], (partial, adder));
             }
-            *slow_rows += feed.add(
-                bands,
-                (&numbers.rows[..len], &strip.present),
-                (question, partial, adder),
-            )?;
+            *slow_rows +=
+                feed.add(bands, (numbers, &strip.present), computed, (question, partial, adder))?;
             return Ok(());
         }
         if !are_counted {
@@ -300,16 +297,13 @@ impl StripAdder {
             }
             if let Input::Formula(at, feed) = input {
                 let numbers = &strip.columns[*at];
-                let rows = match numbers.digits(len) {
-                    Some(digits) => computed_from(digits, &Arithmetic::default(), computed),
-                    None => &numbers.rows[..len],
-                };
-                let suits =
-                    !feed.computes() || numbers.are_decimals || isa.are_usual(rows, passing);
+                let suits = !feed.computes()
+                    || numbers.are_decimals
+                    || isa.are_usual(&numbers.rows[..len], passing);
                 match suits && numbers.nulls.is_empty() && !are_counted {
                     true => {
-                        *slow_rows +=
-                            feed.add(bands, (rows, passing), (question, partial, adder))?
+                        let target = (&**question, &mut *partial, &mut *adder);
+                        *slow_rows += feed.add(bands, (numbers, passing), computed, target)?;
                     }
                     false => left.extend(parts),
                 }

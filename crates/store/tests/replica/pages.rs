@@ -37,7 +37,8 @@ fn pages_give_the_rows_and_the_aggregates_of_any_stamp_through_flushes_merges_an
         let mut random = Random::new(seed);
         let (mut model, rng) = (Model::new(&machines(1 + seed as usize % 4)), &mut random.rng);
         let (loss, is_uneven) = (*[0.0, 0.03, 0.3].choose(rng).unwrap(), seed % 3 > 0);
-        let disorder = [0.002, 0.1][seed as usize / 4 % 2];
+        // Corrections have all their digits, so many of them leave some blocks packed.
+        let (disorder, least_share) = [(0.002, 0.6), (0.1, 0.2)][seed as usize / 4 % 2];
         let habits = Habits { machines: 27, sensors: 3, loss, is_uneven, disorder };
         report(&mut model, habits, 0..330, rng);
         // The smaller makes the writer take a few series at a time.
@@ -60,7 +61,7 @@ fn pages_give_the_rows_and_the_aggregates_of_any_stamp_through_flushes_merges_an
             settle(&replicas[at]);
         }
         for dir in [&dirs[0], &dirs[1], &dirs[3]] {
-            assert!(paged_share(dir.path()) > 0.6, "{}", paged_share(dir.path()));
+            assert!(paged_share(dir.path()) > least_share, "{}", paged_share(dir.path()));
         }
 
         for view in replicas.iter().map(Replica::view) {
