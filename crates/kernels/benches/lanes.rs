@@ -94,7 +94,13 @@ fn main() {
         let range = [[trefoil_exact::rank(45.0), i64::MAX]];
         time("keep_within", &mut || isa.keep_within(order, &range, &rows, &mut masks));
         time("compute", &mut || isa.compute(&fahrenheit, &rows, &mut computed));
-        let portions = Portions { masks: &masks, bands: &bands, longest: BUCKET, magnitudes: None };
+        let portions = Portions {
+            masks: &masks,
+            bands: &bands,
+            longest: BUCKET,
+            magnitudes: None,
+            are_short: false,
+        };
         time("count", &mut || isa.count(portions, &mut counts));
         time("greatest", &mut || isa.greatest_number(0, &computed, portions, &mut keys));
         let sums = [("sum", false), ("sum_squares", true)].map(|(name, are_squares)| {

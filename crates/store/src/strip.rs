@@ -14,6 +14,7 @@ use trefoil_kernels::lanes::{
 };
 use trefoil_model::{ColumnType, Result, TimeRange};
 
+use crate::series::Tags;
 use crate::value_column::ValueColumn;
 
 /// A stack of so many rows stays in the processor's nearest cache.
@@ -44,6 +45,8 @@ pub struct Strip {
     /// Unless it is zero, each span is that before it, so much later.
     pub step: i64,
     pub is_stack: bool,
+    /// Some of the tags in which all its series agree.
+    pub shared_tags: Tags,
     /// The values that are read, none of which is text.
     pub columns: Vec<Numbers>,
 }

@@ -95,6 +95,12 @@ impl DigitScale {
         }
     }
 
+    /// Whether floats hold all the numbers.
+    #[inline]
+    pub fn has_floats(self) -> bool {
+        matches!(self.way(), WHOLE | SINGLES)
+    }
+
     /// The decimals' places.
     #[inline]
     pub fn places(self) -> u8 {

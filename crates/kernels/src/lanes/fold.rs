@@ -45,6 +45,8 @@ pub struct Portions<'a> {
     pub longest: usize,
     /// Those of the values, if they are known.
     pub magnitudes: Option<Magnitudes>,
+    /// Whether the values are known to be floats, whose squares a double holds.
+    pub are_short: bool,
 }
 
 /// How numbers become the integers by which they are compared.

@@ -79,6 +79,7 @@ impl Sums {
                     isa.sum_surely(self, rows, portions)
                 }
                 false => isa.sum(self, rows, portions),
+                true if portions.are_short => isa.sum_short_squares(self, rows, portions),
                 true => isa.sum_squares(self, rows, portions),
             };
         if is_added {
@@ -174,13 +175,14 @@ fn largest<S: Simd>(simd: S, rows: &[Row], masks: &[u16]) -> u64 {
     simd.greatest(largest) as u64
 }
 
-kernel!(fn sum(sums: &mut Sums, rows: &[Row], portions: Portions) -> bool = sum::<_, SUM_PARTS, false>);
-kernel!(fn sum_surely(sums: &mut Sums, rows: &[Row], portions: Portions) -> bool = sum::<_, SUM_PARTS, true>);
-kernel!(fn sum_squares(sums: &mut Sums, rows: &[Row], portions: Portions) -> bool = sum::<_, SQUARE_PARTS, false>);
+kernel!(fn sum(sums: &mut Sums, rows: &[Row], portions: Portions) -> bool = sum::<_, SUM_PARTS, false, false>);
+kernel!(fn sum_surely(sums: &mut Sums, rows: &[Row], portions: Portions) -> bool = sum::<_, SUM_PARTS, true, false>);
+kernel!(fn sum_squares(sums: &mut Sums, rows: &[Row], portions: Portions) -> bool = sum::<_, SQUARE_PARTS, false, false>);
+kernel!(fn sum_short_squares(sums: &mut Sums, rows: &[Row], portions: Portions) -> bool = sum::<_, SQUARE_PARTS, false, true>);
 
 /// Works out the next totals, and says whether they are exact. If that `IS_SURE`, half of the work is compiled away.
 #[inline(always)]
-fn sum<S: Simd, const PARTS: usize, const IS_SURE: bool>(
+fn sum<S: Simd, const PARTS: usize, const IS_SURE: bool, const ARE_SHORT: bool>(
     simd: S,
     sums: &mut Sums,
     rows: &[Row],
@@ -205,8 +207,10 @@ fn sum<S: Simd, const PARTS: usize, const IS_SURE: bool>(
             largest = simd.larger(simd.and(terms, magnitude), largest);
             if PARTS == SQUARE_PARTS {
                 let squares = simd.mul(terms, terms);
-                let errors = simd.mul_add(terms, terms, simd.xor(squares, simd.splat(1 << 63)));
-                left = simd.or(left, add(simd, errors, &mut totals[1..]));
+                if !ARE_SHORT {
+                    let errors = simd.mul_add(terms, terms, simd.xor(squares, simd.splat(1 << 63)));
+                    left = simd.or(left, add(simd, errors, &mut totals[1..]));
+                }
                 left = simd.or(left, add(simd, squares, &mut totals[..PARTS - 1]));
             } else {
                 left = simd.or(left, add(simd, terms, &mut totals));

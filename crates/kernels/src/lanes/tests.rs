@@ -225,7 +225,8 @@ fn totals_of_several_calls_are_those_of_each_value_in_turn() {
                     most: sizes.fold(1.0, f64::max),
                 };
                 let magnitudes = (!is_odd && masks.first() < masks.last()).then_some(known);
-                let portions = Portions { masks, bands: &bands, longest, magnitudes };
+                let portions =
+                    Portions { masks, bands: &bands, longest, magnitudes, are_short: false };
                 isa.count(portions, &mut counts);
                 let [mut apart, mut together] = [Vec::new(), Vec::new()];
                 isa.count(portions, &mut apart);
@@ -298,7 +299,13 @@ fn plain_numbers_have_the_same_extremes_by_either_kernel() {
         let ranges = [[i64::MIN, rank(-0.0) - 1], [rank(0.0), rank(f64::MAX)]];
         Isa::chosen().keep_within(Order::new(true), &ranges, &rows, &mut masks);
         let bands = [0, 1, len].map(|end| Band { rows: 0..end.min(len) as u32, lanes: 0x7fff });
-        let portions = Portions { masks: &masks, bands: &bands, longest: len, magnitudes: None };
+        let portions = Portions {
+            masks: &masks,
+            bands: &bands,
+            longest: len,
+            magnitudes: None,
+            are_short: false,
+        };
         for isa in Isa::all() {
             let [mut quick, mut general] = Default::default();
             isa.greatest_number(flip, &rows, portions, &mut quick);
@@ -322,7 +329,10 @@ fn digits_give_the_tests_extremes_and_sums_of_their_doubles() {
     let rng = &mut StdRng::seed_from_u64(7);
     let mut summed = 0;
     for _ in 0..400 {
-        let (len, power) = (rng.random_range(1..=PAGE_ROWS), 10f64.powi(rng.random_range(0..5)));
+        let (len, power) = (
+            rng.random_range(1..=2 * PAGE_ROWS).min(PAGE_ROWS),
+            10f64.powi(rng.random_range(0..5)),
+        );
         let (reach, calls) = (1 << rng.random_range(0..22), rng.random_range(1..30));
         let strips = Vec::from_iter((0..calls).map(|_| {
             let rounded = *[0, u16::MAX, rng.random()].choose(rng).unwrap();
@@ -355,7 +365,13 @@ fn digits_give_the_tests_extremes_and_sums_of_their_doubles() {
             for (rows, masks) in &strips {
                 let (own, scale, most) = digits_of(isa, rows, masks);
                 let digits = Digits { rows: &own, scale, most };
-                let portions = Portions { masks, bands: &bands, longest: len, magnitudes: None };
+                let portions = Portions {
+                    masks,
+                    bands: &bands,
+                    longest: len,
+                    magnitudes: None,
+                    are_short: false,
+                };
                 let [mut passing, mut of_doubles] = [masks.clone(), masks.clone()];
                 isa.keep_digits_within(&ranges, digits, &mut passing);
                 isa.keep_within(Order::new(true), &ranges, rows, &mut of_doubles);
@@ -381,6 +397,22 @@ fn digits_give_the_tests_extremes_and_sums_of_their_doubles() {
                 assert_eq!(of_codes, Decimals::of(doubles).map(listed));
                 extremes.add(isa, flip, digits, portions);
                 isa.greatest(Order::new(true), flip, &results, portions, &mut expected);
+
+                let [mut squares, mut short] = [(); 2].map(|()| Sums::default());
+                let (mut difference, are_short) = (vec![Sum::default(); 3], scale.has_floats());
+                for (own, are_short) in [(&mut squares, false), (&mut short, are_short)] {
+                    own.reset(true);
+                    assert!(own.begin(isa, rows, Portions { are_short, ..portions }));
+                    take_off(isa, own, &[u16::MAX], &mut difference);
+                }
+                for (band, sum) in bands.iter().zip(&mut difference) {
+                    for (row, mask) in band.of(rows, masks) {
+                        for it in lanes_in(mask).map(|lane| f64::from_bits(row.0[lane])) {
+                            sum.add_all(&[it * it, it.mul_add(it, -(it * it))].map(|it| 2.0 * it));
+                        }
+                    }
+                }
+                assert!(difference.iter().all(|it| it.value() == 0.0));
 
                 if !sums.add_digits(isa, digits, portions) {
                     take_off(isa, &mut sums, &[u16::MAX], &mut exact);

@@ -53,7 +53,7 @@ impl Bands {
         &mut self,
         (strip, time_of): (&mut Strip, TimeOf),
         time: TimeRange,
-        (partial, groups): (&mut Partial, &Groups),
+        (partial, groups, is_one_group): (&mut Partial, &Groups, bool),
         settle: impl FnOnce(&Self, &mut Partial),
     ) {
         let first = strip.spans.first().filter(|_| strip.step > 0);
@@ -65,7 +65,7 @@ impl Bands {
             self.pattern = pattern;
         }
         let mut own = self.groups;
-        match strip.is_stack {
+        match is_one_group {
             true => own.fill(groups.of(strip.series[0])),
             false => groups.of_all(&strip.series, &mut own),
         }
@@ -119,7 +119,13 @@ impl Bands {
     /// How kernels are to divide the readings that `masks` has.
     #[inline]
     pub fn portions<'a>(&'a self, masks: &'a [u16]) -> Portions<'a> {
-        Portions { masks, bands: &self.cuts.bands, longest: self.cuts.longest, magnitudes: None }
+        Portions {
+            masks,
+            bands: &self.cuts.bands,
+            longest: self.cuts.longest,
+            magnitudes: None,
+            are_short: false,
+        }
     }
 
     /// Adds to totals the count of some readings.

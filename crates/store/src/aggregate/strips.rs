@@ -28,6 +28,7 @@ use super::sheet::{Column, Latest, Sheet};
 use super::stretches::Stretches;
 use super::subtotals::Subtotals;
 use crate::rowset::RowSet;
+use crate::series::Tags;
 use crate::strip::{Strip, TimeOf};
 use crate::value_column::is_float;
 
@@ -59,6 +60,8 @@ pub struct StripAdder {
     question: Arc<Question>,
     resolved: Arc<Resolved>,
     jobs: Vec<Job>,
+    /// The tags by which the question tells its series apart.
+    telling: Tags,
     /// What takes their place, if it takes a formula to find a reading's cell.
     whole: Option<Box<Feed>>,
     /// For each part that is a call with such states: those of each cell, once it has had a row.
@@ -163,6 +166,7 @@ impl StripAdder {
             question: Arc::clone(question),
             resolved: Arc::clone(resolved),
             jobs,
+            telling: question.telling_tags(),
             whole,
             moments: Vec::new(),
             held: None,
@@ -238,8 +242,17 @@ impl StripAdder {
         if has_nulls || are_counted || self.jobs.iter().any(wants_rows) {
             strip.columns.iter_mut().for_each(|it| it.widen(strip.present.len()));
         }
-        let Self { question, resolved, jobs, whole, moments, held: Some(held), slow_rows, .. } =
-            self
+        let Self {
+            question,
+            resolved,
+            jobs,
+            whole,
+            moments,
+            held: Some(held),
+            slow_rows,
+            telling,
+            ..
+        } = self
         else {
             unreachable!("it holds some")
         };
@@ -249,7 +262,8 @@ impl StripAdder {
         let settle = |bands: &Bands, partial: &mut Partial| {
             subtotals.settle(bands, &mut partial.sheet, moments)
         };
-        bands.find((strip, time_of), time, (partial, &resolved.groups), settle);
+        let is_one_group = strip.is_stack || *telling & !strip.shared_tags == 0;
+        bands.find((strip, time_of), time, (partial, &resolved.groups, is_one_group), settle);
         let mut present = std::mem::take(&mut strip.present);
         keep_passing(question, &grouping.condition, strip, &mut present);
         strip.present = present;
@@ -281,7 +295,7 @@ impl StripAdder {
             if let Some(at) = *only {
                 let passes =
                     |&series: &u32| resolved.tests[at].as_ref().is_none_or(|it| it.passes(series));
-                let lanes = match strip.is_stack {
+                let lanes = match is_one_group {
                     true => u16::from(passes(&strip.series[0])).wrapping_neg(),
                     false => {
                         strip.series.iter().rfold(0, |all, it| all << 1 | u16::from(passes(it)))
@@ -319,6 +333,7 @@ impl StripAdder {
                 are_ordered = numbers.are_decimals && !arithmetic.may_negate_zero();
                 portions.magnitudes = numbers.magnitudes.and_then(|it| arithmetic.magnitudes(it));
                 if let Some(digits) = numbers.digits(len) {
+                    portions.are_short = arithmetic.is_empty() && digits.scale.has_floats();
                     undone.retain(|&at| {
                         let state = (&mut partial.sheet.columns[at], &mut subtotals.parts[at]);
                         let readings = (bands as &Bands, (strip, time_of), portions);

@@ -372,6 +372,7 @@ impl Strips {
         isa.present(places, rows.clone(), first, &mut strip.present);
         strip.series.clear();
         strip.series.extend_from_slice(series);
+        strip.shared_tags = 0;
 
         let time_of =
             &|row, lane: usize| clocks.time(&clocks.all[own[lane] as usize], (first + row) as u32);

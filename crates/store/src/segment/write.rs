@@ -202,8 +202,7 @@ impl<'a> Writer<'a> {
         if has_pages {
             let (encoder, planner) =
                 (std::mem::take(&mut self.page_encoder), std::mem::take(&mut self.planner));
-            let ranks = self.outline.ranks;
-            let series = |run: &Planned| ranks.series[run.rank as usize];
+            let series = (self.outline.ranks, self.dictionary);
             let vector = |run: &Planned| Ok(self.page_vector(plan, run.fit.vector)?.1);
             encoder.put_directory((runs, &planner), series, vector, &mut parts[0])?;
             (self.page_encoder, self.planner) = (encoder, planner);

@@ -10,6 +10,15 @@ pub fn bit_of(tag: usize) -> Tags {
 }
 
 impl Series {
+    /// Those in which any two of some series differ.
+    pub fn differing_tags(&self, ids: &[u32]) -> Tags {
+        let differs = |&tag: &usize| {
+            let first = self.code(ids[0], tag);
+            ids[1..].iter().any(|&id| self.code(id, tag) != first)
+        };
+        (0..self.tag_count()).filter(differs).fold(0, |all, tag| all | bit_of(tag))
+    }
+
     /// For each of some series, those of the first so many `tags` in which it differs from the one before.
     pub fn differences(&self, ids: &[u32], tags: usize) -> Box<[Tags]> {
         let differing = |pair: &[u32]| {

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use trefoil_model::ColumnType;
 
-use super::{Form, PLANE_HEADER_BYTES, Page, magnitudes, powers};
+use super::{Form, PAGE_ROWS, PLANE_HEADER_BYTES, Page, magnitudes, powers};
 use crate::lanes::digits::MAX_DIGITS;
 use crate::lanes::simd::Simd;
 use crate::lanes::{DigitRow, DigitScale, LANES, Magnitudes, Row};
@@ -65,6 +65,31 @@ impl<'a, S: Simd> Plane<'a, S> {
         let fields = simd.and32(simd.funnel32(lower, simd.words(upper), shift), self.field);
         self.bit += self.width;
         simd.plus32(fields, self.floors)
+    }
+
+    /// Reads all the rows of a whole page, whose fields have this width. Each row then takes a shift by a constant.
+    #[inline(always)]
+    fn read_all<const WIDTH: usize>(&self, simd: S, out: &mut [DigitRow; PAGE_ROWS]) {
+        let mut words = [simd.splat32(0); WIDTH];
+        for (at, word) in words.iter_mut().enumerate() {
+            *word =
+                simd.words(self.words[at * self.stride..].first_chunk().expect("slack follows"));
+        }
+        macro_rules! rows {
+            ($($row:literal)*) => {$({
+                let (word, bit) = ($row * WIDTH / 32, $row * WIDTH % 32);
+                let (lower, by) = (words[word], simd.splat32(bit as i32));
+                let fields = match bit + WIDTH > 32 {
+                    true => simd.funnel32(lower, words[(word + 1) % WIDTH], by),
+                    false => simd.right32(lower, by),
+                };
+                out[$row].0 = simd.store32(simd.plus32(simd.and32(fields, self.field), self.floors));
+            })*};
+        }
+        #[allow(clippy::erasing_op, clippy::identity_op, clippy::modulo_one)]
+        {
+            rows!(0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21 22 23 24 25 26 27 28 29 30 31);
+        }
     }
 
     /// No integer of the first so many lanes is greater in magnitude.
@@ -193,13 +218,20 @@ fn unpack_digits<S: Simd>(
     let mut plane = Plane::new(simd, &page.padded(&mut copy)[page.lower..], page.lanes, rows.start);
     let most = Some(plane.most(simd, page.lanes)).filter(|&it| it <= MAX_DIGITS.into())?;
     let out = &mut out[..rows.len()];
-    if plane.width == 0 {
-        out.fill(DigitRow(simd.store32(plane.floors)));
-    } else {
-        for row in out {
-            row.0 = simd.store32(plane.next(simd));
-        }
+    macro_rules! by_width {
+        ($($width:literal)*) => {
+            match (plane.width, out.first_chunk_mut()) {
+                (0, _) => out.fill(DigitRow(simd.store32(plane.floors))),
+                $(($width, Some(out)) => plane.read_all::<$width>(simd, out),)*
+                _ => {
+                    for row in out {
+                        row.0 = simd.store32(plane.next(simd));
+                    }
+                }
+            }
+        };
     }
+    by_width!(1 2 3 4 5 6 7 8 9 10 11 12 13 14);
     Some((DigitScale { places, rounded: if places == 0 { 0 } else { rounded } }, most as u32))
 }
 
@@ -235,7 +267,7 @@ kernel!(
 
 #[inline(always)]
 fn rows_of_lanes<S: Simd>(simd: S, page: &Page) -> [u32; LANES] {
-    let (mut masks, mut all) = ([0; super::PAGE_ROWS], simd.splat32(0));
+    let (mut masks, mut all) = ([0; PAGE_ROWS], simd.splat32(0));
     page.masks(0..page.rows, &mut masks, 1);
     for (row, &mask) in masks.iter().enumerate() {
         all = simd.or32(all, simd.keep32(mask, simd.splat32(1 << row)));

@@ -7,7 +7,7 @@
 //! ```text
 //! block     = 0 | directory | keys | visibilities | value column ...
 //! directory = pages in a column | presence | head ...
-//! head      = lanes | rows | step | first tick | phases | each lane's series (4) | its time vector (4), if the phases differ
+//! head      = lanes | rows | step | first tick | phases | tags that differ | each lane's series (4) | its time vector (4), if the phases differ
 //! column    = the packed runs that have been replaced | pages
 //! pages     = where each begins (4) | those of the first strip, then of the next, and so on
 //! ```
@@ -28,6 +28,7 @@ use trefoil_kernels::varint::Cursor;
 pub use write::PageEncoder;
 
 use super::clocks::Axis;
+use crate::series::Tags;
 
 /// The most rows in a strip.
 const MAX_TICKS: usize = 8192;
@@ -48,6 +49,8 @@ struct Head<'a> {
     rows: usize,
     /// Bounds on the distance of a time from the start of its tick.
     phases: [i64; 2],
+    /// Those in which its series agree.
+    shared_tags: Tags,
     series: &'a [[u8; 4]],
     /// The number of each lane's time vector, unless the two phases are the same.
     vectors: &'a [[u8; 4]],
@@ -85,11 +88,20 @@ impl<'a> Directory<'a> {
             && (0 <= phases[0] && phases[0] <= phases[1] && phases[1] < step);
         let origin = first_tick.checked_mul(step).filter(|_| is_sound)?;
         origin.checked_add(step.checked_mul(rows as i64)?)?;
+        let shared_tags = !Tags::try_from(bytes.unsigned()?).ok()?;
         let series = bytes.bytes(4 * lanes)?.as_chunks().0;
         let vectors = bytes.bytes(if phases[0] < phases[1] { 4 * lanes } else { 0 })?.as_chunks().0;
         let first_page = self.next_page;
         self.next_page += rows.div_ceil(PAGE_ROWS);
-        Some(Head { axis: Axis { step, origin }, rows, phases, series, vectors, first_page })
+        Some(Head {
+            axis: Axis { step, origin },
+            rows,
+            phases,
+            shared_tags,
+            series,
+            vectors,
+            first_page,
+        })
     }
 
     /// The packed runs and the pages of a column of numbers.

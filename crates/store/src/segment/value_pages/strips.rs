@@ -46,6 +46,7 @@ impl PagedBlock<'_> {
             if rows.is_empty() {
                 continue;
             }
+            strip.shared_tags = head.shared_tags;
             strip.set_ticks((head.axis.origin, head.axis.step), head.phases, rows.clone());
             self.fill((&directory, &head), (rows.clone(), wanted), strip).ok_or_else(malformed)?;
 

@@ -6,9 +6,10 @@ use trefoil_kernels::varint::{put_section, put_signed, put_unsigned};
 use trefoil_model::{ColumnType, Result};
 
 use super::plan::{Planner, StripPlan};
-use crate::segment::Runs;
 use crate::segment::keys::for_each_kept;
 use crate::segment::plan::{Plan, Planned, Source};
+use crate::segment::{Ranks, Runs};
+use crate::series::Dictionary;
 use crate::value_column::is_odd;
 
 /// Lanes that have no scale in common take far more room together than each would alone. So a strip's pages may take
@@ -180,11 +181,11 @@ impl PageEncoder {
         (0..LANES).filter_map(of_lane).sum::<usize>() * masks.len()
     }
 
-    /// Appends the start of the block. `series` gives that of a run, and `vector` the number of its time vector.
+    /// Appends the start of the block. `vector` gives the number of a run's time vector.
     pub fn put_directory(
         &self,
         (runs, planner): (&[&Planned], &Planner),
-        series: impl Fn(&Planned) -> u32,
+        (ranks, dictionary): (&Ranks, &Dictionary),
         mut vector: impl FnMut(&Planned) -> Result<u32>,
         out: &mut Vec<u8>,
     ) -> Result<()> {
@@ -200,7 +201,9 @@ impl PageEncoder {
             for number in [*step, ticks.start, phases[0], phases[1]] {
                 put_signed(&mut bytes, number);
             }
-            bytes.extend(lanes.clone().flat_map(|run| series(run).to_le_bytes()));
+            let ids = Vec::from_iter(lanes.clone().map(|run| ranks.series[run.rank as usize]));
+            put_unsigned(&mut bytes, dictionary.read().differing_tags(&ids).into());
+            bytes.extend(ids.into_iter().flat_map(u32::to_le_bytes));
             for run in lanes.take_while(|_| phases[0] < phases[1]) {
                 bytes.extend(vector(run)?.to_le_bytes());
             }
