@@ -74,6 +74,12 @@ impl Touches {
         self.0.push(Touch { time, series, edit: None });
     }
 
+    /// These and some others, each as it is.
+    pub fn with(mut self, others: Self) -> Self {
+        self.0.extend(others.0);
+        self
+    }
+
     /// Describes each of a write's rows that is not `dropped`, given what some of them replace.
     pub fn of_edits(rows: &RowSet, dropped: &[bool], mut replaced: Vec<(usize, Cells)>) -> Self {
         let touch = |row: usize| {

@@ -12,11 +12,14 @@
 use std::ops::Range;
 
 use trefoil_exact::Digest;
+use trefoil_kernels::bitset::{BitSet, ones};
 use trefoil_kernels::mixing::{self, absorb, absorb_each};
+use trefoil_kernels::prefetch::prefetch;
 use trefoil_model::ColumnType;
 
 use crate::rowset::RowSet;
 use crate::series::Dictionary;
+use crate::value_column::ValueColumn;
 
 /// The rows that are hashed together, a column at a time.
 const TILE: usize = 512;
@@ -29,32 +32,9 @@ fn halves(hash: u128) -> [u64; 2] {
 impl RowSet {
     /// The sum of the rows' digests.
     pub fn digest(&self, dictionary: &Dictionary) -> Digest {
-        self.digests(std::iter::once(self.len()), dictionary)[0]
-    }
-
-    /// The same for all the rows in consecutive pieces of these lengths.
-    pub fn digests(
-        &self,
-        lens: impl Iterator<Item = usize>,
-        dictionary: &Dictionary,
-    ) -> Vec<Digest> {
-        let mut pieces = lens.scan(0, |end, len| Some(std::mem::replace(end, *end + len)..*end));
-        let (mut sums, mut piece) = (Vec::new(), 0..0);
-        self.for_each_tile(dictionary, |rows, lows, highs| {
-            let mut at = rows.start;
-            while at < rows.end {
-                if piece.end == at {
-                    piece = pieces.next().expect("the pieces have all the rows");
-                    sums.push(Digest::default());
-                }
-                let some = at - rows.start..piece.end.min(rows.end) - rows.start;
-                at += some.len();
-                *sums.last_mut().expect("it has begun") +=
-                    Digest(mixing::sum(&lows[some.clone()], &highs[some]));
-            }
-        });
-        sums.extend(pieces.map(|_| Digest::default()));
-        sums
+        let mut sum = Digest::default();
+        self.for_each_tile(dictionary, |_, lows, highs| sum += Digest(mixing::sum(lows, highs)));
+        sum
     }
 
     /// The sum of the digests of some of the rows.
@@ -89,35 +69,7 @@ impl RowSet {
             let (lows, highs) = (&mut all_lows[..rows.len()], &mut all_highs[..rows.len()]);
             self.hash_keys(rows.clone(), &mut long_runs, dictionary, [lows, highs]);
 
-            let null = |state| absorb(absorb(state, [0; 2]), [1, 0]);
-            if self.values.is_empty() {
-                change_each([lows, highs], |_, state| null(state));
-            }
-            for cells in &self.values {
-                // A later value that is null counts for nothing, so each must say which it is.
-                let place = if cells.value == 0 { 0 } else { cells.value as u64 + 1 };
-                if cells.ty != ColumnType::Text && (cells.value == 0 || !cells.has_nulls()) {
-                    absorb_each(lows, highs, place, &cells.bits[rows.clone()]);
-                    // A null's cell is zero, and only this tells them apart.
-                    if cells.has_nulls() {
-                        change_each([lows, highs], |at, state| {
-                            if cells.is_null(start + at) { absorb(state, [1, 0]) } else { state }
-                        });
-                    }
-                    continue;
-                }
-                change_each([lows, highs], |at, state| {
-                    match (cells.is_null(start + at), cells.ty) {
-                        (true, _) if cells.value == 0 => null(state),
-                        (true, _) => state,
-                        (_, ColumnType::Text) => absorb(
-                            state,
-                            halves(Digest::of(cells.text(start + at)).0 ^ u128::from(place)),
-                        ),
-                        _ => absorb(state, [place, cells.bits[start + at]]),
-                    }
-                });
-            }
+            absorb_values(&self.values, rows.clone(), [lows, highs]);
             visit(rows, lows, highs);
         }
     }
@@ -154,6 +106,74 @@ impl RowSet {
             }
             at = some.end;
         }
+    }
+}
+
+/// The hash of the series in each slot of a roster, as low and high halves.
+pub struct SlotHashes(Vec<u64>, Vec<u64>);
+
+impl FromIterator<u128> for SlotHashes {
+    fn from_iter<I: IntoIterator<Item = u128>>(hashes: I) -> Self {
+        let (lows, highs) = hashes.into_iter().map(halves).map(Into::into).unzip();
+        Self(lows, highs)
+    }
+}
+
+impl SlotHashes {
+    /// The digest of the rows in the `present` slots. `times` are those of the first slots, and repeat.
+    pub fn digest(&self, times: &[i64], present: &BitSet, values: &[ValueColumn]) -> Digest {
+        let (mut all_lows, mut all_highs, mut sum) = ([0; TILE], [0; TILE], Digest::default());
+        let repeats = (times.len() + TILE).div_ceil(times.len());
+        let (period, times) = (times.len(), times.repeat(repeats));
+        for start in (0..self.0.len()).step_by(TILE) {
+            let slots = start..self.0.len().min(start + TILE);
+            let (lows, highs) = (&mut all_lows[..slots.len()], &mut all_highs[..slots.len()]);
+            let keys = self.0[slots.clone()].iter().zip(&times[start % period..]);
+            lows.iter_mut().zip(keys).for_each(|(low, (hash, &time))| *low = hash ^ time as u64);
+            highs.copy_from_slice(&self.1[slots.clone()]);
+            let next = slots.end..self.0.len().min(slots.end + TILE);
+            [&self.0, &self.1].into_iter().for_each(|half| prefetch(&half[next.clone()]));
+            absorb_values(values, slots.clone(), [lows, highs]);
+            for first in (0..slots.len()).step_by(64) {
+                let absent = ones(!present.window((start + first) as u32));
+                for at in absent.map(|at| first + at as usize).take_while(|&at| at < slots.len()) {
+                    (lows[at], highs[at]) = (0, 0);
+                }
+            }
+            sum += Digest(mixing::sum(lows, highs));
+        }
+        sum
+    }
+}
+
+/// Adds some rows' values to their states.
+fn absorb_values(values: &[ValueColumn], rows: Range<usize>, [lows, highs]: [&mut [u64]; 2]) {
+    let start = rows.start;
+    let null = |state| absorb(absorb(state, [0; 2]), [1, 0]);
+    if values.is_empty() {
+        change_each([lows, highs], |_, state| null(state));
+    }
+    for cells in values {
+        // A later value that is null counts for nothing, so each must say which it is.
+        let place = if cells.value == 0 { 0 } else { cells.value as u64 + 1 };
+        if cells.ty != ColumnType::Text && (cells.value == 0 || !cells.has_nulls()) {
+            absorb_each(lows, highs, place, &cells.bits[rows.clone()]);
+            // A null's cell is zero, and only this tells them apart.
+            if cells.has_nulls() {
+                change_each([lows, highs], |at, state| {
+                    if cells.is_null(start + at) { absorb(state, [1, 0]) } else { state }
+                });
+            }
+            continue;
+        }
+        change_each([lows, highs], |at, state| match (cells.is_null(start + at), cells.ty) {
+            (true, _) if cells.value == 0 => null(state),
+            (true, _) => state,
+            (_, ColumnType::Text) => {
+                absorb(state, halves(Digest::of(cells.text(start + at)).0 ^ u128::from(place)))
+            }
+            _ => absorb(state, [place, cells.bits[start + at]]),
+        });
     }
 }
 

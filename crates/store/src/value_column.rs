@@ -203,6 +203,7 @@ impl ValueColumn {
                 cells[usize::from(slot)] = bits;
             }
         }
+        out.trim_nulls();
         out
     }
 

@@ -43,7 +43,7 @@ pub use renumbering::Renumbering;
 pub use selection::{ListedSelection, SelectedRanks, Selection};
 use stems::{Stems, UNKNOWN};
 use trefoil_exact::Digest;
-use trefoil_model::{ColumnSet, ColumnType, Result, Rows, Table, Tag, TagColumn};
+use trefoil_model::{ColumnSet, ColumnType, Keys, Result, Rows, Table, Tag, TagColumn};
 
 use crate::rowset::runs;
 
@@ -408,6 +408,14 @@ impl Series {
             telling.iter().all(|&id| self.code(id, tag) == code).then_some(code)
         };
         (0..self.tags.len()).map(shared).collect()
+    }
+
+    /// The series of one row of a burst, if it is known.
+    pub fn find_one(&self, keys: &Keys, place: (usize, usize)) -> Option<u32> {
+        let code = |(at, tag): (usize, &TagValues)| tag.code(keys.tag(at, place));
+        let codes = Vec::from_iter(self.tags.iter().enumerate().map(code));
+        let (&last, stem) = codes.split_last()?;
+        Some(self.stems.members(stem)?.find(last)).filter(|&id| id != UNKNOWN)
     }
 
     /// The series of each row, or [`UNKNOWN`].

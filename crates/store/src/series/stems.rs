@@ -70,7 +70,7 @@ impl Members {
         }
     }
 
-    fn find(&self, code: u32) -> u32 {
+    pub fn find(&self, code: u32) -> u32 {
         match self {
             Self::Dense { first, ids, .. } => find_dense(*first, ids, code),
             Self::Sparse(pairs) => find_sparse(pairs, code),

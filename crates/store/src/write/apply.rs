@@ -1,7 +1,7 @@
 //! Applying a write: finding out which rows are new, which replace others, and which are repeats.
 //!
-//! A row that is later than all others of its series is new, and that settles nearly every row. The
-//! rest are *suspects*, and are [looked up](super::lookup).
+//! A row that is later than all others of its series is new, and that settles nearly every row, mostly a whole
+//! machine's at once. The rest are *suspects*, and are [looked up](super::lookup).
 //!
 //! A short row may change one that has any amount of text, all of which is then copied. So a write is refused
 //! if one of its parts would keep over [`MAX_KEPT_TEXT_BYTES`]. That depends on the log alone. So does whether
@@ -65,8 +65,6 @@ pub struct Applier {
     pub writers: Writers,
     /// How many chunks at the start of the memtable are being flushed, and must stay as they are.
     pub frozen: usize,
-    /// No row of each series is later than this.
-    last_times: Vec<i64>,
     seating: Seating,
 }
 
@@ -91,29 +89,28 @@ pub struct Change {
 impl Applier {
     /// For a replica that is empty or dormant.
     pub fn new(writers: Writers) -> Self {
-        Self { writers, frozen: 0, last_times: Vec::new(), seating: Seating::default() }
+        Self { writers, frozen: 0, seating: Seating::default() }
     }
 
     /// For a branch whose version has no row after `last_time`. It leaves that version's chunks as they are.
     pub fn for_branch(version: &Version, last_time: i64) -> Self {
-        let last_times = vec![last_time; version.dictionary.len()];
-        Self { frozen: version.memtable.len(), last_times, ..Self::new(Writers::default()) }
+        let seating = Seating::new(vec![last_time; version.dictionary.len()]);
+        Self { frozen: version.memtable.len(), seating, ..Self::new(Writers::default()) }
     }
 
     /// Notes rows that it has not applied itself, given the last time of each of their series.
     pub fn note_last_times(&mut self, last_times: &[i64]) {
-        self.last_times.resize(self.last_times.len().max(last_times.len()), i64::MIN);
-        self.last_times.iter_mut().zip(last_times).for_each(|(own, &new)| *own = new.max(*own));
+        self.seating.note((0..).zip(last_times.iter().copied()), last_times.len());
     }
 
     /// About the memory of what it knows of each series.
     pub fn bytes(&self) -> usize {
-        size_of_val(&self.last_times[..])
+        self.seating.bytes()
     }
 
     /// Lets go of what it knows of each series.
     pub fn doze(&mut self) {
-        (self.last_times, self.seating) = Default::default();
+        self.seating = Seating::default();
     }
 
     /// Makes ready for a write to a replica that was dormant, and so has nothing in its memtable.
@@ -132,7 +129,7 @@ impl Applier {
             }
         }
         last_times.iter_mut().for_each(|last| *last = of_all.max(*last));
-        self.last_times = last_times;
+        self.seating = Seating::new(last_times);
     }
 
     /// Works out what `write` changes. A failure leaves nothing to undo. Unless it `is_whole`, it is a part
@@ -167,8 +164,64 @@ impl Applier {
             sent = others.get_or_init(|| sent.select(rest.collect()));
         }
 
-        let refused = || Change { verdict: Some(Verdict::TooMuchText), ..Change::default() };
-        let may_keep = may_keep_text(&version.table, sent);
+        let (rest, is_counted) = (OnceCell::new(), sent.on_conflict == OnConflict::Nothing);
+        let framed = self.frame_bursts(version, sent, write.stamp);
+        let is_all_framed = framed.as_ref().is_some_and(|it| it.1.is_empty());
+        if let Some((frames, others)) = framed {
+            change.add(frames);
+            if !is_all_framed {
+                sent = rest.get_or_init(|| sent.select(others));
+            }
+        }
+        if !is_all_framed {
+            let part = Step { rows: sent, ..write };
+            if let Some(instead) =
+                self.resolve_rows(version, part, is_whole, block_rows, &mut change)?
+            {
+                return Ok(instead);
+            }
+        }
+        if is_counted {
+            change.verdict = Some(Verdict::Applied { added: change.added.0 });
+        }
+        self.join_small(version, &mut change, block_rows)?;
+        Ok(change)
+    }
+
+    /// The frames of the rows that are later than all others of their lines, and the positions of the rest, if that
+    /// can be worked out without finding each row's series.
+    fn frame_bursts(
+        &mut self,
+        version: &Version,
+        sent: &Rows,
+        stamp: Stamp,
+    ) -> Option<(Vec<Chunk>, Vec<u32>)> {
+        let rule = &sent.on_conflict;
+        let adds = matches!(
+            rule,
+            OnConflict::Replace | OnConflict::Update(_) | OnConflict::Nothing | OnConflict::Fail
+        );
+        if !adds || may_keep_text(&version.table, sent) {
+            return None;
+        }
+        let last_wins = sent.values.iter().enumerate().all(|(value, array)| {
+            is_all_null(array) || !rule.of(value).keeps(false, array.null_count() > 0)
+        });
+        let values = || cells_of(&version.table, sent);
+        self.seating.frame_bursts((&sent.keys, values), last_wins, stamp, &version.dictionary)
+    }
+
+    /// Adds to a change what any rows do. Returns another change if the write is refused or oversize.
+    fn resolve_rows(
+        &mut self,
+        version: &Version,
+        write: Step,
+        is_whole: bool,
+        block_rows: usize,
+        change: &mut Change,
+    ) -> Result<Option<Change>> {
+        let refused = || Some(Change { verdict: Some(Verdict::TooMuchText), ..Change::default() });
+        let (sent, may_keep) = (write.rows, may_keep_text(&version.table, write.rows));
         let series = match (is_whole && may_keep).then(|| version.dictionary.find(sent)) {
             Some(Some(known)) => known,
             // A write that is refused must add no series.
@@ -187,25 +240,22 @@ impl Applier {
         if change.found.kept_text > most_text {
             let oversize =
                 |verdict| Change { verdict, oversize: Some(sent.clone()), ..Change::default() };
-            return Ok(if is_whole { refused() } else { oversize(change.verdict) });
+            return Ok(if is_whole { refused() } else { Some(oversize(change.verdict.take())) });
         }
         if let OnConflict::DeleteAsRead(_) = rule {
             let ids = rows.series.iter().fold([u32::MAX, 0], |[a, b], &id| [a.min(id), b.max(id)]);
             change.touches.add_box(range_of(rows.times.iter().copied()), ids);
-            return Ok(change);
+            return Ok(None);
         }
         let edits = change.found.replaced.take();
         let edits = edits.map(|old| Touches::of_edits(&rows, &change.found.dropped, old));
+        let edits = edits.map(|edits| change.touches.clone().with(edits));
         let dropped = std::mem::take(&mut change.found.dropped);
-        self.seat((rows, &dropped), (version, write.stamp), block_rows, &mut change);
+        self.seat((rows, &dropped), (version, write.stamp), block_rows, change);
         if let Some(edits) = edits {
             change.touches = edits;
         }
-        if *rule == OnConflict::Nothing {
-            change.verdict = Some(Verdict::Applied { added: change.added.0 });
-        }
-        self.join_small(version, &mut change, block_rows)?;
-        Ok(change)
+        Ok(None)
     }
 
     /// Adds chunks to a change, of the rows that are not `dropped`.
@@ -217,12 +267,7 @@ impl Applier {
         change: &mut Change,
     ) {
         let rows = without(rows, dropped);
-        for chunk in self.seating.chunks(rows, stamp, &version.dictionary, block_rows) {
-            change.touches.add(&chunk);
-            change.added.0 += chunk.len() as u64;
-            change.added.1 += chunk.digest;
-            change.chunks.push(WithReplacements::new(chunk));
-        }
+        change.add(self.seating.chunks(rows, stamp, &version.dictionary, block_rows));
     }
 
     /// Why a write that has this among its parts must change nothing, if so. Changes nothing itself.
@@ -279,9 +324,7 @@ impl Applier {
 
     /// The position and the series of each row whose key may be stored.
     fn that_may_exist(&self, version: &Version, rows: &Rows) -> impl Iterator<Item = (u32, u32)> {
-        let may_exist = |burst: usize, id: &u32| {
-            self.last_times.get(*id as usize).is_some_and(|&last| rows.keys.times[burst] <= last)
-        };
+        let may_exist = |burst: usize, id: &u32| self.seating.may_have(*id, rows.keys.times[burst]);
         let all = rows.keys.rows().zip(version.dictionary.find_each(rows));
         all.filter_map(move |((burst, row), id)| {
             Some((row as u32, id.filter(|id| may_exist(burst, id))?))
@@ -290,17 +333,7 @@ impl Applier {
 
     /// The rows that are not the latest of their series so far.
     pub(super) fn suspects(&mut self, rows: &RowSet, series: usize) -> Vec<u32> {
-        self.last_times.resize(series, i64::MIN);
-        let (mut suspects, last_times) = (Vec::new(), &mut self.last_times[..]);
-        for (row, (&id, &time)) in rows.series.iter().zip(&rows.times).enumerate() {
-            let last = &mut last_times[id as usize];
-            if time > *last {
-                *last = time;
-            } else {
-                suspects.push(row as u32);
-            }
-        }
-        suspects
+        self.seating.note(rows.series.iter().copied().zip(rows.times.iter().copied()), series)
     }
 
     /// Joins a small list to the small list before it, so that a trickle makes few chunks.
@@ -322,6 +355,15 @@ impl Applier {
 }
 
 impl Change {
+    fn add(&mut self, chunks: Vec<Chunk>) {
+        for chunk in chunks {
+            self.touches.add(&chunk);
+            self.added.0 += chunk.len() as u64;
+            self.added.1 += chunk.digest;
+            self.chunks.push(WithReplacements::new(chunk));
+        }
+    }
+
     /// About the memory of the replacements that it makes.
     pub fn replacement_bytes(&self) -> u64 {
         let all = self.found.chunk_replacements.iter().chain(&self.found.segment_replacements);
@@ -462,6 +504,10 @@ fn may_keep_text(table: &Table, rows: &Rows) -> bool {
 }
 
 pub(super) fn row_set(table: &Table, rows: &Rows, series: Vec<u32>) -> RowSet {
+    RowSet { series, times: rows.keys.times_of_rows(), ..RowSet::of(cells_of(table, rows)) }
+}
+
+fn cells_of(table: &Table, rows: &Rows) -> Vec<ValueColumn> {
     // A column that is all null gets no cells, except for the first, whose nulls count in a digest.
     let kept = rows.values.iter().enumerate().filter(|&(at, array)| at == 0 || !is_all_null(array));
     let cells = kept.map(|(value, array)| {
@@ -469,7 +515,7 @@ pub(super) fn row_set(table: &Table, rows: &Rows, series: Vec<u32>) -> RowSet {
         cells.extend_from_arrow(array);
         cells
     });
-    RowSet { series, times: rows.keys.times_of_rows(), ..RowSet::of(cells.collect()) }
+    cells.collect()
 }
 
 /// Leaves out the rows that are `dropped`, if that says anything.

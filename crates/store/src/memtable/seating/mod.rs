@@ -4,21 +4,26 @@
 //! order they come, and those that fill at least half of a roster are a frame. If too many are left over, their series
 //! get new rosters. What is left over after that is listed.
 //!
+//! Most writes skip the series and the seats, and are framed [by bursts](bursts).
+//!
 //! This decides only how one replica holds rows in memory, so replicas need not agree on it.
 
+mod bursts;
+mod hall;
+mod names;
 mod plan;
 mod rosters;
 
 use std::ops::Range;
 use std::sync::Arc;
 
+use hall::Hall;
 use plan::Plan;
-use trefoil_exact::Digest;
 use trefoil_kernels::bitset::BitSet;
 use trefoil_model::Stamp;
 
 use super::roster::MAX_SLOTS;
-use super::{Chunk, Frame, Roster, Times, VACANT};
+use super::{Chunk, Frame, Times, VACANT};
 use crate::rowset::RowSet;
 use crate::series::Dictionary;
 use crate::value_column::ValueColumn;
@@ -40,21 +45,12 @@ struct Seat {
 
 const UNSEATED: Seat = Seat { hall: u32::MAX, line: 0, slot: 0 };
 
-/// A roster that series have their seats in.
-struct Hall {
-    roster: Arc<Roster>,
-    /// How far in time the rows of one frame may be from its first, in microseconds.
-    reach: u64,
-    /// How many of its series have no seat in a newer one.
-    seated: usize,
-    /// The writes that it has made frames of.
-    uses: usize,
-}
-
 #[derive(Default)]
 pub struct Seating {
     /// By series.
     seats: Vec<Seat>,
+    /// No row of each series is later than this, or else than its line's [last burst](hall::LastTimes::of_bursts).
+    last_times: Vec<i64>,
     halls: Vec<Option<Hall>>,
     /// The positions in `halls` that have none.
     free: Vec<u32>,
@@ -63,7 +59,55 @@ pub struct Seating {
 }
 
 impl Seating {
-    /// The chunks of some rows, no two of which have the same key.
+    /// For series none of whose rows is later than these.
+    pub fn new(last_times: Vec<i64>) -> Self {
+        Self { last_times, ..Self::default() }
+    }
+
+    /// About the memory of what it knows of each series.
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.last_times[..])
+    }
+
+    /// Whether a series may have a row at this time.
+    #[inline]
+    pub fn may_have(&self, id: u32, time: i64) -> bool {
+        let of_line = |seat: &Seat| {
+            let hall = self.halls.get(seat.hall as usize)?.as_ref()?;
+            Some(hall.last_times[usize::from(seat.line)].of_bursts)
+        };
+        let own = self.last_times.get(id as usize).copied();
+        Some(time) <= own.max(self.seats.get(id as usize).and_then(of_line))
+    }
+
+    /// Notes rows of some of so many `series`, and gives the positions of those that are not the latest of theirs so far.
+    pub fn note(&mut self, rows: impl Iterator<Item = (u32, i64)>, series: usize) -> Vec<u32> {
+        self.make_room(series);
+        let (mut suspects, last_times, seats) =
+            (Vec::new(), &mut self.last_times[..], &self.seats[..]);
+        for (row, (id, time)) in rows.enumerate() {
+            let (last, seat) = (&mut last_times[id as usize], seats[id as usize]);
+            let mut latest = *last;
+            if let Some(Some(hall)) = self.halls.get_mut(seat.hall as usize) {
+                let line = &mut hall.last_times[usize::from(seat.line)];
+                (line.of_all, latest) = (line.of_all.max(time), latest.max(line.of_bursts));
+            }
+            if time > latest {
+                *last = time;
+            } else {
+                suspects.push(row as u32);
+            }
+        }
+        suspects
+    }
+
+    fn make_room(&mut self, series: usize) {
+        let series = series.max(self.last_times.len());
+        self.last_times.resize(series, i64::MIN);
+        self.seats.resize(series, UNSEATED);
+    }
+
+    /// The chunks of some rows that have been [noted](Self::note), no two of which have the same key.
     pub fn chunks(
         &mut self,
         rows: RowSet,
@@ -77,7 +121,7 @@ impl Seating {
         let (mut chunks, mut listed) = (Vec::new(), Vec::from_iter(Some(0..rows.len())));
         if rows.len() >= least {
             let plan = self.plan_with_rosters(&rows, dictionary, least..most);
-            chunks = self.frames(&plan, &rows, stamp, dictionary);
+            chunks = self.frames(&plan, &rows.values, stamp);
             listed = plan.listed().collect();
         }
         let lists = into_blocks(rows, &listed, block_rows).into_iter();
@@ -92,7 +136,7 @@ impl Seating {
         dictionary: &Dictionary,
         sizes: Range<usize>,
     ) -> Plan {
-        self.seats.resize(dictionary.len(), UNSEATED);
+        self.make_room(dictionary.len());
         self.rows_to_wait = self.rows_to_wait.saturating_sub(rows.len());
         let plan = Plan::new(rows, &self.seats, &self.halls);
         let left_over: usize = plan.listed().map(|some| some.len()).sum();
@@ -118,8 +162,9 @@ impl Seating {
         if series.len() < sizes.start || self.rows_to_wait > 0 {
             return plan;
         }
-        for (roster, reach) in rosters::rosters(series, &dictionary.read(), sizes.end) {
-            self.seat(roster, reach, !are_few);
+        let all = dictionary.read();
+        for (roster, reach) in rosters::rosters(series, &all, sizes.end) {
+            self.seat(Hall::new(roster, reach, &all), !are_few);
         }
         Plan::new(rows, &self.seats, &self.halls)
     }
@@ -129,81 +174,74 @@ impl Seating {
     }
 
     /// Gives a roster's series their seats in it. A hall that loses half of its series is closed.
-    fn seat(&mut self, roster: Roster, reach: u64, counts_waste: bool) {
+    fn seat(&mut self, mut new: Hall, counts_waste: bool) {
         let at = self.free.pop().unwrap_or_else(|| {
             self.halls.push(None);
             self.halls.len() as u32 - 1
         });
-        let mut closing = Vec::new();
+        let (mut closing, roster) = (Vec::new(), &new.roster);
         for (first, column) in (0..).step_by(roster.lines).zip(roster.series.chunks(roster.lines)) {
             for (line, &id) in column.iter().enumerate().filter(|&(_, &id)| id != VACANT) {
                 let seat = Seat { hall: at, line: line as u16, slot: (first + line) as u16 };
-                let old = std::mem::replace(&mut self.seats[id as usize], seat).hall;
-                if let Some(Some(hall)) = self.halls.get_mut(old as usize) {
+                let old = std::mem::replace(&mut self.seats[id as usize], seat);
+                let last = &mut self.last_times[id as usize];
+                if let Some(Some(hall)) = self.halls.get_mut(old.hall as usize) {
+                    *last = hall.last_times[usize::from(old.line)].of_bursts.max(*last);
                     hall.seated -= 1;
-                    closing.extend((hall.seated == hall.roster.members() / 2).then_some(old));
+                    closing.extend((hall.seated == hall.roster.members() / 2).then_some(old.hall));
                 }
+                new.last_times[line].of_all = new.last_times[line].of_all.max(*last);
             }
         }
         for old in closing {
-            let Hall { roster, uses, .. } = self.halls[old as usize].take().expect("it is open");
-            for &id in &roster.series {
+            let hall = self.halls[old as usize].take().expect("it is open");
+            for &id in &hall.roster.series {
                 if let Some(seat) = self.seats.get_mut(id as usize).filter(|it| it.hall == old) {
+                    let last = &mut self.last_times[id as usize];
+                    *last = hall.last_times[usize::from(seat.line)].of_bursts.max(*last);
                     *seat = UNSEATED;
                 }
             }
             self.free.push(old);
-            if counts_waste && uses <= 1 {
-                self.rows_to_wait += ROWS_PER_WASTED * roster.members();
+            if counts_waste && hall.uses <= 1 {
+                self.rows_to_wait += ROWS_PER_WASTED * hall.roster.members();
             }
         }
-        let (seated, roster) = (roster.members(), Arc::new(roster));
-        self.halls[at as usize] = Some(Hall { roster, reach, seated, uses: 0 });
+        self.halls[at as usize] = Some(new);
     }
 
-    fn frames(
-        &mut self,
-        plan: &Plan,
-        rows: &RowSet,
-        stamp: Stamp,
-        dictionary: &Dictionary,
-    ) -> Vec<Chunk> {
-        if plan.frames.is_empty() {
-            return Vec::new();
-        }
-        let digests = rows.digests(plan.pieces.iter().map(|it| it.rows.len()), dictionary);
-        let mut pieces = Vec::from_iter(plan.pieces.iter().zip(digests));
-        pieces.retain(|(piece, _)| piece.frame.is_some());
-        pieces.sort_by_key(|(piece, _)| piece.frame);
+    /// The frames of a plan, given its rows' values. Of rows that have one slot in a frame, the last counts.
+    fn frames(&mut self, plan: &Plan, values: &[ValueColumn], stamp: Stamp) -> Vec<Chunk> {
+        let mut pieces = Vec::from_iter(plan.pieces.iter().filter(|piece| piece.frame.is_some()));
+        pieces.sort_by_key(|piece| piece.frame);
 
         let (mut chunks, mut used) = (Vec::with_capacity(plan.frames.len()), BitSet::default());
-        for (draft, pieces) in
-            plan.frames.iter().zip(pieces.chunk_by(|a, b| a.0.frame == b.0.frame))
-        {
+        for (draft, pieces) in plan.frames.iter().zip(pieces.chunk_by(|a, b| a.frame == b.frame)) {
             let hall = self.halls[draft.hall as usize].as_mut().expect("series are seated in it");
-            let (roster, is_first) = (Arc::clone(&hall.roster), hall.uses == 0);
-            hall.uses += usize::from(!used.contains(draft.hall));
-            used.insert(draft.hall);
-
-            let own = || pieces.iter().map(|(piece, _)| piece.rows.clone());
+            let (roster, own) = (&hall.roster, || pieces.iter().map(|piece| piece.rows.clone()));
             let scatter =
                 |cells: &ValueColumn| cells.scattered(own(), &plan.slots, roster.series.len());
-            let values = rows.values.iter().map(scatter).collect();
-            let mut present = vec![0; roster.series.len().div_ceil(64)];
+            let mut rows_of_lines = Box::from_iter(draft.lines.iter().map(|line| line.rows));
+            let mut present = vec![0u64; roster.series.len().div_ceil(64)];
             for some in own() {
                 for &slot in &plan.slots[some] {
-                    present[usize::from(slot / 64)] |= 1 << (slot % 64);
+                    let (word, bit) = (&mut present[usize::from(slot / 64)], 1 << (slot % 64));
+                    if *word & bit != 0 {
+                        rows_of_lines[usize::from(slot) % roster.lines] -= 1;
+                    }
+                    *word |= bit;
                 }
             }
             let frame = Frame {
-                roster,
+                roster: Arc::clone(roster),
                 stamp,
                 times: Times::new(draft.lines.iter().map(|line| line.time).collect()),
                 present: BitSet::of_words(present),
-                rows_of_lines: draft.lines.iter().map(|line| line.rows).collect(),
+                rows_of_lines,
             };
-            let digest: Digest = pieces.iter().map(|&(_, digest)| digest).sum();
-            chunks.push(Chunk::of_frame(frame, values, digest, is_first));
+            chunks.push(hall.chunk(frame, values.iter().map(scatter).collect()));
+            hall.uses += usize::from(!used.contains(draft.hall));
+            used.insert(draft.hall);
         }
         chunks
     }

@@ -7,7 +7,8 @@ use std::ops::Range;
 
 use foldhash::HashMap;
 
-use super::{Hall, Seat, UNSEATED};
+use super::hall::Hall;
+use super::{Seat, UNSEATED};
 use crate::rowset::{RowSet, runs};
 
 pub struct Plan {
@@ -42,7 +43,7 @@ pub struct Piece {
 }
 
 /// Drafts are numbered from 1, and this stands for the rows that have no seat.
-const NO_DRAFT: u32 = 0;
+pub const NO_DRAFT: u32 = 0;
 
 /// A roster's open draft.
 struct Open<'a> {
@@ -89,56 +90,75 @@ impl Open<'_> {
     }
 }
 
-impl Plan {
-    pub fn new(rows: &RowSet, seats: &[Seat], halls: &[Option<Hall>]) -> Self {
-        let (mut frames, mut frame_of) = (Vec::new(), vec![None]);
-        let (mut pieces, mut slots) = (Vec::<Piece>::new(), vec![0; rows.len()]);
-        let (mut all_open, mut places) = (Vec::<Open>::new(), HashMap::default());
-        let mut last = 0;
-        for Range { mut start, end } in runs(&rows.times) {
-            let time = rows.times[start];
-            while start < end {
-                let seat = seats[rows.series[start] as usize];
-                let len = take_line(seat, &rows.series[start..end], seats, &mut slots[start..end]);
-                let mut draft = NO_DRAFT;
-                if seat.hall != UNSEATED.hall {
-                    if all_open.get(last).is_none_or(|open| open.at != seat.hall) {
-                        last = *places.entry(seat.hall).or_insert(all_open.len());
-                    }
-                    let next = frame_of.len() as u32;
-                    if last == all_open.len() {
-                        let hall = halls[seat.hall as usize].as_ref().expect("it has a seat");
-                        let lines = vec![Line::default(); hall.roster.lines];
-                        let (at, draft, first_time) = (seat.hall, next, time);
-                        all_open.push(Open {
-                            at,
-                            hall,
-                            draft,
-                            first_time,
-                            is_even: true,
-                            rows: 0,
-                            lines,
-                        });
-                        frame_of.push(None);
-                    }
-                    let open = &mut all_open[last];
-                    if !open.takes(seat.line, time) {
-                        open.close(&mut frames, &mut frame_of);
-                        (open.draft, open.first_time, open.is_even, open.rows) =
-                            (next, time, true, 0);
-                        frame_of.push(None);
-                    }
-                    open.add(seat.line, time, len);
-                    draft = open.draft;
-                }
-                match pieces.last_mut() {
-                    Some(piece) if piece.draft == draft => piece.rows.end += len,
-                    _ => pieces.push(Piece { rows: start..start + len, frame: None, draft }),
-                }
-                start += len;
+/// A plan in the making.
+pub struct Planner<'a> {
+    halls: &'a [Option<Hall>],
+    all_open: Vec<Open<'a>>,
+    /// The position there of each hall's, and of the one that was used last.
+    places: HashMap<u32, usize>,
+    last: usize,
+    frames: Vec<Draft>,
+    /// By draft.
+    frame_of: Vec<Option<u32>>,
+    pieces: Vec<Piece>,
+    /// The draft, the line and the count of the rows that were [added again](Self::add_again).
+    again: Vec<(u32, u16, u32)>,
+}
+
+impl<'a> Planner<'a> {
+    pub fn new(halls: &'a [Option<Hall>]) -> Self {
+        let (all_open, places, frames, pieces, again) = Default::default();
+        Self { halls, all_open, places, last: 0, frames, frame_of: vec![None], pieces, again }
+    }
+
+    /// Takes the next rows, which have one time and are in one line of a hall. Returns their draft.
+    #[inline]
+    pub fn add(&mut self, (at, line): (u32, u16), time: i64, rows: Range<usize>) -> u32 {
+        if self.all_open.get(self.last).is_none_or(|open| open.at != at) {
+            self.last = *self.places.entry(at).or_insert(self.all_open.len());
+        }
+        let next = self.frame_of.len() as u32;
+        if self.last == self.all_open.len() {
+            let hall = self.halls[at as usize].as_ref().expect("it has a seat");
+            let (draft, first_time, lines) = (next, time, vec![Line::default(); hall.roster.lines]);
+            self.all_open.push(Open { at, hall, draft, first_time, is_even: true, rows: 0, lines });
+            self.frame_of.push(None);
+        }
+        let open = &mut self.all_open[self.last];
+        if !open.takes(line, time) {
+            open.close(&mut self.frames, &mut self.frame_of);
+            (open.draft, open.first_time, open.is_even, open.rows) = (next, time, true, 0);
+            self.frame_of.push(None);
+        }
+        open.add(line, time, rows.len());
+        let draft = open.draft;
+        self.put(draft, rows);
+        draft
+    }
+
+    /// The same for rows whose line and time a draft has already. It may have been closed.
+    pub fn add_again(&mut self, draft: u32, line: u16, rows: Range<usize>) {
+        self.again.push((draft, line, rows.len() as u32));
+        self.put(draft, rows);
+    }
+
+    /// Gives the next rows to a draft, or to none.
+    #[inline]
+    pub fn put(&mut self, draft: u32, rows: Range<usize>) {
+        match self.pieces.last_mut() {
+            Some(piece) if piece.draft == draft => piece.rows.end = rows.end,
+            _ => self.pieces.push(Piece { rows, frame: None, draft }),
+        }
+    }
+
+    pub fn finish(self, slots: Vec<u16>) -> Plan {
+        let Self { all_open, mut frames, mut frame_of, mut pieces, again, .. } = self;
+        all_open.iter().for_each(|open| open.close(&mut frames, &mut frame_of));
+        for (draft, line, rows) in again {
+            if let Some(frame) = frame_of[draft as usize] {
+                frames[frame as usize].lines[usize::from(line)].rows += rows;
             }
         }
-        all_open.iter().for_each(|open| open.close(&mut frames, &mut frame_of));
         let has_unseated = pieces.iter().any(|piece| piece.draft == NO_DRAFT);
         pieces.iter_mut().for_each(|piece| piece.frame = frame_of[piece.draft as usize]);
         pieces.dedup_by(|next, piece| {
@@ -146,7 +166,26 @@ impl Plan {
             piece.rows.end = if is_alike { next.rows.end } else { piece.rows.end };
             is_alike
         });
-        Self { frames, pieces, slots, has_unseated }
+        Plan { frames, pieces, slots, has_unseated }
+    }
+}
+
+impl Plan {
+    pub fn new(rows: &RowSet, seats: &[Seat], halls: &[Option<Hall>]) -> Self {
+        let (mut planner, mut slots) = (Planner::new(halls), vec![0; rows.len()]);
+        for Range { mut start, end } in runs(&rows.times) {
+            while start < end {
+                let seat = seats[rows.series[start] as usize];
+                let len = take_line(seat, &rows.series[start..end], seats, &mut slots[start..end]);
+                if seat.hall == UNSEATED.hall {
+                    planner.put(NO_DRAFT, start..start + len);
+                } else {
+                    planner.add((seat.hall, seat.line), rows.times[start], start..start + len);
+                }
+                start += len;
+            }
+        }
+        planner.finish(slots)
     }
 
     /// The rows that are in no frame.

@@ -1,8 +1,10 @@
 use arrow::array::Float64Array;
 use rand::prelude::*;
+use trefoil_exact::Digest;
 use trefoil_model::{Column, ColumnType, Keys, Rows, Table, TableDefinition, Tag, TagColumn};
 
 use super::*;
+use crate::memtable::Roster;
 use crate::predicate::Predicate;
 use crate::replacements::WithReplacements;
 
@@ -39,8 +41,8 @@ impl Source {
         all.filter(|_| self.rng.random_bool(share)).collect()
     }
 
-    /// Checks that the chunks hold just these rows. Returns the roster of each frame, and the rows that are listed.
-    fn send(&mut self, keys: &[Key]) -> (Vec<Arc<Roster>>, usize) {
+    /// Each row's value is its position.
+    fn rows(&self, keys: &[Key]) -> (Rows, RowSet) {
         let tag = |of: fn(&Key) -> u32| TagColumn {
             dictionary: (0..50).map(Tag::Integer).collect(),
             codes: keys.iter().map(of).collect(),
@@ -52,7 +54,24 @@ impl Source {
         let mut rows =
             RowSet { series: self.dictionary.intern(&sent), times, ..RowSet::new(&self.table) };
         rows.values[0].extend_from_arrow(&values);
+        (sent, rows)
+    }
 
+    fn send_bursts(&mut self, keys: &[Key], last_wins: bool) -> Option<(Vec<Chunk>, Vec<u32>)> {
+        let (sent, rows) = self.rows(keys);
+        self.seating.frame_bursts(
+            (&sent.keys, || rows.values),
+            last_wins,
+            Stamp(1),
+            &self.dictionary,
+        )
+    }
+
+    /// Checks that the chunks hold just these rows. Returns the roster of each frame, and the rows that are listed.
+    fn send(&mut self, keys: &[Key]) -> (Vec<Arc<Roster>>, usize) {
+        let (_, rows) = self.rows(keys);
+        let noted = rows.series.iter().copied().zip(rows.times.iter().copied());
+        self.seating.note(noted, self.dictionary.len());
         let chunks = self.seating.chunks(rows.clone(), Stamp(1), &self.dictionary, 4096);
         let digest: Digest = chunks.iter().map(|chunk| chunk.digest).sum();
         assert_eq!(digest, rows.digest(&self.dictionary));
@@ -119,4 +138,39 @@ fn a_source_that_sends_other_series_each_time_gets_few_rosters() {
         source.send(&keys).1
     };
     assert_eq!((200..220).map(&mut listed).last(), Some(0));
+}
+
+#[test]
+fn new_bursts_are_framed_by_their_names_and_the_last_of_a_key_wins() {
+    let mut source = Source::new();
+    let whole = |source: &mut Source, second: i64| source.batch(1.0, |_, _| second * SECOND);
+    let mut first = whole(&mut source, 0);
+    first.retain(|key| (key.1, key.2) != (9, 9));
+    source.send(&first);
+    let at = |second: i64| first.iter().map(move |key| (second * SECOND, key.1, key.2));
+
+    // A correction of an earlier write, and one of this write.
+    let keys = Vec::from_iter(at(1).chain([(0, 3, 4)]).chain(at(2)).chain([(SECOND, 0, 1)]));
+    assert!(source.send_bursts(&keys, false).is_none());
+    let (frames, others) = source.send_bursts(&keys, true).unwrap();
+    assert_eq!(
+        (Vec::from_iter(frames.iter().map(Chunk::len)), others),
+        (vec![1999; 2], vec![1999])
+    );
+    let mut back = RowSet::new(&source.table);
+    let [first_frame, _] = <[Chunk; 2]>::try_from(frames).ok().unwrap().map(WithReplacements::new);
+    first_frame.read(&Predicate::ALL, &mut back);
+    assert_eq!(back.digest(&source.dictionary), first_frame.data.digest);
+    let has = |row: usize| back.values[0].bits.contains(&(row as f64).to_bits());
+    assert!(has(keys.len() - 1) && !has(1) && has(2));
+
+    assert!(source.seating.may_have(0, 2 * SECOND) && !source.seating.may_have(0, 2 * SECOND + 1));
+    assert!(source.send_bursts(&Vec::from_iter(at(2)), true).is_none(), "it may be a repeat");
+    let with_stranger = whole(&mut source, 3);
+    assert!(source.send_bursts(&with_stranger, true).is_none());
+    // A new roster knows how far its series have got.
+    source.send(&with_stranger);
+    assert!(source.send_bursts(&with_stranger, true).is_none());
+    let next = whole(&mut source, 4);
+    assert!(source.send_bursts(&next, false).is_some());
 }
