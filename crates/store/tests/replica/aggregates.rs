@@ -448,7 +448,8 @@ fn of_two_that_were_planned_cold_the_second_can_use_the_tiles_of_the_first() {
     second.reconsider();
     assert_eq!((second.blocks(), second.kin()), (1, None));
     let expected = expected(&model, model.stamp(), &filter, &grouping);
-    assert_eq!(rows(second.step().unwrap().unwrap(), &model.table, &grouping), expected);
+    let totals = std::iter::repeat_with(|| second.step().unwrap()).flatten().next().unwrap();
+    assert_eq!(rows(totals, &model.table, &grouping), expected);
 }
 
 #[test]
