@@ -33,11 +33,21 @@ Dropping it is the rollback, so a hang-up, a panic and a cancel need no code of 
 A fixed `now()` gives two readings of one series one key, and in a table that replaces, the second would silently win. The imitation traced
 where a time came from, through defaults, views, `EXECUTE` and staging tables, and moved `now()` on when two met. That took 420 lines, and broke sweeps by `now()`.
 
-Now only the value counts. The first plan was to test `time == now()`. The tests' author showed that this loses `now() - interval '1 min'`, and a
+At first only the value counted. The first plan was to test `time == now()`. The tests' author showed that this loses `now() - interval '1 min'`, and a
 `now()` that has been through a driver with milliseconds, both of which had been safe. A tag that defaults to `now()` was lost too. So any time in the key counts as the clock's if it is within a millisecond of `now()`,
 or has the same microseconds within its second as `now()` or the statement's time. A clock on a whole millisecond is left out of the second rule,
 since most sources send such times. A wrong guess costs nothing unless one transaction gives that key two different values, and then it gives the error that PostgreSQL would.
-A time that is shifted by part of a second, or cut to seconds, is not recognised.
+
+That lost a reading at `date_trunc('second', now())` or `now() - '1.5 s'`, whose value shows nothing. Three cures were weighed:
+
+| option | verdict |
+| --- | --- |
+| Judge every key of a transaction that has read the clock anywhere. | A load with `loaded_at DEFAULT now()` and a correction in its file would be refused, which worked before. |
+| Have the optimiser report each constant that it folds from `now()`. | One place, but it misses `now() - i * '1.5 s'`, and must pass through workers and cached plans. |
+| **Note the values that a write's time columns get from the clock.** | Built, in `write/computed_times.rs`. They count as the clock's for the rest of the transaction, so a staging table passes them on with no tracing. |
+
+Its cost is a second planning for an `INSERT ... SELECT` or an `UPDATE` that mentions the clock and is not its transaction's last statement.
+A time that a client has fetched and sends back is the client's own, and is still judged by its value.
 
 Within a batch the values are compared by hash. A key that an earlier batch has had is marked as rounded, so the transaction judges it after any deletions and rollbacks.
 

@@ -5,7 +5,6 @@ import contextlib
 import pytest
 from psycopg import errors
 
-from harness.known_issues import StillBroken, known_issue
 from harness.steps.transactions import outcome
 
 STATEMENTS = [
@@ -278,15 +277,41 @@ def test_a_sweep_after_two_readings_keeps_the_marked_rows(one):
     assert one.execute("SELECT id FROM assets").fetchall() == [(1,)]
 
 
-@known_issue("a time is known to be the clock's only by its value")
+COMPUTED = ["now() - interval '1.5 s'", "date_trunc('second', now())", "date_trunc('minute', localtimestamp)"]
+# Each is a set-up, and steps of which the last writes the reading with the value {v}.
+WAYS = {
+    "values": ("", "INSERT INTO t VALUES ({time}, 'a', {v})"),
+    "query": ("", "INSERT INTO t SELECT {time}, 'a', {v}"),
+    "default": ("ALTER TABLE t ALTER time SET DEFAULT {time}", "INSERT INTO t (s, v) VALUES ('a', {v})"),
+    "view": ("CREATE TEMP VIEW clock AS SELECT {time} AS at", "INSERT INTO t SELECT at, 'a', {v} FROM clock"),
+    "view in values": ("CREATE TEMP VIEW clock AS SELECT {time} AS at", "INSERT INTO t VALUES ((SELECT at FROM clock), 'a', {v})"),
+    "argument": ("PREPARE p (timestamptz, int) AS INSERT INTO t VALUES ($1, 'a', $2)", "EXECUTE p({time}, {v})"),
+    "staged": (f"CREATE TEMP {STAGING}", "INSERT INTO staging (time, s, v) VALUES ({time}, 'a', {v}); " + COPY_ON + " WHERE v = {v}"),
+    "updated": (
+        f"CREATE TEMP {STAGING}; INSERT INTO staging (time, s, v) VALUES (NULL, 'a', 0), (NULL, 'a', 1)",
+        "UPDATE staging SET time = {time} WHERE v = {v}; " + COPY_ON + " WHERE v = {v}",
+    ),
+    "new table": ("", "CREATE TEMP TABLE made{v} AS SELECT {time} AS at; INSERT INTO t SELECT at, 'a', {v} FROM made{v}"),
+}
+
+
 @pytest.mark.parametrize("one", ["WITH (shards = 1)"], indirect=True)
-@pytest.mark.parametrize("time", ["now() - interval '1.5 s'", "date_trunc('second', now())"])
-def test_a_second_reading_at_a_time_that_is_computed_from_now_is_refused_too(one, time):
-    insert = f"INSERT INTO t VALUES ({time}, 'a', %s)"
-    one.execute("BEGIN").execute(insert, [0])
-    with contextlib.suppress(errors.UniqueViolation), one.transaction():
-        one.execute(insert, [1])
-    one.execute("COMMIT")
-    if values(one) == [1]:
-        raise StillBroken("the second has replaced the first")
+@pytest.mark.parametrize("time", COMPUTED)
+@pytest.mark.parametrize("way", WAYS)
+def test_a_second_reading_at_a_time_that_is_computed_from_now_is_refused_too(one, way, time):
+    set_up, steps = WAYS[way]
+    one.execute(f"SET TIME ZONE 'Asia/Kolkata'; {set_up.format(time=time)}")
+    with one.transaction():
+        one.execute(steps.format(time=time, v=0))
+        with pytest.raises(errors.UniqueViolation), one.transaction():
+            one.execute(steps.format(time=time, v=1))
     assert values(one) == [0]
+
+
+@pytest.mark.parametrize("one", ["WITH (shards = 1)"], indirect=True)
+def test_a_transaction_that_reads_the_clock_for_something_else_corrects_its_readings(one):
+    with one.transaction():
+        one.execute("INSERT INTO t VALUES (date_trunc('second', now()), 'b', 9), ('2026-03-01Z', 'a', 0)")
+        for _ in range(2):
+            one.execute("INSERT INTO t SELECT time, s, v + 1 FROM t WHERE time < now() - interval '1 hour'")
+    assert values(one) == [2, 9]

@@ -16,6 +16,7 @@ use crate::table::UserTable;
 pub(crate) const CHANGED: &str = "#changed";
 const MODIFIERS: &str = "trefoil.modifiers";
 const ROUNDED: &str = "trefoil.rounded";
+const OF_THE_CLOCK: &str = "trefoil.of_the_clock";
 const ORIGIN: &str = "trefoil.origin";
 
 /// The functions whose numerics have only as many digits as they choose.
@@ -49,6 +50,11 @@ pub fn is_rounded(field: &Field) -> bool {
     field.metadata().contains_key(ROUNDED)
 }
 
+/// Whether a [described] column of times is computed from `now()` or the like.
+pub fn is_of_the_clock(field: &Field) -> bool {
+    field.metadata().contains_key(OF_THE_CLOCK)
+}
+
 /// The table and the position of the stored column whose values a [described] column has, if it only passes those on.
 pub fn origin(field: &Field) -> Option<(TableId, usize)> {
     let (table, column) = field.metadata().get(ORIGIN)?.split_once(',')?;
@@ -70,6 +76,10 @@ pub fn described(schema: &Schema, plan: &LogicalPlan) -> Schema {
         let ty = Type::of(field.data_type()).map(|it| it.element().unwrap_or(it));
         if ty == Some(Type::Numeric) && definitions.is_rounded(&column) {
             metadata.insert(ROUNDED.into(), String::new());
+        }
+        let is_clock = |it: &Expr| matches!(called(it), Some(("now" | "statement_timestamp", _)));
+        if field.data_type().is_temporal() && definitions.comes_of(&column, is_clock) {
+            metadata.insert(OF_THE_CLOCK.into(), String::new());
         }
         Field::clone(field).with_metadata(metadata)
     });

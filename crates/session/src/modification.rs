@@ -144,12 +144,12 @@ impl Session {
         let (query, columns) = new_rows(&statement, load.table())?;
         let load = load.of_stored_rows(&columns, statement.assignments.is_empty());
         let (table, read) = load.stored_rows_read();
-        let answer = self
-            .engine
-            .run(&query, parameters.clone(), &insert::at_snapshot_of(&load, settings))
-            .await?;
+        let settings = insert::at_snapshot_of(&load, settings);
+        let answer = self.engine.run(&query, parameters.clone(), &settings).await?;
         let mut ingest = Ingest::of_columns(load, columns);
-        let rows = ingest.append_all(answer).await? as u64;
+        let rows = ingest
+            .append_all(answer, (&self.engine, &settings), (&query, &parameters))
+            .await? as u64;
         let consequences = self.consequences_of(&statement, &parameters, table, read, rows);
         let consequences = Box::pin(consequences).await?;
         self.define_unchecked(consequences);

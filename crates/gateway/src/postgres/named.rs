@@ -99,6 +99,9 @@ impl Connection<'_> {
                 *value = ScalarValue::Utf8(Some(spelling::as_text(ty, text)?.into()));
             }
         }
+        for (text, value) in arguments.texts().iter().zip(&values) {
+            self.session.note_argument(text, value);
+        }
         let unrounded = |(value, text): (_, &String)| prepared.unrounded(value, text.as_bytes());
         let values = Vec::from_iter(values.into_iter().zip(arguments.texts()).map(unrounded));
         self.start(statement, &values, Some(&prepared)).await

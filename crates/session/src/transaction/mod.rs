@@ -26,7 +26,7 @@ use crate::Session;
 use crate::definitions::Uncommitted;
 use crate::holding::Holding;
 use crate::replacements::Replacements;
-use crate::write::DatedKeys;
+use crate::write::{ComputedTimes, DatedKeys};
 
 const SETTLED_POLL: Duration = Duration::from_millis(2);
 
@@ -61,6 +61,7 @@ pub(crate) struct Transaction {
     has_queried: bool,
     time: clock::Time,
     pub dated_keys: DatedKeys,
+    pub computed_times: ComputedTimes,
     /// The snapshot of all its queries, from `REPEATABLE READ` up.
     held: Option<(SnapshotId, Stamp)>,
     /// In `SERIALIZABLE`, the tables that it has read, and the table of its last write.

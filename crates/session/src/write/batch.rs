@@ -123,7 +123,10 @@ impl Session {
             && let Some(rules) = Rules::of(&batch.load.table, batch.load.style)
         {
             let settings = insert::at_snapshot_of(&batch.load, &settings);
-            batch.builder.follow(Box::pin(rules.with_defaults(&self.engine, &settings)).await?);
+            batch.builder.follow(
+                Box::pin(rules.with_defaults(&self.engine, &settings, &batch.load.computed_times))
+                    .await?,
+            );
         }
         Ok(true)
     }

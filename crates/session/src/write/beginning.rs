@@ -99,7 +99,11 @@ impl Session {
         if let Some(rules) = load.rules.take().and_then(Arc::into_inner) {
             let settings = self.at_held_snapshot(Cow::Borrowed(&self.variables.settings));
             let settings = insert::at_snapshot_of(&load, &settings);
-            load.rules = Some(Box::pin(rules.with_defaults(&self.engine, &settings)).await?.into());
+            load.rules = Some(
+                Box::pin(rules.with_defaults(&self.engine, &settings, &load.computed_times))
+                    .await?
+                    .into(),
+            );
         }
         Ok(load)
     }

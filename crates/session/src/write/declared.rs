@@ -15,6 +15,7 @@ use trefoil_sql::literal;
 use trefoil_sql::statement::{Plain, Values};
 
 use super::builder::{ArrayBuilder, Field, in_column, null_key};
+use super::computed_times::{ComputedTimes, mentions_clock};
 use super::conform::convert;
 
 /// A default is copied into any number of rows.
@@ -73,10 +74,11 @@ impl Rules {
         mut self,
         engine: &Arc<Engine>,
         settings: &Settings,
+        times: &ComputedTimes,
     ) -> Result<Self> {
         for (at, column) in self.table.declared() {
             let Some(texts) = column.default.as_deref().zip(as_run(&column)) else { continue };
-            let array = Box::pin(self.evaluate(at, texts, engine, settings)).await;
+            let array = Box::pin(self.evaluate(at, texts, engine, settings, times)).await;
             let value = array.and_then(|it| Value::all_of(&it));
             let value = value.map_err(|error| in_column(error, &column.name))?.remove(0);
             if value.heap_bytes() > MAX_DEFAULT_BYTES {
@@ -95,6 +97,7 @@ impl Rules {
         (expression, as_run): (&str, String),
         engine: &Arc<Engine>,
         settings: &Settings,
+        times: &ComputedTimes,
     ) -> Result<ArrayRef> {
         let mut array = self.builder(column);
         let (row, mut is_literal) = (Values::of_row(&[expression])?, false);
@@ -118,6 +121,9 @@ impl Rules {
         match &Vec::from_iter(batches.iter().filter(|it| it.num_rows() > 0))[..] {
             [row] if row.num_rows() == 1 => {
                 let (value, ty) = (row.column(0), self.table.columns[column].ty);
+                if mentions_clock(expression) {
+                    times.note(value, self.style);
+                }
                 let stored = self.array(column, value).and_then(|it| convert(&it, ty, self.style));
                 stored.map_err(|(_, error)| error)
             }

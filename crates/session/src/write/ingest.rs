@@ -3,12 +3,16 @@
 //! Batches are brought to the table's types a [slice](super::slices) at a time. They are handed on whenever
 //! they are enough for a part.
 
+use std::sync::Arc;
+
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
 use arrow::datatypes::TimestampMicrosecondType;
+use datafusion::common::ScalarValue;
 use futures::TryStreamExt;
-use trefoil_cluster::Answer;
+use trefoil_cluster::{Answer, Settings};
 use trefoil_model::{ErrorKind, Nulls, PART_BYTES, Result, Rows};
-use trefoil_sql::off_the_reactor;
+use trefoil_query::Engine;
+use trefoil_sql::{Query, off_the_reactor};
 
 use super::builder::in_column;
 use super::conform::conform;
@@ -75,8 +79,17 @@ impl Ingest {
     }
 
     /// Takes all the batches of a query's answer. Returns how many rows it has had so far.
-    pub(crate) async fn append_all(&mut self, mut answer: Answer) -> Result<usize> {
+    pub(crate) async fn append_all(
+        &mut self,
+        mut answer: Answer,
+        evaluator: (&Arc<Engine>, &Settings),
+        query: (&Query, &[ScalarValue]),
+    ) -> Result<usize> {
+        let of_the_clock = self.load.outputs_of_the_clock(evaluator, query).await?;
         while let Some(batch) = answer.batches.try_next().await? {
+            for &at in &of_the_clock {
+                self.load.computed_times.note(batch.column(at), self.load.style);
+            }
             self.append(&batch, batch_bytes(&batch)).await?;
         }
         Ok(self.rows)

@@ -211,6 +211,13 @@ pub(super) async fn build(
         }
     }
 
+    let ctes_may_read_clock = load.may_read_clock(expressions.ctes);
+    for (text, result) in expressions.distinct.iter().zip(&results) {
+        if result.data_type().is_temporal() && (ctes_may_read_clock || load.may_read_clock(text)) {
+            load.computed_times.note(result, load.style);
+        }
+    }
+
     let sizes: Vec<_> = results.iter().map(expanded_bytes).collect();
     let mut copied: usize = expressions.uses.iter().map(|&place| sizes[place]).sum();
     let is_long = values.bytes() > BATCH_BYTES / SHORT_BYTES;
@@ -353,7 +360,7 @@ pub(crate) async fn query(
     ingest.load.takes_answer_of(query, target);
     Box::pin(ingest.load.inherit_feeds(engine, (query, &parameters), &ingest.columns, &settings))
         .await?;
-    ingest.append_all(answer).await?;
+    ingest.append_all(answer, (engine, &settings), (query, &parameters)).await?;
     ingest.finish().await
 }
 

@@ -10,6 +10,7 @@ mod binary;
 mod buckets;
 mod builder;
 mod collisions;
+mod computed_times;
 mod conflict;
 mod conform;
 mod copy;
@@ -41,6 +42,7 @@ pub(super) use batch::Batch;
 pub use batch::BatchOutcome;
 pub(crate) use buckets::store_buckets;
 use chrono::DateTime;
+pub(super) use computed_times::ComputedTimes;
 pub use conform::convert;
 pub use copy::CopyIn;
 pub use ingest::Ingest;
@@ -137,6 +139,7 @@ pub(super) struct Load {
     copied_bucket: Option<Option<trefoil_model::ShardKey>>,
     /// Its rows that the clock has dated, if they would replace one another.
     ties: Option<ties::Ties>,
+    computed_times: ComputedTimes,
     memory: Reservation,
     /// The rows that are checked and not yet saved, and the time and the number of the oldest of them.
     held: Gathered,
@@ -195,6 +198,7 @@ impl Load {
             former_attempt: None,
             on_conflict: OnConflict::Replace,
             ties: None,
+            computed_times: session.transaction.computed_times.clone(),
             memory: session.loads.reservation(),
             held: Gathered::default(),
             oldest: None,
@@ -425,7 +429,9 @@ impl Load {
             Box::pin(self.note_copied(rows, bucket)).await?;
         }
         if let Some(ties) = &mut self.ties {
-            let checked = off_the_reactor(rows.len() / 4, || ties.check(rows, self.held.rows()));
+            let checked = off_the_reactor(rows.len() / 4, || {
+                ties.check(rows, self.held.rows(), &self.computed_times)
+            });
             checked.map_err(|row| self.numbering.locate(ties::tie(), self.next_row() + row))?;
         }
         self.erase_dropped_texts(rows);
@@ -530,7 +536,8 @@ pub(super) fn check_target(
 pub(super) async fn check_defaults(session: &Session, table: Arc<Table>) -> Result<()> {
     match Rules::of(&table, session.time_style()) {
         Some(rules) => {
-            rules.with_defaults(&session.engine, &session.variables.settings).await.map(drop)
+            let (settings, times) = (&session.variables.settings, ComputedTimes::default());
+            rules.with_defaults(&session.engine, settings, &times).await.map(drop)
         }
         None => Ok(()),
     }

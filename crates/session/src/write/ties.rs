@@ -1,5 +1,5 @@
 //! Refuses two different readings of one series at a time that comes from `now()`, or from one statement's
-//! `clock_timestamp()`. Such a time is known by its value, however it has reached the statement.
+//! `clock_timestamp()`. Such a time is known by its value, however it has reached the statement, or by having been [computed](super::computed_times).
 //!
 //! Those clocks stand still, so the second reading would silently replace the first. Within a batch, the values are
 //! compared here. A row whose key an earlier batch has had is marked like a [rounded](trefoil_model::Rounded) one,
@@ -13,6 +13,7 @@ use foldhash::{HashMap, HashSet};
 use parking_lot::Mutex;
 use trefoil_model::{Error, ErrorKind, Rows, Table, TableId, Tag};
 
+use super::ComputedTimes;
 use super::keys::{KeyHash, key_hash};
 
 const MILLISECOND: i64 = 1000;
@@ -59,11 +60,18 @@ impl Ties {
     }
 
     /// Checks and marks the rows that follow the `first` of their batch. Fails with the place among them of a second reading.
-    pub fn check(&mut self, rows: &mut Rows, first: usize) -> Result<(), usize> {
+    pub fn check(
+        &mut self,
+        rows: &mut Rows,
+        first: usize,
+        computed: &ComputedTimes,
+    ) -> Result<(), usize> {
+        let computed = computed.0.lock();
         // A statement may have moved the time by whole seconds, and a driver may have cut it to milliseconds.
         let is_dated = |time: &i64| {
             time.abs_diff(self.now) < MILLISECOND as u64
                 || self.fractions.binary_search(&time.rem_euclid(SECOND)).is_ok()
+                || computed.contains(time)
         };
         if self.time_tags.is_empty() && !rows.keys.times.iter().any(is_dated) {
             return Ok(());
@@ -164,7 +172,11 @@ mod tests {
             ([(100 * SECOND, 0, 1.0), (100 * SECOND, 0, 2.0)], Ok(())),
         ] {
             let mut ties = Ties::new(DatedKeys::default(), TableId(1), Vec::new(), NOW);
-            assert_eq!(ties.check(&mut rows(&all), 0), outcome, "{all:?}");
+            assert_eq!(
+                ties.check(&mut rows(&all), 0, &ComputedTimes::default()),
+                outcome,
+                "{all:?}"
+            );
         }
     }
 
@@ -173,7 +185,7 @@ mod tests {
         let earlier = DatedKeys::default();
         let write = |table, mut rows: Rows| {
             let mut ties = Ties::new(earlier.clone(), TableId(table), Vec::new(), NOW);
-            ties.check(&mut rows, 10).unwrap();
+            ties.check(&mut rows, 10, &ComputedTimes::default()).unwrap();
             (ties.end_batch(), rows.rounded.numbers)
         };
         assert_eq!(write(1, rows(&[(NOW, 0, 1.0)])), (vec![], vec![]));
