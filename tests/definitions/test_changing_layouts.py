@@ -12,7 +12,7 @@ DAY = 86_400
 OTHERS = "by_time (time, site), by_unit (turbine, time), by_kind (sensor, site)"
 OTHER_ORDERS = {
     "by_time": readings.ORDERS["by_time"],
-    "by_unit": ["turbine", "time", "region", "site", "model", "sensor"],
+    "by_unit": ["turbine", "time", "sensor", "region", "site", "model"],
     "by_kind": ["sensor", "site", "time", "region", "model", "turbine"],
 }
 WEATHER = "CREATE TABLE {} (time timestamptz, station text, wind float8, PRIMARY KEY (time, station))"

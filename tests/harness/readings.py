@@ -9,7 +9,7 @@ Row = namedtuple("Row", "time region site model turbine sensor value")
 #: Each layout's whole order: the columns that it names, and then the rest of the key.
 ORDERS = {
     "by_time": ["time", "site", "region", "model", "turbine", "sensor"],
-    "by_region": ["region", "model", "time", "site", "turbine", "sensor"],
+    "by_region": ["region", "model", "time", "sensor", "site", "turbine"],
     "by_sensor": ["sensor", "model", "time", "region", "site", "turbine"],
 }
 LAYOUTS = list(ORDERS)

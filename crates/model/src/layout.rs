@@ -18,7 +18,7 @@ pub type NamedLayout = (String, Vec<String>);
 pub struct Layout {
     /// The name that `EXPLAIN` and `trefoil.layout` use.
     pub name: String,
-    /// Every key column, most significant first: those that were named, then the rest of the key.
+    /// Every key column, most significant first: those that were named, then [the rest of the key](Table::order_beginning).
     pub order: Vec<usize>,
     /// The length of the periods by which it sorts time, if one was declared. Within a period, rows are
     /// sorted by the rest of `order` before their exact time, so that each series lies together.
@@ -78,17 +78,25 @@ impl Table {
     }
 
     /// The order of a layout that names these columns: them, and then the rest of the key.
+    ///
+    /// If a tag leads, the key's last tag goes ahead of the other unnamed tags that follow the time. In the key's
+    /// order its rows would be spread over every block, and losing the layout that it leads would leave its queries
+    /// no good one. A layout that begins with the time keeps the key's order, for queries of the broader tags.
     pub fn order_beginning(&self, named: &[usize]) -> Vec<usize> {
+        completed(named, &self.key_columns(), self.time)
+    }
+
+    fn key_columns(&self) -> Vec<usize> {
         let mut key = self.tags.clone();
         key.insert(self.tags_before_time.min(key.len()), self.time);
-        completed(named, &key)
+        key
     }
 
     /// Its layouts after some changes. Unless those give grains, a layout has the grain that its name had.
     pub(crate) fn layouts_after(&self, changes: &TableChanges) -> Result<Vec<Layout>> {
         let mut new = self.layouts.clone();
         if let Some(named) = &changes.layouts {
-            let key = self.order_beginning(&[]);
+            let key = self.key_columns();
             let as_written = |(at, stored): (usize, &Column)| {
                 let hidden = if key.contains(&at) { &*stored.name } else { "" };
                 Column {
@@ -107,12 +115,19 @@ impl Table {
     }
 }
 
-fn completed(named: &[usize], key: &[usize]) -> Vec<usize> {
+fn completed(named: &[usize], key: &[usize], time: usize) -> Vec<usize> {
     let mut order = Vec::new();
     for column in named.iter().chain(key) {
         if !order.contains(column) {
             order.push(*column);
         }
+    }
+    // The columns up to the time stay as they are, since they decide the cohorts.
+    let place = |column: &usize| order.iter().position(|it| it == column);
+    let settled = named.iter().chain([&time]).filter_map(place).max().map_or(0, |at| at + 1);
+    let last_tag = key.iter().rfind(|&&column| column != time).and_then(place);
+    if let Some(at) = last_tag.filter(|&at| at > settled && order[0] != time) {
+        order[settled..=at].rotate_right(1);
     }
     order
 }
@@ -146,7 +161,7 @@ pub(crate) fn layouts(
     tags: &[usize],
 ) -> Result<Vec<Layout>> {
     let layout =
-        |name, named: Vec<usize>| Layout { name, order: completed(&named, key), grain: None };
+        |name, named: Vec<usize>| Layout { name, order: completed(&named, key, time), grain: None };
 
     if named.is_empty() {
         // Keys tend to run from the broadest tag to the finest, and queries to name either end.
@@ -181,4 +196,30 @@ pub(crate) fn layouts(
         }
     };
     named.iter().map(declared).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_last_tag_breaks_ties_first_unless_the_time_leads() {
+        // Each letter is a column, and T is the time.
+        for (key, named, expected) in [
+            ("Tabcd", "Tb", "Tbacd"),
+            ("Tabcd", "acT", "acTdb"),
+            ("Tabcd", "dcT", "dcTab"),
+            ("Tabcd", "a", "aTdbc"),
+            ("Tabcd", "aTb", "aTbdc"),
+            ("Tabcd", "aTbc", "aTbcd"),
+            ("abcdT", "aT", "aTdbc"),
+            ("abcdT", "b", "bacdT"),
+            ("abTcd", "b", "baTdc"),
+            ("T", "T", "T"),
+        ] {
+            let columns = |names: &str| Vec::from_iter(names.bytes().map(usize::from));
+            let order = completed(&columns(named), &columns(key), b'T'.into());
+            assert_eq!(order, columns(expected), "{named} of {key}");
+        }
+    }
 }
