@@ -318,7 +318,7 @@ fn plain_numbers_have_the_same_extremes_by_either_kernel() {
 /// Some rows of decimals, as a page gives them.
 fn digits_of(isa: Isa, rows: &[Row], masks: &[u16]) -> (Vec<DigitRow>, DigitScale, u32) {
     let (mut bytes, mut out) = (Vec::new(), vec![DigitRow::default(); rows.len()]);
-    isa.pack_pages(ColumnType::Float64, rows, masks, &mut bytes);
+    isa.pack_pages(Float64, rows, masks, &mut bytes);
     let found = isa.unpack_digits(&Page::parse(&bytes).unwrap(), 0..rows.len(), &mut out);
     let (scale, most) = found.unwrap();
     (out, scale, most)
