@@ -27,7 +27,7 @@ use trefoil_plan::joins::Rewrites;
 use trefoil_plan::logical::Planner;
 use trefoil_plan::statement::Wanted;
 use trefoil_resources::Share;
-use trefoil_router::{Class, QueryFingerprint, Tier};
+use trefoil_router::QueryFingerprint;
 use trefoil_scan::memory::QueryMemory;
 use trefoil_scan::operators::coded;
 use trefoil_scan::pools::{self, ScanPools};
@@ -94,7 +94,7 @@ impl Engine {
             Arc::new(States::new(memory.clone(), disk, options.threads, trefoil_plan::configure)?);
         let pools = Arc::new(ScanPools::new(states.threads));
         // Threads inherit their priority, so all sets are started from here.
-        let [.., analysts] = Tier::ALL.map(|tier| pools.handle(tier).clone());
+        let analysts = pools.analysts().clone();
         let cache = Cache::new(Share::Tiles.bytes() + Share::Tiles.loan() - Buckets::bytes());
         let scanner = Scanner::new(cluster.clone(), states.clone(), pools.clone(), cache);
         let dispatcher = Arc::new(Dispatcher::new(cluster.clone(), scanner, &options));
@@ -506,7 +506,7 @@ impl QueryService for Engine {
     }
 
     fn analysts_runtime(&self) -> &tokio::runtime::Handle {
-        self.pools.handle(Class::Analyst)
+        self.pools.analysts()
     }
 
     fn loss_costs(&self) -> trefoil_catalog::LossCosts {

@@ -39,7 +39,7 @@ use trefoil_router::{Class, Kind};
 use trefoil_scan::leaf::{TotalsExec, localize};
 use trefoil_scan::memory;
 use trefoil_scan::operators::{coded, with_stand_ins};
-use trefoil_scan::pools::{self, ScanPools};
+use trefoil_scan::pools::ScanPools;
 use trefoil_scan::route::{FEW_GROUPS, Route};
 use trefoil_scan::states::ZoneStates;
 use trefoil_sql::failure::{contain, from_arrow, from_datafusion};
@@ -623,7 +623,7 @@ fn start(attempt: &Attempt, execution: &Execution, groups: usize) -> Batches {
     {
         return batches;
     }
-    pools::produce_whole(execution.pools.handle(attempt.class), |output| async move {
+    execution.pools.produce_whole(attempt.class, |output| async move {
         while let Some(batch) = batches.try_next().await?
             && output.send(Ok(batch)).await.is_ok()
         {}

@@ -15,14 +15,14 @@ const MAX_NICENESS: i32 = 19;
 pub enum Priority {
     /// Stamps, the log and small writes: a dozen short steps, each on another thread.
     Writes = 0,
-    /// Clients' connections, small scans and flushes.
+    /// Clients' connections, queries' messages, and flushes.
     Queries = 3,
-    /// Planning, and scans that are queued.
+    /// The scheduler's threads, which run all scans. The large ones give up much of this share, by yielding.
+    Scans = 6,
+    /// Planning in a worker.
     Bulk = 7,
-    /// Merges, rebuilds and backups. Scans get dearer if merges fall behind, so these go before the dear ones.
+    /// Merges, rebuilds and backups.
     Background = 10,
-    /// Dear scans.
-    Dear = 12,
     /// Analysts. They get a twentieth of a core that queries want: little, but their work does end.
     Lowest = 16,
 }
@@ -32,7 +32,7 @@ impl Priority {
     pub fn take(self) {
         // Only Linux has a priority for each thread; elsewhere this would lower the whole process.
         if cfg!(target_os = "linux") {
-            PREPARE.get().filter(|_| self >= Self::Bulk).inspect(|prepare| prepare(self as i32));
+            PREPARE.get().filter(|_| self >= Self::Scans).inspect(|prepare| prepare(self as i32));
             let niceness = self.niceness().max(getpriority_process(None).unwrap_or(0));
             let _ = setpriority_process(None, niceness);
             set_time_slice(niceness, self.time_slice());
@@ -55,12 +55,13 @@ impl Priority {
         match self {
             Self::Writes => Some(Duration::from_micros(500)),
             Self::Queries => Some(Duration::from_millis(1)),
+            Self::Scans => Some(Duration::from_micros(1500)),
             _ => None,
         }
     }
 }
 
-/// Has each thread of [`Priority::Bulk`] or lower call this with its niceness, just before it gets that.
+/// Has each thread of [`Priority::Scans`] or lower call this with its niceness, just before it gets that.
 pub fn before_stepping_aside(prepare: fn(i32)) {
     let _ = PREPARE.set(prepare);
 }

@@ -14,7 +14,9 @@ use serde::{Deserialize, Serialize};
 const DEAR_ROWS: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(1)];
 
 /// The kinds of query that have budgets, threads and connections of their own.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub enum Class {
     /// Cheap, and somebody is watching.
     #[default]

@@ -9,7 +9,6 @@
 //! replicas are late, and [`hedge_delay`] when to ask a second one.
 
 mod class;
-mod concurrency;
 mod cost;
 mod fingerprint;
 mod gate;
@@ -21,13 +20,12 @@ mod shedding;
 mod starvation;
 
 pub use class::{Class, Kind, QueryFingerprint};
-pub use concurrency::Concurrency;
 pub use cost::{Quote, price};
 pub use fingerprint::{Agreement, FilterFingerprint, is_refresh};
 pub use gate::{Gate, Ticket, Verdict};
 pub use hedge::{Allowance, hedge_delay};
 pub use lateness::{RecentWait, UsualWait, wait_in};
-pub use queue::{Load, Queue, RequestId, SMALL, Tier};
-pub use rank::{BUSY_PATIENCE, Candidate, Policy, is_displaced, rank};
+pub use queue::{Account, Load, Queue, RequestId, SMALL, Turn};
+pub use rank::{BUSY_PATIENCE, Candidate, Policy, rank};
 pub use shedding::{Demand, Magnitude, QueryId, Shedder};
 pub use starvation::Starvation;

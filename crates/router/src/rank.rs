@@ -145,12 +145,6 @@ fn partitions_per_node(partitions: &[Vec<Candidate>]) -> u32 {
     partitions.len().div_ceil(nodes.len().max(1)).max(1) as u32
 }
 
-/// Whether the first of these ranked candidates stands in for a cheaper one that is suspect.
-pub fn is_displaced(ranked: &[Candidate]) -> bool {
-    let is_cheaper = |other: &Candidate| other.price_over(1) < ranked[0].price_over(1);
-    ranked.iter().any(|other| other.suspect && other.quote.is_some() && is_cheaper(other))
-}
-
 fn home(candidates: &[Candidate], runs: u32, together: u32) -> Option<NodeId> {
     let price = |candidate: &Candidate| match candidate.quote {
         Some(quote) if quote.cold * together <= SMALL_FILL => {
@@ -304,16 +298,6 @@ mod tests {
             let detours = rank(Adaptive, 0, (1, is_busy), &mut partitions);
             assert_eq!(detours, if leaves { MS * other_ms } else { Duration::ZERO }, "{case}");
             assert_eq!(partitions[0][0].layout != 2, leaves, "{case}");
-        }
-    }
-
-    #[test]
-    fn a_panel_is_displaced_only_by_the_loss_of_its_cheapest_replica() {
-        for (lost, expected) in [(0, true), (2, false)] {
-            let mut partitions = [replicas([900, 90, 9])];
-            partitions[0][lost].suspect = true;
-            rank(Adaptive, 0, (1, false), &mut partitions);
-            assert_eq!(is_displaced(&partitions[0]), expected);
         }
     }
 

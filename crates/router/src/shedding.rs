@@ -4,11 +4,10 @@
 //! be refused. But dashboards share small pools of connections, and each panel that is under way holds one.
 //! Once the dear ones hold them all, the cheap ones wait in the client, where no scheduling can help them.
 //!
-//! So a node counts its queries that are under way. By Little's law that number, over the rate of its answers, is
-//! their mean wait. If it stays too long while the processors are busy, the node is *overloaded*. It then has
-//! *places* for as many queries as keep the mean wait short, and one rule: **a query is refused if the places
-//! are taken by queries that cost no more than it does.** The processors stay busy, since the places are full.
-//! The cheap queries that make up under half of the work are never refused, since that would not help.
+//! So a node watches its *dear* queries: those that make up the dearer half of its work. To refuse any other would not
+//! help. It has *places* for as many of them as keep its processors busy, and is *overloaded* once it has had
+//! more than that for a while. There is then one rule: **the places go to the cheapest, with an equal share for each
+//! user, and the rest are refused,** whether they have just come or were waiting.
 //!
 //! A price can be wrong, and a query can be *stuck*. A node keeps only a few of those for its dashboards, overloaded or not.
 //!
@@ -20,27 +19,18 @@ use std::time::{Duration, Instant};
 
 use trefoil_model::UserId;
 
-/// The places keep the mean wait at the typical cost of the work, within these bounds.
-const MEAN_WAIT: (Duration, Duration) = (Duration::from_millis(50), Duration::from_millis(100));
-/// A node is falling behind if the mean wait is so many times that.
-const BEHIND: f64 = 2.0;
-/// Places never allow a longer mean wait. A pool of 100 connections for 300 panels a second is full at 333 ms.
-const LONGEST_MEAN_WAIT: Duration = Duration::from_millis(225);
-const FEWEST_PLACES: f64 = 8.0;
-/// A node is overloaded after so long at twice that wait, and after half as long at three times or more.
-const BURST: Duration = Duration::from_secs(4);
-/// A query is slow after this long. Rates are of about this long too.
-const SLOW: Duration = Duration::from_secs(1);
-/// After a [`BURST`], a query costs at least this share of its wait, whatever its price. So what is stuck holds up no cheap one.
-const WAIT_PER_COST: u32 = 16;
-/// An overload is over once less than this share of the work has been refused for a [`BURST`].
-const CALM_SHARE: f64 = 0.1;
-/// For how long a lost replica excuses slowness. Its panels are each dear once, on another.
-const EXCUSE: Duration = Duration::from_secs(30);
-/// A stall, in which no query ends, excuses so many times its length. Its backlog waits in the clients.
-const EXCUSE_PER_STALL: u32 = 4;
+/// There are places for the dear queries that are answered in this time, and at least so many.
+const PLACES: (Duration, usize) = (Duration::from_millis(60), 12);
+/// A query that is waiting loses its place only if there are so many times too many, since a refusal is best given at once.
+const SLACK: f64 = 1.5;
+/// A node is overloaded after so long with twice as many dear queries as places, and sooner or later in proportion.
+const BURST: Duration = Duration::from_secs(2);
+/// Rates are of about this long.
+const RECENT: Duration = Duration::from_secs(1);
+/// A query is stuck after so long, if one that came half as long after it has been answered. So none is in a stall.
+const STUCK: Duration = Duration::from_secs(4);
 /// Clients that are no dashboards wait for each answer, and so slow down by themselves. A node has these places
-/// if it has seen no refresh for so long.
+/// if it has seen no refresh for so long, and its clients are not giving up.
 const PATIENT: (usize, Duration) = (256, Duration::from_secs(60));
 /// Beyond this many, any query is refused.
 const MAX_QUERIES: usize = 4096;
@@ -87,13 +77,12 @@ pub struct Demand {
     pub cost: Magnitude,
 }
 
-/// Sums over about the last [`SLOW`].
+/// Numbers of queries, over about the last [`RECENT`].
 #[derive(Default)]
 struct Recent {
-    answered: f64,
-    answered_work: [f64; Magnitude::COUNT],
+    /// For each cost.
+    answered: [f64; Magnitude::COUNT],
     refused: f64,
-    refused_work: f64,
     abandoned: f64,
 }
 
@@ -104,254 +93,150 @@ pub struct Shedder {
     last_id: u64,
     /// With the time at which each came.
     queries: BTreeMap<QueryId, (Demand, Instant)>,
-    by_cost: [usize; Magnitude::COUNT],
-    by_user: BTreeMap<UserId, usize>,
-    last_dashboard: Option<Instant>,
     recent: Recent,
     now: Instant,
-    /// Since when it has had queries, and none has ended.
-    waiting_since: Instant,
-    last_busy: Option<Instant>,
-    excused_until: Instant,
-    last_displaced: Option<Instant>,
-    /// How much of a [`BURST`] it has had.
+    /// When the latest of the queries came that have been answered.
+    answered_up_to: Instant,
+    last_impatient: Option<Instant>,
+    is_busy: bool,
+    /// For how long it has had too many dear queries, weighted by how many. At a [`BURST`] it is overloaded.
     arrears: Duration,
-    /// While it is overloaded: since when it has refused little.
-    calm_since: Option<Instant>,
-    /// Whether clients are giving up, or have during this overload. They are then not [`PATIENT`].
-    is_deserted: bool,
 }
 
 impl Shedder {
     /// For a node with so many threads, which has had no query yet.
     pub fn new(threads: usize, now: Instant) -> Self {
         Self {
-            fewest_stuck: threads.clamp(2, FEWEST_PLACES as usize),
+            fewest_stuck: threads.clamp(2, 8),
             last_id: 0,
             queries: BTreeMap::new(),
-            by_cost: [0; Magnitude::COUNT],
-            by_user: BTreeMap::new(),
-            last_dashboard: None,
             recent: Recent::default(),
             now,
-            waiting_since: now,
-            last_busy: None,
-            excused_until: now,
-            last_displaced: None,
+            answered_up_to: now,
+            last_impatient: None,
+            is_busy: false,
             arrears: Duration::ZERO,
-            calm_since: None,
-            is_deserted: false,
         }
     }
 
     /// A query has come. Gives nothing if it is refused.
     pub fn enter(&mut self, demand: Demand, now: Instant) -> Option<QueryId> {
         self.advance(now);
-        if self.queries.is_empty() {
-            self.waiting_since = now;
-        }
         self.last_id += 1;
         let id = QueryId(self.last_id);
-        (self.queries.len() < MAX_QUERIES && self.admits(demand)).then(|| {
-            self.add(id, demand, now);
-            id
-        })
+        (self.queries.len() < MAX_QUERIES && self.admits(id, demand, now)).then_some(id)
     }
 
-    /// More is known of a query. Says whether it may go on, as it does unless that was bad news. If not, it has left.
+    /// More is known of a query. Says whether it may go on. If not, it has left.
     pub fn revise(&mut self, id: QueryId, demand: Demand) -> bool {
-        let Some((known, came)) = self.remove(id) else { return true };
-        let may_go_on = demand.cost <= known.cost || self.admits(demand);
-        may_go_on.then(|| self.add(id, demand, came)).is_some()
+        self.queries.remove(&id).is_none_or(|(_, came)| self.admits(id, demand, came))
     }
 
     /// A query has begun its answer, or else its client has given up.
     pub fn leave(&mut self, id: QueryId, is_answered: bool, now: Instant) {
         self.advance(now);
-        let Some((demand, _)) = self.remove(id) else { return };
-        // A few slow queries are no stall.
-        let stall = now - std::mem::replace(&mut self.waiting_since, now);
-        if self.needs_ticks() && stall > SLOW / 2 && is_answered {
-            self.excuse(now + EXCUSE.min(stall * EXCUSE_PER_STALL));
-        }
+        let Some((demand, came)) = self.queries.remove(&id) else { return };
+        let Recent { answered, abandoned, .. } = &mut self.recent;
         if is_answered {
-            self.recent.answered += 1.0;
-            self.recent.answered_work[usize::from(demand.cost.0)] += demand.cost.work();
-        } else {
-            self.recent.abandoned += 1.0;
+            answered[usize::from(demand.cost.0)] += 1.0;
+            self.answered_up_to = self.answered_up_to.max(came);
+            return;
         }
-    }
-
-    /// Notes a query that a replica which has failed would have answered more cheaply. Only the first of a run counts.
-    pub fn note_displaced(&mut self, now: Instant) {
-        if self.last_displaced.replace(now).is_none_or(|last| now - last > EXCUSE) {
-            self.excuse(now + EXCUSE);
+        *abandoned += 1.0;
+        if *abandoned > (PLACES.1 as f64).max(answered.iter().sum::<f64>() / 4.0) {
+            self.last_impatient = Some(now);
         }
-    }
-
-    /// Notes that scans have kept the processors busy for this `time`. If no query ended in it, that was no stall.
-    pub fn note_work(&mut self, time: Duration) {
-        self.waiting_since = (self.waiting_since + time).min(self.now);
     }
 
     /// Whether [`Self::tick`] is needed, some tens of times a second.
     pub fn needs_ticks(&self) -> bool {
-        self.queries.len() > self.fewest_stuck || self.is_overloaded()
+        self.queries.len() > self.fewest_stuck || !self.arrears.is_zero()
     }
 
-    /// Time has passed, and the node `is_busy` if work is waiting for processors. Returns the stuck queries that
-    /// are refused, which have then left.
-    pub fn tick(&mut self, is_busy: bool, now: Instant) -> Vec<QueryId> {
+    /// The last `period` has passed, and the node `is_busy` if work is waiting for processors. Returns the waiting
+    /// queries that are refused, which have then left.
+    pub fn tick(&mut self, period: Duration, is_busy: bool, now: Instant) -> Vec<QueryId> {
         self.advance(now);
-        self.last_busy = self.last_busy.max(is_busy.then_some(now));
-        let old = self.queries.iter().take_while(|(_, (_, came))| now - *came > BURST);
-        let mut stuck = Vec::new();
-        for (id, (demand, came)) in Vec::from_iter(old.map(|(&id, &query)| (id, query))) {
-            let cost = demand.cost.max(Magnitude::of((now - came) / WAIT_PER_COST));
-            self.remove(id);
-            self.add(id, Demand { cost, ..demand }, came);
-            stuck.extend(demand.is_dashboards.then_some((demand.user, id)));
+        self.is_busy = is_busy;
+        // Those that were refused count as if they had stayed, or refusing would end the overload.
+        let (dear, places) = self.dear();
+        let demand = if is_busy { dear.len() as f64 + self.recent.refused } else { 0.0 };
+        let arrears = self.arrears + period.mul_f64(demand / places as f64);
+        self.arrears = arrears.saturating_sub(period).min(2 * BURST);
+
+        let mut refused = self.without_places(SLACK);
+        self.recent.refused += refused.len() as f64;
+        refused.iter().for_each(|id| _ = self.queries.remove(id));
+        for id in self.too_many_stuck() {
+            self.queries.remove(&id);
+            refused.push(id);
         }
-        if !self.is_overloaded() && (self.is_stalled() || now < self.excused_until) {
-            return Vec::new();
-        }
-        // Each user keeps the oldest, which have the most work to lose.
-        stuck.sort_unstable();
-        let users = stuck.chunk_by(|one, other| one.0 == other.0);
-        let kept = self.fewest_stuck.max(self.under_way(1.0) as usize);
-        let each = kept.div_ceil(users.clone().count().max(1));
-        let refused = Vec::from_iter(users.flat_map(|own| own.iter().skip(each).map(|it| it.1)));
-        refused.iter().for_each(|&id| _ = self.remove(id));
         refused
     }
 
-    /// How many queries are under way if they wait so many `times` as long as they should.
-    fn under_way(&self, times: f64) -> f64 {
-        let wait =
-            (Magnitude::UNIT * self.typical_cost().work() as u32).clamp(MEAN_WAIT.0, MEAN_WAIT.1);
-        self.recent.answered
-            * wait.mul_f64(times).clamp(MEAN_WAIT.0, LONGEST_MEAN_WAIT).div_duration_f64(SLOW)
-    }
-
-    fn places(&self, times: f64) -> f64 {
-        FEWEST_PLACES.max(self.under_way(times))
-    }
-
-    fn has_place_for(&self, Demand { user, cost, .. }: Demand) -> bool {
-        let (Recent { answered, refused, .. }, typical) = (&self.recent, self.typical_cost());
-        // Queries come in bursts, which must not cost a middling one its place while the dearest have theirs.
-        let room = (2.5 - f64::from(cost.0.saturating_sub(typical.0)) / 2.0).max(1.0);
-        // A slight overload ends as it began. With as few places as a great one, it would keep itself going.
-        let ease = (answered / (answered + refused).max(1.0)).powi(3);
-        let places = self.places(BEHIND * room * ease) as usize;
-        let ahead: usize = self.by_cost[..=usize::from(cost.0)].iter().sum();
-        let own = self.by_user.get(&user).copied().unwrap_or(0);
-        let users = self.by_user.len() + usize::from(own == 0);
-        let is_patient = self
-            .last_dashboard
-            .is_none_or(|last| self.now.saturating_duration_since(last) > PATIENT.1);
-        ahead < if is_patient && !self.is_deserted { places.max(PATIENT.0) } else { places }
-            || own < places.div_ceil(users)
-            || cost < typical
-    }
-
-    /// The cost up to which half of the work goes, of the queries that have just been answered.
-    fn typical_cost(&self) -> Magnitude {
-        let work = &self.recent.answered_work;
-        let mut left = work.iter().sum::<f64>() / 2.0;
-        let is_past_half = |work: &f64| {
-            left -= work;
-            left <= 0.0
-        };
-        Magnitude(work.iter().position(is_past_half).unwrap_or(0) as u8)
-    }
-
-    fn admits(&mut self, demand: Demand) -> bool {
-        let is_full = self.is_overloaded() && self.was_busy_within(SLOW / 4);
-        let admits = !is_full || self.has_place_for(demand);
-        if !admits {
-            self.recent.refused += 1.0;
-            self.recent.refused_work += demand.cost.work();
-        }
-        admits
-    }
-
-    fn add(&mut self, id: QueryId, demand: Demand, came: Instant) {
-        self.last_dashboard = self.last_dashboard.max(demand.is_dashboards.then_some(came));
-        self.by_cost[usize::from(demand.cost.0)] += 1;
-        *self.by_user.entry(demand.user).or_default() += 1;
+    fn admits(&mut self, id: QueryId, demand: Demand, came: Instant) -> bool {
+        self.last_impatient = self.last_impatient.max(demand.is_dashboards.then_some(came));
         self.queries.insert(id, (demand, came));
-    }
-
-    fn remove(&mut self, id: QueryId) -> Option<(Demand, Instant)> {
-        let query @ (Demand { user, cost, .. }, _) = self.queries.remove(&id)?;
-        self.by_cost[usize::from(cost.0)] -= 1;
-        match self.by_user.get_mut(&user) {
-            Some(count @ 2..) => *count -= 1,
-            _ => _ = self.by_user.remove(&user),
+        let is_refused = self.without_places(1.0).contains(&id);
+        if is_refused {
+            self.queries.remove(&id);
+            self.recent.refused += 1.0;
         }
-        Some(query)
+        !is_refused
     }
 
-    fn is_overloaded(&self) -> bool {
-        self.calm_since.is_some()
+    /// The dear queries, and the number of places for them.
+    fn dear(&self) -> (Vec<Claim>, usize) {
+        let answered = &self.recent.answered;
+        let work = (0..).zip(answered).map(|(cost, count)| count * Magnitude(cost).work());
+        let mut left = work.clone().sum::<f64>() / 2.0;
+        let cheap = work.take_while(|work| (left -= work, left > 0.0).1).count();
+
+        let dear = self.queries.iter().filter(|(_, (it, _))| usize::from(it.cost.0) >= cheap);
+        let places = answered[cheap..].iter().sum::<f64>() * PLACES.0.div_duration_f64(RECENT);
+        let is_patient = self.last_impatient.is_none_or(|last| self.now - last > PATIENT.1);
+        let fewest = if is_patient { PATIENT.0 } else { PLACES.1 };
+        (dear.map(|(&id, (it, _))| (it.user, it.cost, id)).collect(), fewest.max(places as usize))
     }
 
-    fn is_stalled(&self) -> bool {
-        self.now.saturating_duration_since(self.waiting_since) > SLOW / 2
-    }
-
-    fn was_busy_within(&self, time: Duration) -> bool {
-        self.last_busy.is_some_and(|last| self.now.saturating_duration_since(last) < time)
-    }
-
-    /// An overload causes stalls and failures of its own, which must not end it.
-    fn excuse(&mut self, until: Instant) {
-        if !self.is_overloaded() {
-            self.excused_until = self.excused_until.max(until);
+    /// Those that are to be refused, if there are so many `times` the places.
+    fn without_places(&self, times: f64) -> Vec<QueryId> {
+        if self.arrears < BURST || !self.is_busy {
+            return Vec::new();
         }
+        let (dear, places) = self.dear();
+        beyond((places as f64 * times) as usize, dear)
     }
 
-    /// Decides whether the node is overloaded.
+    /// The oldest stay, since they have the most work to lose.
+    fn too_many_stuck(&self) -> Vec<QueryId> {
+        let is_stuck = |came| self.now - came > STUCK && self.answered_up_to - came > STUCK / 2;
+        let stuck = self.queries.iter().take_while(|(_, (_, came))| is_stuck(*came));
+        let stuck = stuck.filter(|(_, (it, _))| it.is_dashboards);
+        let kept = self.recent.answered.iter().sum::<f64>() * PLACES.0.div_duration_f64(RECENT);
+        let claims = stuck.map(|(&id, (it, _))| (it.user, Magnitude::default(), id));
+        beyond(self.fewest_stuck.max(kept as usize), claims.collect())
+    }
+
     fn advance(&mut self, now: Instant) {
         let elapsed = now.saturating_duration_since(self.now);
         self.now += elapsed;
-        let kept = (-elapsed.div_duration_f64(SLOW)).exp();
-        let Recent { answered, answered_work, refused, refused_work, abandoned } = &mut self.recent;
-        answered_work
-            .iter_mut()
-            .chain([answered, refused, refused_work, abandoned])
-            .for_each(|sum| *sum *= kept);
-
-        let may_refuse = self.was_busy_within(2 * SLOW) && now >= self.excused_until;
-        self.is_deserted = self.recent.abandoned > FEWEST_PLACES.max(self.recent.answered / 4.0)
-            || self.is_deserted && self.is_overloaded();
-        if let Some(since) = self.calm_since {
-            let is_calm = self.recent.refused_work
-                < CALM_SHARE * self.recent.answered_work.iter().sum::<f64>();
-            if !may_refuse || is_calm && now.saturating_duration_since(since) > BURST {
-                (self.calm_since, self.arrears) = (None, BURST / 2);
-            } else if !is_calm {
-                self.calm_since = Some(now);
-            }
-            return;
-        }
-        let excess = self.queries.len() as f64 / self.places(BEHIND) - 1.0;
-        // An excuse is for waits that end in answers.
-        if excess > 0.0 && self.recent.abandoned > (self.recent.answered / 50.0).max(2.0) {
-            self.excused_until = self.excused_until.min(now);
-        }
-        self.arrears = match may_refuse && !self.is_stalled() {
-            true if excess > 0.0 => self.arrears + elapsed.mul_f64(excess.min(2.0)),
-            _ => self.arrears.saturating_sub(elapsed),
-        };
-        // Nothing excuses the waits once clients are giving up.
-        if self.arrears > BURST || self.is_deserted && excess > 0.0 && self.was_busy_within(SLOW) {
-            (self.calm_since, self.excused_until) = (Some(now), now);
-            // It begins as a great one, since the clients have a backlog.
-            self.recent.refused = self.recent.answered;
-        }
+        let kept = (-elapsed.div_duration_f64(RECENT)).exp();
+        let Recent { answered, refused, abandoned } = &mut self.recent;
+        answered.iter_mut().chain([refused, abandoned]).for_each(|count| *count *= kept);
     }
+}
+
+type Claim = (UserId, Magnitude, QueryId);
+
+/// The queries that are left once the users have taken so many places in turn, each for its cheapest and oldest.
+fn beyond(places: usize, mut claims: Vec<Claim>) -> Vec<QueryId> {
+    claims.sort_unstable();
+    let users = claims.chunk_by(|one, other| one.0 == other.0);
+    let ranked = users.flat_map(|own| own.iter().enumerate());
+    let mut ranked = Vec::from_iter(ranked.map(|(rank, &(_, cost, id))| (rank, cost, id)));
+    ranked.sort_unstable();
+    ranked.into_iter().skip(places).map(|(.., id)| id).collect()
 }
 
 #[cfg(test)]

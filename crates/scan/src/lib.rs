@@ -14,6 +14,7 @@ pub mod meter;
 pub mod operators;
 pub mod pools;
 pub mod route;
+mod scheduler;
 pub mod serve;
 pub mod states;
 #[cfg(test)]

@@ -19,6 +19,8 @@ pub struct Scan {
     pub(crate) filter: Filter,
     pub(crate) work: Work,
     pub(crate) branches: Branches,
+    /// Whose query it is.
+    pub(crate) user: trefoil_model::UserId,
 }
 
 /// The partitions that a query's own transaction has changed, which are read through [branches](trefoil_cluster::Cluster::branch).

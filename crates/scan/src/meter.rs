@@ -2,8 +2,6 @@
 //!
 //! A scan's price can be far from this: it takes a block under a regular expression for any other.
 
-use std::future::poll_fn;
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -24,30 +22,17 @@ struct Sums {
     requests: AtomicU64,
 }
 
-tokio::task_local! {
-    static CURRENT: Meter;
-}
-
 impl Meter {
-    /// That of the work which is being measured here, for the parts that it hands to other threads.
-    pub fn current() -> Option<Self> {
-        CURRENT.try_with(Self::clone).ok()
-    }
-
-    /// Runs `work`, and adds the time of each of its turns.
-    pub async fn measure<T>(&self, work: impl Future<Output = T>) -> T {
-        let mut work = pin!(CURRENT.scope(self.clone(), work));
-        poll_fn(|context| {
-            let before = Reads::of_this_thread();
-            let (at, began, poll) = (Instant::now(), thread_nanos(), work.as_mut().poll(context));
-            self.0.on_processor.fetch_add(thread_nanos().saturating_sub(began), Relaxed);
-            self.0.by_clock.fetch_add(at.elapsed().as_nanos() as u64, Relaxed);
-            let reads = Reads::of_this_thread() - before;
-            self.0.bytes.fetch_add(reads.bytes, Relaxed);
-            self.0.requests.fetch_add(reads.requests, Relaxed);
-            poll
-        })
-        .await
+    /// Runs one turn of some work, and adds what it took.
+    pub fn measure<T>(&self, turn: impl FnOnce() -> T) -> T {
+        let before = Reads::of_this_thread();
+        let (at, began, outcome) = (Instant::now(), thread_nanos(), turn());
+        self.0.on_processor.fetch_add(thread_nanos().saturating_sub(began), Relaxed);
+        self.0.by_clock.fetch_add(at.elapsed().as_nanos() as u64, Relaxed);
+        let reads = Reads::of_this_thread() - before;
+        self.0.bytes.fetch_add(reads.bytes, Relaxed);
+        self.0.requests.fetch_add(reads.requests, Relaxed);
+        outcome
     }
 
     pub fn total(&self) -> Duration {

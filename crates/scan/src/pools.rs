@@ -1,97 +1,110 @@
-//! Threads for large work, and tasks that end when whoever waits for them goes away.
+//! Where a query's work runs, and tasks that end when whoever waits for them goes away.
 //!
-//! Analysts' queries have threads of a low priority, so that the operating system gives them
-//! only the time that panels leave, even those of another node on the same host. Work has the
-//! [`class`] of the thread that it is on, and takes it along to other nodes by using that class's
-//! connections, which are served by that class's threads.
+//! All scans, and whatever else a panel has to compute, run in the node's one scheduler. What analysts' queries do
+//! above the replicas cannot be taken in turns, and so has threads of a low priority, to which the operating system
+//! gives only the time that panels leave. Work has the [`class`] of the thread that it is on, and takes it along to
+//! other nodes by using that class's connections, which are served by that class's threads.
 //!
 //! Cancelling a query is dropping its answer. That reaches every thread and node only because no
 //! task here outlives its handle.
 
 use std::cell::Cell;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
+use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::mpsc;
-use tokio::task::JoinError;
 use tokio_util::task::AbortOnDropHandle;
 use trefoil_model::{ErrorKind, Result};
 use trefoil_resources::Priority;
-use trefoil_router::{Class, Tier};
+use trefoil_router::{Account, Class};
 use trefoil_sql::failure::contain;
 
-use crate::meter::Meter;
+use crate::scheduler::Scheduler;
 
 /// How far a producer may run ahead of its consumer.
 const ITEMS_AHEAD: usize = 2;
 
+/// The price of work that has none, and may hold its thread for long.
+const UNKNOWN_PRICE: Duration = Duration::from_millis(8);
+
 thread_local! {
-    static TIER: Cell<Option<Tier>> = const { Cell::new(None) };
+    static CLASS: Cell<Class> = const { Cell::new(Class::Panel) };
 }
 
 /// The class of the work on this thread.
 pub fn class() -> Class {
-    if TIER.get() == Some(Tier::Lowest) { Class::Analyst } else { Class::Panel }
+    CLASS.get()
 }
 
-/// Threads of the caller's priority that only wait for the disk.
+pub(crate) fn set_class(class: Class) {
+    CLASS.set(class);
+}
+
+/// Threads of the caller's class that only wait for the disk.
 ///
 /// A runtime's own blocking threads will not do. It hands its tasks to each in turn, whenever one goes
 /// [off the reactor](trefoil_sql::off_the_reactor), so that none ends and each comes to keep a scan's scratch space.
 pub(crate) fn fetchers() -> &'static Runtime {
-    static ALL: [OnceLock<Runtime>; 4] = [const { OnceLock::new() }; 4];
-    let tier = TIER.get();
-    ALL[tier.map_or(0, |it| 1 + it as usize)].get_or_init(|| {
+    static ALL: [OnceLock<Runtime>; 2] = [const { OnceLock::new() }; 2];
+    ALL[class() as usize].get_or_init(|| {
         let mut builder = Builder::new_current_thread();
-        let priority = tier.map_or(Priority::Queries, priority_of);
+        let priority = [Priority::Scans, Priority::Lowest][class() as usize];
         builder.thread_name("fetch").on_thread_start(move || priority.take());
         builder.build().expect("it starts no thread yet")
     })
 }
 
-/// A runtime for each tier of large work, so that the operating system, and not a queue of tasks,
-/// shares the cores between that and everything else.
+/// The scheduler, and the analysts' threads. Threads are started when they are first wanted, as in most workers they never are.
 pub struct ScanPools {
     threads: usize,
-    /// Each is started when it is first wanted. Most workers never want one.
-    runtimes: [OnceLock<Runtime>; 3],
+    pub(crate) scheduler: Arc<Scheduler>,
+    analysts: OnceLock<Runtime>,
 }
 
 impl ScanPools {
-    /// Pools with so many threads for each tier.
+    /// Pools for so many cores.
     pub fn new(threads: usize) -> Self {
-        Self { threads, runtimes: Default::default() }
+        Self { threads, scheduler: Scheduler::new(threads), analysts: OnceLock::new() }
     }
 
-    /// The runtime of a tier's threads.
-    pub fn handle(&self, tier: impl Into<Tier>) -> &Handle {
-        let tier = tier.into();
+    /// The runtime of the analysts' threads.
+    pub fn analysts(&self) -> &Handle {
         let start = || {
             let mut builder = Builder::new_multi_thread();
-            builder
-                .enable_all()
-                .worker_threads(self.threads)
-                .thread_stack_size(trefoil_cluster::STACK_BYTES);
-            builder.thread_name(["bulk", "dear", "analyst"][tier as usize]);
-            builder.on_thread_start(move || serve(tier)).build().expect("threads can be started")
+            builder.enable_all().worker_threads(self.threads).thread_name("analyst");
+            builder.thread_stack_size(trefoil_cluster::STACK_BYTES).on_thread_start(|| {
+                set_class(Class::Analyst);
+                Priority::Lowest.take();
+            });
+            builder.build().expect("threads can be started")
         };
-        self.runtimes[tier as usize].get_or_init(start).handle()
+        self.analysts.get_or_init(start).handle()
     }
 
     /// How many tasks have begun on these threads, and not ended.
     pub fn tasks(&self) -> usize {
-        let started = self.runtimes.iter().filter_map(OnceLock::get);
-        started.map(|runtime| runtime.metrics().num_alive_tasks()).sum()
+        self.scheduler.tasks() + self.analysts.get().map_or(0, |it| it.metrics().num_alive_tasks())
     }
 
-    /// Runs `work` on a bulk thread of the caller's class, until it ends or the future is dropped.
+    /// Runs `work` of the caller's class off the threads that serve sockets, until it ends or the future is dropped.
     pub async fn run<T: Send + 'static>(
         &self,
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
-        self.run_on(class(), work).await
+        self.run_priced(UNKNOWN_PRICE, work).await
+    }
+
+    /// The same, for work that is known to take about so long. Cheaper work goes first.
+    pub async fn run_priced<T: Send + 'static>(
+        &self,
+        price: Duration,
+        work: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        self.spawn(class(), price, work).await
     }
 
     /// Runs a part of a query of this class: a panel's here, and an analyst's on analysts' threads.
@@ -100,36 +113,46 @@ impl ScanPools {
         class: Class,
         work: impl Future<Output = Result<T>> + Send + 'static,
     ) -> Result<T> {
-        if class == Class::Panel { work.await } else { self.run_on(class, work).await }
+        if class == Class::Panel {
+            work.await
+        } else {
+            self.spawn(class, UNKNOWN_PRICE, work).await
+        }
     }
 
-    async fn run_on<T: Send + 'static>(
+    /// As [`produce_whole`], for a producer of this class that computes.
+    pub fn produce_whole<T, Work>(
         &self,
         class: Class,
-        work: impl Future<Output = Result<T>> + Send + 'static,
-    ) -> Result<T> {
-        let (meter, work) = (Meter::current(), Box::pin(contain(work)));
-        let task = self.handle(class).spawn(async move {
-            if let Some(meter) = meter { meter.measure(work).await } else { work.await }
-        });
-        AbortOnDropHandle::new(task).await.unwrap_or_else(stopping)
+        producer: impl FnOnce(mpsc::Sender<Result<T>>) -> Work,
+    ) -> BoxStream<'static, Result<T>>
+    where
+        T: Send + 'static,
+        Work: Future<Output = Result<()>> + Send + 'static,
+    {
+        whole(|sender| self.spawn(class, UNKNOWN_PRICE, producer(sender)))
     }
-}
 
-fn serve(tier: Tier) {
-    TIER.set(Some(tier));
-    priority_of(tier).take();
-}
-
-fn priority_of(tier: Tier) -> Priority {
-    [Priority::Bulk, Priority::Dear, Priority::Lowest][tier as usize]
+    fn spawn<T: Send + 'static>(
+        &self,
+        class: Class,
+        price: Duration,
+        work: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> BoxFuture<'static, Result<T>> {
+        if class == Class::Analyst {
+            return spawn_on(self.analysts(), Box::pin(work)).boxed();
+        }
+        let request = self.scheduler.request(Account { class, ..Account::default() }, price);
+        request.spawn(work).inspect(move |_| drop(request)).boxed()
+    }
 }
 
 impl Drop for ScanPools {
     fn drop(&mut self) {
+        self.scheduler.stop();
         // Dropping a runtime waits for its threads, which a task may not do. Not to wait at all would
         // detach them just as they end.
-        for runtime in self.runtimes.iter_mut().filter_map(OnceLock::take) {
+        if let Some(runtime) = self.analysts.take() {
             let runtime = std::mem::ManuallyDrop::new(runtime);
             let stop = move || drop(std::mem::ManuallyDrop::into_inner(runtime));
             // If there is no thread for this, the runtime is left to idle.
@@ -154,26 +177,19 @@ pub fn spawn_detached(
     Ok(())
 }
 
-/// The items that a new task sends. Dropping the stream stops the task.
-pub(crate) fn produce<T, Work>(
-    runtime: &Handle,
-    producer: impl FnOnce(mpsc::Sender<T>) -> Work,
-) -> BoxStream<'static, T>
+/// The items that a task sends, and then what it ends with. Dropping the stream stops the task.
+pub(crate) fn produce<T, Task>(start: impl FnOnce(mpsc::Sender<T>) -> Task) -> BoxStream<'static, T>
 where
     T: Send + 'static,
-    Work: Future<Output = ()> + Send + 'static,
+    Task: Future<Output = Option<T>> + Send + 'static,
 {
     let (sender, mut receiver) = mpsc::channel(ITEMS_AHEAD);
-    let task = AbortOnDropHandle::new(runtime.spawn(producer(sender)));
-    futures::stream::poll_fn(move |context| {
-        let _owned_by_the_stream = &task;
-        receiver.poll_recv(context)
-    })
-    .boxed()
+    let end = start(sender).map(futures::stream::iter).flatten_stream();
+    futures::stream::poll_fn(move |context| receiver.poll_recv(context)).chain(end).boxed()
 }
 
-/// The same, for a producer that can fail. Its error is the last item, and so is one that says that
-/// it was stopped: an answer that was cut short must not pass for a whole one.
+/// The items that a new task sends. Dropping the stream stops the task. Its error is the last item, and so is one
+/// that says that it was stopped: an answer that was cut short must not pass for a whole one.
 pub fn produce_whole<T, Work>(
     runtime: &Handle,
     producer: impl FnOnce(mpsc::Sender<Result<T>>) -> Work,
@@ -182,15 +198,26 @@ where
     T: Send + 'static,
     Work: Future<Output = Result<()>> + Send + 'static,
 {
-    let (sender, mut receiver) = mpsc::channel(ITEMS_AHEAD);
-    let task = AbortOnDropHandle::new(runtime.spawn(contain(producer(sender))));
-    let end =
-        task.map(|ended| futures::stream::iter(ended.unwrap_or_else(stopping).err().map(Err)));
-    futures::stream::poll_fn(move |context| receiver.poll_recv(context))
-        .chain(end.flatten_stream())
-        .boxed()
+    whole(|sender| spawn_on(runtime, producer(sender)))
 }
 
-fn stopping<T>(_: JoinError) -> Result<T> {
+fn whole<T, Task>(
+    start: impl FnOnce(mpsc::Sender<Result<T>>) -> Task,
+) -> BoxStream<'static, Result<T>>
+where
+    T: Send + 'static,
+    Task: Future<Output = Result<()>> + Send + 'static,
+{
+    produce(|sender| start(sender).map(|outcome| outcome.err().map(Err)))
+}
+
+fn spawn_on<T: Send + 'static, Work: Future<Output = Result<T>> + Send + 'static>(
+    runtime: &Handle,
+    work: Work,
+) -> impl Future<Output = Result<T>> + use<T, Work> {
+    AbortOnDropHandle::new(runtime.spawn(contain(work))).map(|it| it.unwrap_or_else(|_| stopping()))
+}
+
+pub(crate) fn stopping<T>() -> Result<T> {
     Err(ErrorKind::Unavailable.error("the node is stopping"))
 }

@@ -138,7 +138,7 @@ impl Permit {
             }
             // An analyst waits instead.
             if !routes.is_empty() && (class == Class::Panel || state.is_dashboards) {
-                self.revise(&state, routes.iter().any(|route| route.is_displaced))?;
+                self.revise(&state)?;
             }
             if state.class == Class::Analyst {
                 return Ok(Class::Analyst);
@@ -153,11 +153,11 @@ impl Permit {
     }
 
     /// Fails if it is refused for what is now known of it.
-    fn revise(&self, state: &PermitState, is_displaced: bool) -> Result<()> {
+    fn revise(&self, state: &PermitState) -> Result<()> {
         let cost = state.scans.max(state.needs_worker.then_some(PLANNING)).unwrap_or_default();
         let (is_dashboards, cost) = (state.is_dashboards, Magnitude::of(cost));
         let demand = Demand { user: self.user, is_dashboards, cost };
-        let may_go_on = |id| self.admission.shedding.revise(id, demand, is_displaced);
+        let may_go_on = |id| self.admission.shedding.revise(id, demand);
         if state.sheddable.is_none_or(may_go_on) { Ok(()) } else { Err(shed()) }
     }
 
@@ -186,7 +186,7 @@ impl Permit {
             .map_or(self.fingerprint.may_be_monitoring(), |it| it.cost == Magnitude::default());
         let mut state = self.state.lock();
         state.needs_worker = true;
-        if reads_no_table { Ok(()) } else { self.revise(&state, false) }
+        if reads_no_table { Ok(()) } else { self.revise(&state) }
     }
 
     /// Gives up any place among the analysts.

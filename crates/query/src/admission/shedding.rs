@@ -47,13 +47,9 @@ impl Shedding {
         Some(id)
     }
 
-    /// Says whether a query may go on. It `is_displaced` if a replica that has failed would have been cheaper.
-    pub fn revise(&self, id: QueryId, demand: Demand, is_displaced: bool) -> bool {
-        let shedder = &mut self.state.lock().shedder;
-        if is_displaced {
-            shedder.note_displaced(Instant::now());
-        }
-        shedder.revise(id, demand)
+    /// Says whether a query may go on.
+    pub fn revise(&self, id: QueryId, demand: Demand) -> bool {
+        self.state.lock().shedder.revise(id, demand)
     }
 
     /// Must follow for every query that has entered.
@@ -68,13 +64,10 @@ impl Shedding {
             let began = Instant::now();
             tokio::time::sleep(TICK).await;
             // Partitions are spread evenly, so this node's load stands for that of the others.
-            let is_saturated = self.dispatcher.is_saturated(Class::Panel);
-            let is_busy = is_saturated || began.elapsed() > TICK + LATE;
+            let is_busy =
+                self.dispatcher.is_saturated(Class::Panel) || began.elapsed() > TICK + LATE;
             let State { shedder, refusals, is_ticking } = &mut *self.state.lock();
-            if is_saturated {
-                shedder.note_work(TICK);
-            }
-            let refused = shedder.tick(is_busy, Instant::now());
+            let refused = shedder.tick(TICK, is_busy, Instant::now());
             refused.iter().filter_map(|id| refusals.get(id)).for_each(CancellationToken::cancel);
             *is_ticking = shedder.needs_ticks();
             if !*is_ticking {

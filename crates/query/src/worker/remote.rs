@@ -110,7 +110,7 @@ impl Remote {
     pub fn join(&self, id: CancellationId) -> Result<Participant> {
         let [inward, outward] = sockets::receive(id.number)?;
         let Worker { node, states, pools, .. } = &*self.worker;
-        let _on_analysts_threads = pools.handle(Class::Analyst).enter();
+        let _on_analysts_threads = pools.analysts().enter();
         let connections = Connections { inward, outward };
         Participant::new(*node, id, connections, states.clone(), Arc::new(self.clone()))
     }
@@ -238,7 +238,7 @@ impl Replicas for Remote {
         targets: Vec<Target>,
         stats: Arc<ScanStats>,
     ) -> BoxStream<'static, Result<RecordBatch>> {
-        self.worker.uplink.batches(&Call::Fetch(scan, targets, stats.original))
+        self.worker.uplink.batches(&Call::Fetch(scan.into(), targets, stats.original))
     }
 }
 

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::*;
-use crate::{Class, Queue, RequestId, Tier};
+use crate::{Account, Class, Queue, RequestId, Turn};
 
 const THREADS: usize = 4;
 const POOL: usize = 64;
@@ -22,7 +22,6 @@ struct Query {
     /// Each has its own pool.
     user: usize,
     is_patient: bool,
-    is_displaced: bool,
     due: u32,
     /// When it ended, and whether it was answered.
     end: Option<(u32, bool)>,
@@ -49,23 +48,19 @@ fn run(kinds: &[(Query, u32, Range<u32>)], stall: Range<u32>) -> Vec<Query> {
                 queries.push(Query { due: ms, ..*query });
             }
         }
-        let is_busy =
-            queue.load().is_saturated(Class::Panel) || queue.ready(Tier::Small) > 8 * THREADS;
+        let is_busy = !stall.contains(&ms)
+            && (queue.load().is_saturated(Class::Panel) || queue.ready()[0] > 8 * THREADS);
         let is_due = ms % 25 == 0 && shedder.needs_ticks();
-        if is_due && is_busy && !stall.contains(&ms) {
-            shedder.note_work(MS * 25);
-        }
-        let refused = if is_due { shedder.tick(is_busy, now) } else { Vec::new() };
+        let refused = if is_due { shedder.tick(MS * 25, is_busy, now) } else { Vec::new() };
         for (at, request, _) in refused.iter().filter_map(|id| open.remove(id)) {
-            queue.leave(request);
+            queue.leave(request, now);
             queries[at].end = Some((ms, false));
         }
         for (user, unsent) in unsent.iter_mut().enumerate() {
             while open.values().filter(|(at, ..)| queries[*at].user == user).count() < POOL
                 && let Some(at) = unsent.pop()
             {
-                let Query { price, is_displaced, is_patient, .. } = queries[at];
-                is_displaced.then(|| shedder.note_displaced(now));
+                let Query { price, is_patient, .. } = queries[at];
                 let (user, cost) = (UserId(user as u64), Magnitude::of(MS * price));
                 let Some(id) =
                     shedder.enter(Demand { user, is_dashboards: !is_patient, cost }, now)
@@ -73,23 +68,20 @@ fn run(kinds: &[(Query, u32, Range<u32>)], stall: Range<u32>) -> Vec<Query> {
                     queries[at].end = Some((ms, false));
                     continue;
                 };
-                let request = queue.enter(Class::Panel, MS * price).unwrap();
-                (0..THREADS).for_each(|_| _ = queue.push(request, id, Duration::ZERO, now));
+                let request = queue.enter(Account { user, class: Class::Panel }, MS * price);
+                (0..THREADS).for_each(|_| _ = queue.push(request, id, now));
                 open.insert(id, (at, request, 0));
             }
         }
         for _ in (0..THREADS).filter(|_| !stall.contains(&ms)) {
-            let Some((request, id)) = Tier::ALL.into_iter().find_map(|tier| queue.pop(tier, now))
-            else {
-                break;
-            };
+            let Some(Turn { request, task: id, .. }) = queue.pop(now) else { break };
             let (at, _, done) = open.get_mut(&id).unwrap();
             *done += 1;
-            queue.end_turn(request, now);
-            queue.push(request, id, MS * *done, now);
+            queue.end_turn(request, MS * *done, now);
+            queue.push(request, id, now);
             if *done == queries[*at].work {
                 queries[*at].end = Some((ms + 1 + queries[*at].delay, true));
-                queue.leave(request);
+                queue.leave(request, now);
             }
         }
         for (id, _) in open
@@ -184,13 +176,11 @@ fn a_flood_of_equal_panels_keeps_its_goodput_and_its_end_ends_the_refusals() {
 }
 
 #[test]
-fn a_burst_a_stall_a_slow_network_and_the_panels_of_a_lost_replica_are_answered_in_full() {
-    let displaced = Query { is_displaced: true, ..query(200) };
+fn a_burst_a_stall_and_a_slow_network_are_answered_in_full() {
     for (case, other, stall) in [
         ("a burst", (query(200), 25, 1_000..2_000), 0..0),
-        ("a stall", (query(200), 100, ALWAYS), 1_000..6_000),
+        ("a stall", (query(200), 100, ALWAYS), 1_000..3_000),
         ("a slow network", (Query { delay: 300, ..query(2) }, 10, ALWAYS), 0..0),
-        ("a loss", (displaced, 25, 1_000..11_000), 0..0),
         ("a few slow ones", (query(1_900), 900, ALWAYS), 0..0),
     ] {
         assert!(are_all_answered(&run(&[(query(4), 10, ALWAYS), other], stall)), "{case}");
@@ -206,9 +196,10 @@ fn clients_that_wait_are_refused_only_beside_dashboards() {
 }
 
 #[test]
-fn displaced_panels_excuse_an_overload_only_for_a_while() {
-    let queries = run(&[(Query { is_displaced: true, ..query(200) }, 25, ALWAYS)], 0..0);
-    assert!(share(&queries, 200, 35_000..59_000, false, 1) > 0.4);
+fn the_dear_panels_of_a_lost_replica_never_keep_cheap_ones_waiting() {
+    let queries = run(&[(query(4), 10, ALWAYS), (query(200), 25, 1_000..11_000)], 0..0);
+    assert_eq!(share(&queries, 4, ALWAYS, true, 100), 1.0);
+    assert!(useful(&queries, 1_000..11_000) > 0.95);
 }
 
 #[test]
@@ -259,11 +250,12 @@ fn clients_that_give_up_are_not_taken_for_patient_although_none_has_refreshed() 
         let (mut shedder, mut open) = (Shedder::new(THREADS, start), Vec::new());
         let is_any_refused = (0..3_000).step_by(10).any(|ms| {
             let now = start + MS * ms;
-            shedder.tick(true, now);
+            let is_any_stopped = !shedder.tick(MS * 10, true, now).is_empty();
             if open.len() == POOL {
                 shedder.leave(open.remove(0), !gives_up, now);
             }
-            shedder.enter(Demand::default(), now).map(|id| open.push(id)).is_none()
+            is_any_stopped
+                || shedder.enter(Demand::default(), now).map(|id| open.push(id)).is_none()
         });
         assert_eq!(is_any_refused, gives_up);
     }

@@ -39,6 +39,7 @@ const LEAST_SHIPPED: u64 = 1 << 20;
 pub struct Source {
     stamp: Stamp,
     branches: Branches,
+    user: trefoil_model::UserId,
     /// Which rows to read.
     pub filter: Filter,
     /// Which of the table's columns to read.
@@ -50,7 +51,14 @@ pub struct Source {
 impl Source {
     /// Those of a route's rows that pass a filter.
     pub fn new(route: &Route, filter: Filter, columns: Vec<usize>, zone: Arc<str>) -> Self {
-        Self { stamp: route.stamp, branches: route.branches.clone(), filter, columns, zone }
+        Self {
+            stamp: route.stamp,
+            branches: route.branches.clone(),
+            user: route.user,
+            filter,
+            columns,
+            zone,
+        }
     }
 }
 
@@ -194,7 +202,7 @@ impl LeafExec {
         if let Some(shipping) = self.shipping() {
             targets.iter_mut().for_each(|it| it.avoid_shipping(self.replicas.node(), shipping));
         }
-        let Source { stamp, branches, filter, columns, zone } = &*self.source;
+        let Source { stamp, branches, user, filter, columns, zone } = &*self.source;
         // Names are no part of a footprint, and a query can repeat a long one.
         let operators = fragment::encode(&self.fragment)?;
         if operators.len() > MAX_FRAGMENT_BYTES {
@@ -209,7 +217,13 @@ impl LeafExec {
             footprint: footprint::of(&self.fragment).ok_or_else(unbounded)?,
             local: self.local.clone(),
         });
-        let scan = Scan { stamp: *stamp, filter: filter.clone(), work, branches: branches.clone() };
+        let scan = Scan {
+            stamp: *stamp,
+            filter: filter.clone(),
+            work,
+            branches: branches.clone(),
+            user: *user,
+        };
         let batches = self.replicas.clone().fetch(scan, targets, self.stats.clone());
         let batches = batches.map(move |batch| relabel(&batch.map_err(into_datafusion)?, &schema));
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))

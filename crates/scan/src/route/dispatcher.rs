@@ -10,7 +10,7 @@ use futures::stream::BoxStream;
 use trefoil_catalog::{Partition, Placement, TableEntry};
 use trefoil_cluster::{Cluster, EngineOptions, Settings};
 use trefoil_model::{Error, ErrorKind, Filter, Grouping, NodeId, Result, Stamp, Table, TimeRange};
-use trefoil_router::{Candidate, Class, Quote, is_displaced, rank};
+use trefoil_router::{Candidate, Class, Quote, rank};
 
 use super::buckets::Buckets;
 use super::calls;
@@ -166,9 +166,6 @@ impl Dispatcher {
         {
             rank(settings.routing, turn, (runs, true), &mut candidates);
         }
-        // A replica that is only behind is suspect too, which an overload is enough to cause.
-        let has_lost_one = |ranked: &[Candidate]| ranked.iter().any(|it| self.is_suspect(it.node));
-        let is_displaced = candidates.iter().any(|it| is_displaced(it) && has_lost_one(it));
 
         let choice = |candidate: &Candidate| Choice {
             node: candidate.node,
@@ -207,7 +204,7 @@ impl Dispatcher {
             quotes,
             price,
             is_refresh,
-            is_displaced,
+            user: settings.client.as_ref().map(|it| it.user_id).unwrap_or_default(),
             fingerprint,
             rows: matching_rows(&estimates),
             all_partitions: if is_explained { entry.partitions().count() } else { 0 },

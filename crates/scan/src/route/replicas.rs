@@ -98,7 +98,13 @@ impl Dispatcher {
             let (filter, branches) = (route.filter.clone(), route.branches.clone());
             let fetch = Fetch {
                 dispatcher: self.clone(),
-                scan: Arc::new(Scan { stamp: route.stamp, filter, work, branches }),
+                scan: Arc::new(Scan {
+                    stamp: route.stamp,
+                    filter,
+                    work,
+                    branches,
+                    user: route.user,
+                }),
                 stats: route.stats.clone(),
                 batches: None,
             };

@@ -59,8 +59,8 @@ pub struct Routing {
     pub price: Duration,
     /// Whether it is a dashboard's refresh.
     pub is_refresh: bool,
-    /// Whether a replica that has failed would have been cheaper.
-    pub is_displaced: bool,
+    /// Whose query it is.
+    pub user: trefoil_model::UserId,
     /// Under which its quotes are remembered, if they are.
     pub(super) fingerprint: Option<FilterFingerprint>,
     /// About how many rows pass the filter.

@@ -5,16 +5,15 @@ use std::time::{Duration, Instant};
 
 use datafusion::execution::memory_pool::MemoryReservation;
 use foldhash::HashMap;
-use futures::future::try_join_all;
 use tokio::sync::{Mutex, OwnedMutexGuard};
 use trefoil_model::{Error, PartitionId};
+use trefoil_router::price;
 use trefoil_sql::failure::from_datafusion;
 use trefoil_store::{Aggregation, Branch, Totals, declined};
 
-use super::morsels::TURN;
 use super::read_ahead::ReadAhead;
-use super::scheduler::Request;
 use crate::messages::Failure;
+use crate::scheduler::{Request, TURN};
 
 /// The query ahead may be one that its client has stopped reading.
 const MAX_WAIT: Duration = Duration::from_secs(2);
@@ -84,39 +83,24 @@ pub(crate) struct Job {
     pub aggregation: Aggregation,
     pub memory: Arc<MemoryReservation>,
     pub single_flight: Arc<SingleFlight>,
+    pub request: Arc<Request>,
 }
 
 impl Job {
-    /// Its totals, and the blocks that it read.
-    pub async fn finish(mut self) -> Result<(Totals, u64), Failure> {
+    /// Its totals, and the blocks that it read. It gets a thread for each `part` of its price, or else one.
+    pub async fn finish(mut self, part: Option<Duration>) -> Result<(Totals, u64), Failure> {
         let _turn = self.single_flight.pass(&mut self.aggregation).await;
-        self.work().await
-    }
-
-    /// The same, on up to so many threads.
-    pub async fn spread(
-        mut self,
-        request: &Request,
-        threads: usize,
-    ) -> Result<(Totals, u64), Failure> {
-        let _turn = self.single_flight.pass(&mut self.aggregation).await;
+        let parts = |part| price(self.aggregation.cost()).div_duration_f64(part).round() as usize;
+        let Some(threads @ 2..) = part.map(parts) else { return self.work().await };
+        let threads = threads.min(self.request.most_threads());
         let (branches, partition) = (self.aggregation.branch(threads), self.partition);
-        let run = |branch| {
-            let work = run_branch(branch, self.memory.new_empty());
-            async move {
-                request
-                    .run_in_queue(async { Ok(work.await) })
-                    .await?
-                    .map_err(|error| Failure { partitions: vec![partition], ..error.into() })
-            }
-        };
-        let branches: Vec<_> = branches.into_iter().map(run).collect();
-        let branches = try_join_all(branches).await?;
-        let rest = async move {
-            branches.into_iter().for_each(|(branch, _memory)| self.aggregation.join(branch));
-            Ok(self.work().await)
-        };
-        request.run(rest).await?
+        let run = |branch| run_branch(branch, self.memory.new_empty());
+        let branches = self.request.join(Vec::from_iter(branches.into_iter().map(run))).await;
+        let blame = |error: Error| Failure { partitions: vec![partition], ..error.into() };
+        for (branch, _memory) in branches.map_err(blame)? {
+            self.aggregation.join(branch);
+        }
+        self.work().await
     }
 
     async fn work(mut self) -> Result<(Totals, u64), Failure> {

@@ -1,7 +1,7 @@
 //! The replicas' side of a scan: gives `listings` of their tags, quotes a price for it, and runs it.
 //!
 //! The [`Scanner`] runs a leaf's `fragment` over its replicas' `morsels`, perhaps in `pieces`, or has the store work out
-//! `aggregations`. Large scans wait their turn in the `scheduler`, and what is not cached is left to `read_ahead`.
+//! `aggregations`. All of that runs on the threads of the `scheduler`, and what is not cached is left to `read_ahead`.
 //!
 //! Whatever the store cannot compute by itself comes as a `formula`. A condition on tags comes in the
 //! filter, as one of its [`tag_tests`] if it is not a set of intervals. All must have a [`footprint`].
@@ -12,7 +12,6 @@ mod aggregations;
 pub mod footprint;
 mod formula;
 pub(crate) mod fragment;
-mod idle_cores;
 mod listings;
 mod loans;
 mod morsels;
@@ -21,7 +20,6 @@ pub(crate) mod pieces;
 mod quotes;
 mod read_ahead;
 mod scanner;
-mod scheduler;
 mod shares;
 pub mod tag_tests;
 

@@ -31,9 +31,8 @@ use super::tag_tests;
 use crate::messages::{Failure, Scan};
 use crate::operators::coded;
 use crate::pools;
+pub(super) use crate::scheduler::TURN;
 
-/// How long a scan keeps its thread before it lets the others have a turn.
-pub(crate) const TURN: Duration = Duration::from_micros(500);
 /// A fragment cannot be stopped within a batch. So it is given rows of which it makes about this
 /// much, or else a single row of which it makes no more than the second figure.
 const STEP_BYTES: usize = 8 << 20;

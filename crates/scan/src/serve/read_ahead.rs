@@ -4,8 +4,7 @@
 //! Once one has been slow, or if many of the node's have been lately, a scan has all that it is about to read
 //! [fetched](Fetch) by other threads, many requests at once, and yields meanwhile. It stops when those are quick again.
 //!
-//! A failing disk may stall any read, even of what was just fetched. While it [does](disk_stalls), no scan runs on
-//! the threads that serve clients, which must stay free to ask other replicas.
+//! A failing disk may stall any read. While it [does](disk_stalls), every scan fetches ahead.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};

@@ -1,9 +1,7 @@
 //! The replicas' side of a leaf: runs scans.
 //!
-//! A scan is priced on the thread that received it. A small scan for totals
-//! then runs there too, and a large one waits its turn in the [scheduler](super::scheduler). A
-//! fragment's expressions may cost anything, so it moves to the *bulk* threads before it is planned.
-//! However many scans there are, the threads that serve panels and sockets stay free.
+//! Each is a request in the [scheduler](crate::scheduler) from its first step. It counts as small until it has
+//! waited for its replicas and been priced. However many scans there are, the threads that serve sockets stay free.
 
 use std::future::pending;
 use std::sync::Arc;
@@ -13,15 +11,14 @@ use std::time::{Duration, Instant};
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryPool};
 use datafusion::physical_plan::ExecutionPlan;
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 use futures::stream::{self, BoxStream, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
-use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use trefoil_cluster::Cluster;
 use trefoil_model::{ErrorKind, Grouping, PartitionId, Result, Threshold};
-use trefoil_router::{Class, Load, Starvation};
-use trefoil_sql::failure::{contain, from_datafusion};
+use trefoil_router::{Account, Class, Load};
+use trefoil_sql::failure::from_datafusion;
 use trefoil_store::{Aggregate, Cache, Known, Shortening, Totals, View};
 
 use super::aggregations::SingleFlight;
@@ -29,12 +26,12 @@ use super::formula::Formulas;
 use super::loans::Loans;
 use super::morsels::Morsels;
 use super::pieces::Pieces;
-use super::scheduler::{Request, Scheduler};
 use super::shares::{Question, blame};
 use super::{fragment, tag_tests};
 use crate::messages::{Failure, Fragment, Local, Patience, Piece, Read, Summary, Work};
 use crate::operators::{group, stand_in, with_bounded_filters, with_coded_filters, with_stand_ins};
 use crate::pools::{self, ScanPools};
+use crate::scheduler::Request;
 use crate::states::States;
 
 /// A scan may wait in the queue for so many times its work before its replica counts as late.
@@ -48,10 +45,8 @@ pub struct Scanner {
     pub(crate) cluster: Arc<dyn Cluster>,
     pub(crate) states: Arc<States>,
     pools: Arc<ScanPools>,
-    scheduler: Arc<Scheduler>,
     /// Those of panels, and those of analysts.
     single_flight: [Arc<SingleFlight>; 2],
-    starvation: Mutex<Starvation>,
     cache: Cache,
     formulas: Formulas,
     loans: Arc<Loans>,
@@ -65,20 +60,9 @@ impl Scanner {
         pools: Arc<ScanPools>,
         cache: Cache,
     ) -> Self {
-        let scheduler = Scheduler::new(cluster.node(), states.threads, pools.clone());
-        let (single_flight, starvation, formulas) = Default::default();
-        let loans = Loans::new();
-        Self {
-            cluster,
-            states,
-            pools,
-            scheduler,
-            single_flight,
-            starvation,
-            cache,
-            formulas,
-            loans,
-        }
+        pools.scheduler.start();
+        let (single_flight, formulas) = Default::default();
+        Self { cluster, states, pools, single_flight, cache, formulas, loans: Loans::new() }
     }
 
     pub(crate) fn memory(&self) -> &Arc<dyn MemoryPool> {
@@ -100,50 +84,47 @@ impl Scanner {
     }
 
     pub(crate) fn load(&self) -> Load {
-        self.scheduler.load()
+        self.pools.scheduler.load()
     }
 
     /// Whether scans are waiting for threads, or panels' threads for cores.
     pub(crate) fn is_saturated(&self, class: Class) -> bool {
-        self.load().is_saturated(class)
-            || self.scheduler.is_short_of_cores()
-            || self.starvation.lock().holds(Instant::now())
+        self.pools.scheduler.is_saturated(class)
     }
 
     /// Runs a scan, until it ends or the stream is dropped.
     pub(crate) fn read(self: Arc<Self>, read: Read) -> BoxStream<'static, Piece> {
+        let has_batches = matches!(read.scan.work, Work::Fragment(_));
+        let account = Account { user: read.scan.user, class: pools::class() };
+        let request = Arc::new(self.pools.scheduler.request(account, Duration::ZERO));
+        let (scanner, own) = (self.clone(), request.clone());
+        let start = move |pieces| {
+            let work = async move { Ok(scanner.work(&read, &own, pieces).await) };
+            let (work, began) = (request.spawn(work), Instant::now());
+            // The task holds the request too, and may be far back in the queue.
+            let request = Finishing(request);
+            async move { self.end(&request.0, work.await, began) }
+        };
+        match has_batches {
+            true => pools::produce(|pieces| start(Some(pieces)).map(Some)),
+            false => stream::once(start(None)).boxed(),
+        }
+    }
+
+    async fn work(
+        &self,
+        read: &Read,
+        request: &Arc<Request>,
+        pieces: Option<mpsc::Sender<Piece>>,
+    ) -> Result<Summary, Failure> {
         tag_tests::prepare(&read.scan.filter, &self.states);
         match read.scan.work.clone() {
             Work::Totals { grouping, shortcuts, tiles, known, shortening } => {
-                let total = async move {
-                    let request = self.scheduler.request();
-                    self.end(
-                        &request,
-                        self.total(
-                            &read,
-                            &request,
-                            grouping,
-                            (shortcuts, tiles, known, shortening),
-                        ),
-                    )
-                    .await
-                };
-                stream::once(total).boxed()
+                self.total(read, request, grouping, (shortcuts, tiles, known, shortening)).await
             }
-            Work::Changes { grouping, known } => {
-                let changes = async move {
-                    self.end(&self.scheduler.request(), self.changes(&read, grouping, known)).await
-                };
-                stream::once(changes).boxed()
-            }
+            Work::Changes { grouping, known } => self.changes(read, grouping, known).await,
             Work::Fragment(fragment) => {
-                pools::produce(&self.pools.handle(pools::class()).clone(), |pieces| async move {
-                    let request = self.scheduler.request();
-                    let end =
-                        self.end(&request, self.run(&read, &request, &fragment, &pieces)).await;
-                    drop(request);
-                    let _ = pieces.send(end).await;
-                })
+                self.run(read, request, &fragment, &pieces.expect("it has batches")).await
             }
         }
     }
@@ -160,34 +141,26 @@ impl Scanner {
         FuturesUnordered::from_iter(replicas.into_iter().map(reach)).boxed()
     }
 
-    /// The last piece of a reply, with what the `work` cost.
+    /// The last piece of a reply, with what its work cost.
     fn end(
         &self,
         request: &Request,
-        work: impl Future<Output = Result<Summary, Failure>>,
-    ) -> impl Future<Output = Piece> {
-        let (meter, work) = (&request.meter, Box::pin(contain(work.map(Ok))));
-        async move {
-            let began = Instant::now();
-            let end = meter.measure(work).await.unwrap_or_else(|panic| Err(panic.into()));
-            // What has been queued runs at a lower priority, and so loses time by design.
-            if pools::class() == Class::Panel && !request.is_queued() {
-                self.starvation.lock().note(meter.total(), meter.took(), Instant::now());
-            }
-            // This scan is over, and must not count in the load that its own reply reports.
-            let (queued, load) = (request.finish(), self.load());
-            let (work, reads) = (meter.total(), meter.reads());
-            // What has given way by design does not show that its replicas would keep others waiting.
-            let fair_wait =
-                if request.gives_way() { began.elapsed() } else { queued.min(work * FAIR_STRETCH) };
-            Piece::End(end.map(|summary| Summary { work, reads, fair_wait, load, ..summary }))
-        }
+        end: Result<Result<Summary, Failure>>,
+        began: Instant,
+    ) -> Piece {
+        // This scan is over, and must not count in the load that its own reply reports.
+        let ((queued, is_large), load) = (request.finish(), self.load());
+        let (work, reads) = (request.meter.total(), request.meter.reads());
+        // What has given way by design does not show that its replicas would keep others waiting.
+        let fair_wait = if is_large { began.elapsed() } else { queued.min(work * FAIR_STRETCH) };
+        let end = end.unwrap_or_else(|panic| Err(panic.into()));
+        Piece::End(end.map(|summary| Summary { work, reads, fair_wait, load, ..summary }))
     }
 
     async fn total(
         &self,
         read: &Read,
-        request: &Request,
+        request: &Arc<Request>,
         grouping: Arc<Grouping>,
         (shortcuts, tiles, known, shortening): (bool, bool, Option<Known>, Shortening),
     ) -> Result<Summary, Failure> {
@@ -196,8 +169,10 @@ impl Scanner {
         let memory = MemoryConsumer::new("an aggregate's totals").register(self.memory()).into();
         let (scan, loans) = (read.scan.clone(), self.loans.clone());
         let single_flight = self.single_flight[pools::class() as usize].clone();
-        let question = Question { scan, aggregate, cache, loans, single_flight, memory };
-        let (totals, blocks) = question.answer(self.open(read).await?, request).await?;
+        let request = request.clone();
+        let question = Question { scan, aggregate, cache, loans, single_flight, memory, request };
+        let views = self.open(read).await?;
+        let (totals, blocks) = question.answer(views).await?;
         Ok(Summary { blocks, totals: Some(totals), ..Summary::default() })
     }
 
@@ -228,8 +203,8 @@ impl Scanner {
             Some(local) => self.local_lanes(read, request, (fragment, local), &task).await?,
             None => self.lanes(read, request, fragment, &task).await?,
         };
-        let run = |(plan, lane)| request.run(run_lane(plan, lane, task.clone(), pieces.clone()));
-        let outcome = try_join_all(lanes.into_iter().map(run)).await;
+        let run = |(plan, lane)| run_lane(plan, lane, task.clone(), pieces.clone());
+        let outcome = request.join(Vec::from_iter(lanes.into_iter().map(run))).await;
         let partitions = morsels.iter().flat_map(|it| it.unreadable.lock().clone()).collect();
         outcome.map_err(|error| Failure { partitions, ..error.into() })?;
         let blocks = morsels.iter().map(|it| it.blocks_taken.load(Relaxed)).sum();
@@ -250,7 +225,7 @@ impl Scanner {
         if count == 0 && !fragment.needs_empty_input {
             return Ok(Lanes::default());
         }
-        let lanes = request.priced_at(price).min(count).max(1);
+        let lanes = request.priced_at(price)?.min(count).max(1);
         let plan = fragment::decode(&fragment.operators, task, &morsels, lanes)
             .and_then(with_bounded_filters)
             .and_then(with_stand_ins)
@@ -269,9 +244,7 @@ impl Scanner {
         local.sides.iter().for_each(|side| tag_tests::prepare(&side.filter, &self.states));
         let pieces = Pieces::new(local.clone(), self.loans.clone(), self.open(read).await?);
         let (mut lanes, mut morsels) = Lanes::default();
-        for _ in
-            0..request.priced_at(local.price.saturating_mul(read.partitions.len() as u32)).max(1)
-        {
+        for _ in 0..request.priced_at(local.price.saturating_mul(read.partitions.len() as u32))? {
             let sides =
                 local.sides.iter().map(|it| Arc::new(self.morsels(read, fragment, &it.columns)));
             let sides: Arc<[_]> = sides.collect();
@@ -368,6 +341,15 @@ impl Scanner {
             }
         };
         tokio::time::timeout(wait, lagging).await.ok()
+    }
+}
+
+/// Takes a request out of the queue when its reply is no longer wanted.
+struct Finishing(Arc<Request>);
+
+impl Drop for Finishing {
+    fn drop(&mut self) {
+        self.0.finish();
     }
 }
 

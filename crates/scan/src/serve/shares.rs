@@ -3,17 +3,16 @@
 //! The first few are planned on the spot, and their price speaks for the rest. Then a few *lanes* each plan and
 //! run one share after another. So a share is planned and read on one processor, only a lane's worth of cells
 //! is held at a time, and a request wakes threads for each lane and not for each share. The lane that ends last
-//! merges the totals. Shares that are fewer than the threads which they are worth are each spread over several.
+//! merges the totals. A share that is more than one thread's part of the whole is divided among several.
 //!
 //! A long window has hundreds of dormant replicas. Those that it takes in whole have their totals remembered. Any
 //! other may have to read files even to be planned, and then holds a dictionary, for which it takes a loan.
 
 use std::borrow::Cow;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use datafusion::execution::memory_pool::MemoryReservation;
-use futures::future::try_join_all;
 use parking_lot::Mutex;
 use trefoil_model::{Cost, Error, PartitionId, Result};
 use trefoil_router::{SMALL, price};
@@ -21,10 +20,9 @@ use trefoil_store::{Aggregate, Aggregation, Cache, Totals, View, Whole};
 
 use super::aggregations::{Job, SingleFlight};
 use super::loans::Loans;
-use super::morsels::TURN;
 use super::read_ahead::ReadAhead;
-use super::scheduler::Request;
 use crate::messages::{Failure, Scan};
+use crate::scheduler::{Request, TURN};
 
 const PLANNED_AT_ONCE: usize = 2;
 /// Shares that wait for the disk need no thread, so this many lanes wait together.
@@ -38,6 +36,7 @@ pub(super) struct Question {
     pub loans: Arc<Loans>,
     pub single_flight: Arc<SingleFlight>,
     pub memory: Arc<MemoryReservation>,
+    pub request: Arc<Request>,
 }
 
 enum Share {
@@ -63,11 +62,7 @@ pub(super) fn blame(partition: PartitionId) -> impl Fn(Error) -> Failure {
 
 impl Question {
     /// The totals of some replicas together.
-    pub async fn answer(
-        self,
-        views: Vec<(PartitionId, View)>,
-        request: &Request,
-    ) -> Result<Done, Failure> {
+    pub async fn answer(self, views: Vec<(PartitionId, View)>) -> Result<Done, Failure> {
         let (Scan { stamp, filter, .. }, cache) = (&*self.scan, self.cache.as_ref());
         let (mut waiting, mut done) = (Vec::with_capacity(views.len()), Vec::new());
         let (mut cost, [mut planned, mut at_hand, mut put_off, mut on_disk]) =
@@ -101,36 +96,17 @@ impl Question {
         }
         // Nothing is known of those that were put off, except that they are not small.
         let of_all = price(cost).mul_f64((planned + at_hand) as f64 / planned.max(1) as f64);
-        let threads = request.priced_at(of_all + SMALL * put_off as u32);
+        let request = self.request.clone();
+        let threads = request.priced_at(of_all + SMALL * put_off as u32)?;
+        let part = (put_off + on_disk == 0 && threads > 1).then(|| of_all / threads as u32);
         let question = Arc::new(self);
-        if let each @ 2.. = threads / planned.max(1)
-            && at_hand + put_off + on_disk == 0
-        {
-            let spread = |(partition, share)| match share {
-                Share::Planned(it) => question.job(partition, *it).spread(request, each),
-                _ => unreachable!("all are planned"),
-            };
-            let all: Vec<_> = waiting.into_iter().map(spread).collect();
-            done.extend(try_join_all(all).await?);
-            return Ok(request.run(async move { question.merged(done) }).await?);
-        }
         waiting.reverse();
         let lanes =
             threads.max(on_disk.min(WAITING_AT_ONCE)).max(put_off.min(request.most_threads()));
         let lanes = lanes.min(waiting.len()).max(1);
         let progress = Arc::new(Mutex::new(Progress { waiting, done, lanes }));
-        let lane = |_| {
-            let lane = question.clone().lane(progress.clone());
-            async move {
-                let lane = async { Ok(lane.await) };
-                if put_off > 0 {
-                    request.run_in_queue(lane).await?
-                } else {
-                    request.run(lane).await?
-                }
-            }
-        };
-        let ends = try_join_all((0..lanes).map(lane)).await?;
+        let lane = |_| question.clone().lane(progress.clone(), part);
+        let ends = request.join(Vec::from_iter((0..lanes).map(lane))).await?;
         Ok(ends.into_iter().flatten().next().expect("some lane ends last"))
     }
 
@@ -138,10 +114,11 @@ impl Question {
     async fn lane(
         self: Arc<Self>,
         progress: Arc<Mutex<Progress>>,
+        part: Option<Duration>,
     ) -> Result<Option<Done>, Failure> {
         let (mut own, mut turn_began) = (Vec::new(), Instant::now());
         while let Some((partition, share)) = next_share(&progress) {
-            own.push(self.finish(partition, share).await?);
+            own.push(self.finish(partition, share, part).await?);
             if turn_began.elapsed() > TURN && !progress.lock().waiting.is_empty() {
                 tokio::task::yield_now().await;
                 turn_began = Instant::now();
@@ -162,9 +139,17 @@ impl Question {
         Ok((totals.compacted(&self.aggregate)?, blocks))
     }
 
-    async fn finish(&self, partition: PartitionId, share: Share) -> Result<Done, Failure> {
+    /// A share gets a thread for each `part` of its price.
+    async fn finish(
+        &self,
+        partition: PartitionId,
+        share: Share,
+        part: Option<Duration>,
+    ) -> Result<Done, Failure> {
         let (view, whole, _loan) = match share {
-            Share::Planned(aggregation) => return self.job(partition, *aggregation).finish().await,
+            Share::Planned(aggregation) => {
+                return self.job(partition, *aggregation).finish(part).await;
+            }
             Share::AtHand(view) => (view, None, None),
             Share::PutOff(view, whole) => {
                 let loan = self.loans.take(partition, &view).await.map_err(blame(partition))?;
@@ -174,7 +159,7 @@ impl Question {
         let plan = || self.plan(partition, &view, whole.is_some());
         let aggregation = ReadAhead::new(view.has_buffered_rows()).plan(plan).await;
         let (totals, blocks) =
-            self.job(partition, aggregation.map_err(blame(partition))?).finish().await?;
+            self.job(partition, aggregation.map_err(blame(partition))?).finish(part).await?;
         let Some((cache, whole)) = self.cache.as_ref().zip(whole) else {
             return Ok((totals, blocks));
         };
@@ -188,6 +173,7 @@ impl Question {
             aggregation,
             memory: self.memory.clone(),
             single_flight: self.single_flight.clone(),
+            request: self.request.clone(),
         }
     }
 
