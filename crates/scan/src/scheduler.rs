@@ -32,8 +32,8 @@ use crate::pools::{self, spawn_detached};
 pub(crate) const TURN: Duration = Duration::from_micros(500);
 /// A scan gets a thread for each so much of its price.
 const PRICE_PER_LANE: Duration = Duration::from_millis(4);
-/// Large requests keep so many threads, which are their claim to cores that other programs want too.
-const FEWEST_FOR_LARGE: usize = 4;
+/// Large requests of each class keep so many threads, which are their claim to cores that other programs want too.
+const FEWEST_FOR_LARGE: [usize; 2] = [4, 1];
 
 pub(crate) struct Scheduler {
     cores: usize,
@@ -77,12 +77,12 @@ impl Threads {
         small + large.min(left.saturating_sub(self.busy[1]))
     }
 
-    fn note_offer(&mut self, was_taken: bool) {
+    fn note_offer(&mut self, class: Class, was_taken: bool) {
         let most = match was_taken {
             true => self.most_for_large.min(self.busy[1]) - 1,
             false => self.most_for_large + 1,
         };
-        self.most_for_large = most.max(FEWEST_FOR_LARGE).min(self.cores);
+        self.most_for_large = most.max(FEWEST_FOR_LARGE[class as usize]).min(self.cores);
     }
 }
 
@@ -215,7 +215,7 @@ impl Scheduler {
         if is_large && small == 0 && state.threads.wanted(ready) > 0 {
             state.threads.busy[1] += 1;
             MutexGuard::unlocked(&mut state, std::thread::yield_now);
-            state.threads.note_offer(now.elapsed() > TURN / 2);
+            state.threads.note_offer(class, now.elapsed() > TURN / 2);
             state.threads.busy[1] -= 1;
         }
         state
@@ -242,18 +242,22 @@ impl Drop for Alive {
 impl Request {
     /// Gives it its price. Returns how many threads it is worth, unless it is refused.
     pub fn priced_at(&self, price: Duration) -> Result<usize> {
-        let mut state = self.scheduler.state.lock();
-        if !state.queue.set_price(self.id, price, Instant::now()) {
+        if !self.scheduler.state.lock().queue.set_price(self.id, price, Instant::now()) {
             return Err(ErrorKind::Overloaded
                 .error("a node has more scans than it can run")
                 .with_hint("Try again in a moment, or ask about fewer rows."));
         }
-        Ok((price.div_duration_f64(PRICE_PER_LANE) as usize).clamp(1, state.threads.most_for_large))
+        Ok((price.div_duration_f64(PRICE_PER_LANE) as usize).clamp(1, self.scheduler.cores))
     }
 
     /// How many threads any request could have.
     pub fn most_threads(&self) -> usize {
         self.scheduler.cores
+    }
+
+    /// How many it is likely to get.
+    pub fn likely_threads(&self) -> usize {
+        (2 * self.scheduler.state.lock().threads.most_for_large).min(self.scheduler.cores)
     }
 
     /// Starts a task, which runs until it ends or the future is dropped. Its timers, and any tasks that it spawns

@@ -98,7 +98,8 @@ impl Question {
         let of_all = price(cost).mul_f64((planned + at_hand) as f64 / planned.max(1) as f64);
         let request = self.request.clone();
         let threads = request.priced_at(of_all + SMALL * put_off as u32)?;
-        let part = (put_off + on_disk == 0 && threads > 1).then(|| of_all / threads as u32);
+        let part = (put_off + on_disk == 0 && threads > 1)
+            .then(|| of_all / threads.min(request.likely_threads()) as u32);
         let question = Arc::new(self);
         waiting.reverse();
         let lanes =
