@@ -23,7 +23,7 @@ def is_scanning(node):
     """Whether one of its threads for large work wants a processor, now and a moment later."""
 
     def running():
-        return any("(analyst) R" in stat or "(bulk) R" in stat for stat in stats_in(f"/proc/{node.pid}/task"))
+        return any("(analyst) R" in stat or "(scan) R" in stat for stat in stats_in(f"/proc/{node.pid}/task"))
 
     return running() and not time.sleep(0.1) and running()
 
