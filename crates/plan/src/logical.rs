@@ -118,6 +118,8 @@ pub struct Planner<'a> {
     is_generic: bool,
     /// Whether the plan will be run, so that subqueries which can fail need guards.
     pub is_to_run: bool,
+    /// Whether names may mean only users' tables that have no query behind them.
+    only_tables: bool,
     aliases: Arc<AliasGenerator>,
     needs: Cell<Needs>,
     one_pass: Cell<bool>,
@@ -146,6 +148,7 @@ impl<'a> Planner<'a> {
             clearance: Clearance::default(),
             is_generic: false,
             is_to_run: true,
+            only_tables: false,
             aliases,
             needs,
             one_pass,
@@ -169,6 +172,15 @@ impl<'a> Planner<'a> {
     /// The same planner, for a plan that is only looked at.
     pub fn without_guards(self) -> Self {
         Self { is_to_run: false, ..self }
+    }
+
+    /// The same planner, which refuses views and computed tables. The query's own text then bounds its work.
+    pub fn only_tables(self) -> Self {
+        Self { only_tables: true, ..self }
+    }
+
+    fn check_may_expand(&self, name: &str) -> Result<()> {
+        if self.only_tables { internal_err!("{name} is not a plain table") } else { Ok(()) }
     }
 
     /// Whether its plan is to be shared by many queries.
@@ -296,6 +308,9 @@ impl<'a> Planner<'a> {
                 && let Some(entry) = catalog.table_in(schema, name.table(), *stamp)
             {
                 let entry = entry.as_of(*stamp);
+                if entry.table.query().is_some() {
+                    self.check_may_expand(name.table())?;
+                }
                 self.clearance.check_may_name(&entry, *stamp).map_err(into_datafusion)?;
                 self.named.borrow_mut().may_be_hidden |=
                     name.schema().is_none() && path.may_hide(schema);
@@ -342,12 +357,14 @@ impl<'a> Planner<'a> {
     /// A table of one of the schemas that describe the cluster, if that has it.
     fn computed(&self, schema: Namespace, name: &str) -> Result<Option<Arc<dyn TableProvider>>> {
         if schema == Namespace::System && crate::system::TABLES.contains(&name) {
+            self.check_may_expand(name)?;
             self.need(Needs::Catalog);
             return Ok(self.system.table(name, self.snapshot));
         }
         if !is_catalog_relation(Some(schema.name()), name) {
             return Ok(None);
         }
+        self.check_may_expand(name)?;
         self.need(Needs::Snapshot);
         self.reads_catalog.set(true);
         let missing = || undefined(ErrorKind::UndefinedTable, "table", name);

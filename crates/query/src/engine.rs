@@ -1,11 +1,12 @@
 //! Takes a node's queries, and has each run where that is safe.
 //!
 //! A query that differs from earlier ones only in the literals of its conditions takes its plan from a
-//! `template`, and if that is `bounded` it runs here. Any other is planned (`plan`) by a `worker` process, which
-//! hands it back if it has such a template, and otherwise runs it.
+//! `template`, and if that is `bounded` it runs here. The node builds the template of a simple query itself.
+//! Any other is planned (`plan`) by a `worker` process, which hands it back if it has such a template, and otherwise runs it.
 //! Either way it takes one snapshot, and its scans are routed and sent to replicas
 //! (`leaf`). What is left above them may run in `stages` across nodes.
 
+use std::ops::ControlFlow;
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::RecordBatch;
@@ -23,9 +24,9 @@ use trefoil_cluster::{
     QueryReport, QueryService, STACK_BYTES, Settings, Snapshot, WorkerUsage, recency,
 };
 use trefoil_model::{Error, ErrorKind, NodeId, Result};
-use trefoil_plan::joins::Rewrites;
+use trefoil_plan::joins::{Rewrites, Sizes};
 use trefoil_plan::logical::Planner;
-use trefoil_plan::statement::Wanted;
+use trefoil_plan::statement::{self, Wanted};
 use trefoil_resources::Share;
 use trefoil_router::{Class, QueryFingerprint, Tier};
 use trefoil_scan::memory::QueryMemory;
@@ -33,7 +34,7 @@ use trefoil_scan::operators::coded;
 use trefoil_scan::pools::{self, ScanPools};
 use trefoil_scan::route::{Buckets, Dispatcher};
 use trefoil_scan::serve::Scanner;
-use trefoil_scan::states::States;
+use trefoil_scan::states::{States, ZoneStates};
 use trefoil_sql::failure::{contain, from_arrow};
 use trefoil_sql::{Query, Shape};
 use trefoil_store::Cache;
@@ -41,11 +42,12 @@ use trefoil_store::Cache;
 use crate::admission::{Admission, Permit};
 use crate::execution::Execution;
 use crate::monitor::{Monitor, Overview};
-use crate::prepared::PreparedQuery;
+use crate::prepared::{Bound, PreparedQuery};
 use crate::statement::Statement;
 use crate::system::{Queries, System, cancel_query};
 use crate::template::{
-    Arguments, Declaration, Declined, Key, PlanCache, Rehearsal, Run, Slot, Template,
+    Arguments, Basis, Declaration, Declined, Draft, Key, PlanCache, Rehearsal, Run, Simple, Slot,
+    Template,
 };
 use crate::worker::{self, Job, Order, Pool, Relay, Report, Task};
 use crate::{Running, WorkerCommand};
@@ -209,11 +211,22 @@ impl Engine {
         declaration: Option<Declaration>,
         settings: &Settings,
     ) -> Result<PreparedQuery> {
-        let statement = Statement::new(self.clone(), settings.clone(), None);
+        let statement = Arc::new(Statement::new(self.clone(), settings.clone(), None));
+        let simple = declaration.as_ref().and_then(|_| Simple::parse(&query.text));
+        if let Some(simple) = simple
+            && let Some((prepared, tables)) =
+                self.describe_here(&statement, simple, declared).await?
+        {
+            let prepared = PreparedQuery { sources: Vec::new(), ..prepared };
+            if let Some((declaration, tables)) = declaration.zip(tables) {
+                self.plans.describe(declaration, tables, &prepared);
+            }
+            return Ok(prepared);
+        }
         let task = Task::Describe { declared: worker::encode_types(declared)? };
         let order = Order::Query(query.text.clone(), settings.clone().into(), task);
         let place = self.workers.place().await?;
-        let mut job = self.workers.start(place, order, Some(statement.into())).await?;
+        let mut job = self.workers.start(place, order, Some(statement)).await?;
         let Some(Report::Described { parameters, columns, tables, sources, loose, bucketing }) =
             job.next().await?
         else {
@@ -234,6 +247,34 @@ impl Engine {
             self.plans.describe(declaration, tables, &prepared);
         }
         Ok(prepared)
+    }
+
+    /// The types of a simple query. If it cannot be bound, a worker is to say why.
+    async fn describe_here(
+        &self,
+        statement: &Arc<Statement>,
+        simple: Simple,
+        declared: &[Option<DataType>],
+    ) -> Result<Option<(PreparedQuery, Option<Basis>)>> {
+        let snapshot = self.snapshot(&statement.settings).await?;
+        let (statement, declared) = (statement.clone(), declared.to_vec());
+        let states = self.states.in_zone(&statement.settings.time_zone)?;
+        let describe = move || {
+            let planner = Planner::new(&states, &*statement, Some(&snapshot));
+            let planner = planner.for_connection(&statement.settings).only_tables();
+            let query = statement::admit(simple.tree()).ok()?;
+            let bound = Bound::new(&planner, query, &declared).ok()?;
+            bound.describe(&planner, query, &declared, false).ok()
+        };
+        Ok(self.plan_on_pool(describe).await)
+    }
+
+    /// Does some planning away from the threads that serve sockets. A panic is left for a worker to meet too.
+    async fn plan_on_pool<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> Option<T> + Send + 'static,
+    ) -> Option<T> {
+        self.pools.run(async move { Ok(work()) }).await.ok()?
     }
 
     /// Takes a snapshot and starts a query (or an `EXPLAIN` of one). It need not be prepared first.
@@ -352,24 +393,46 @@ impl Engine {
         let Some((shape, key)) = start.keyed.as_ref().filter(|_| is_small) else { return Ok(None) };
         let (slot, rewrites) = (self.plans.get(key), Rewrites::allowed_by(settings));
         start.rehearse = slot.is_none().then_some(rewrites);
-        match slot {
+        let simple = match slot {
+            None if let Some(simple) = Simple::parse(&shape.text) => Some(simple),
             None | Some(Slot::Unfit) => return Ok(None),
             Some(Slot::Constant(rows)) => {
                 statement.note_cached();
                 let (schema, batches) = (rows.schema(), stream::iter([Ok(rows)]).boxed());
                 return Ok(Some(Answer { schema, batches }));
             }
-            _ => {}
+            _ => None,
+        };
+        if simple.is_some() {
+            statement.run.iter().try_for_each(|(_, permit)| permit.turn_to_worker())?;
         }
         let snapshot = statement.wait(Phase::Snapshot, self.snapshot(settings)).await?;
-        let template = match slot {
-            Some(Slot::Ready(template)) => Some(template),
-            Some(Slot::Rehearsed(rehearsal))
+        let mut execution = Execution {
+            host: statement.clone(),
+            pools: self.pools.clone(),
+            states: self.states.in_zone(&settings.time_zone)?,
+            distribute: settings.distribute,
+            clearance: settings.clearance.clone(),
+            snapshot: Some(snapshot.clone()),
+            wanted: Wanted::Rows,
+            push_aggregates: true,
+            rewrites,
+            one_lane: false,
+        };
+        let arguments = Arguments::new(shape, parameters, &snapshot, settings)?;
+        let mut run = Run { arguments, execution: &mut execution, caches: Some(&self.plans.runs) };
+        let lesson = || (Shape::clone(shape), key.clone(), parameters.clone(), snapshot.clone());
+        let template = match (slot, simple) {
+            (Some(Slot::Ready(template)), _) => Some(template),
+            (Some(Slot::Rehearsed(rehearsal)), _)
                 if rehearsal.holds_at(&snapshot, &settings.clearance) =>
             {
-                let lesson =
-                    (Shape::clone(shape), key.clone(), parameters.clone(), snapshot.clone());
-                Box::pin(self.learn(statement.clone(), rehearsal, lesson)).await?
+                Box::pin(self.learn(statement.clone(), rehearsal, lesson())).await?
+            }
+            (_, Some(simple)) => {
+                let template = Box::pin(self.build(statement, simple, &run, lesson())).await?;
+                start.is_planned |= template.is_some();
+                template
             }
             _ => {
                 start.rehearse = Some(rewrites);
@@ -377,21 +440,6 @@ impl Engine {
             }
         };
         let Some(template) = template else { return Ok(None) };
-        let states = self.states.in_zone(&settings.time_zone)?;
-        let arguments = Arguments::new(shape, parameters, &snapshot, settings)?;
-        let mut execution = Execution {
-            host: statement.clone(),
-            pools: self.pools.clone(),
-            states,
-            distribute: settings.distribute,
-            clearance: settings.clearance.clone(),
-            snapshot: Some(snapshot),
-            wanted: Wanted::Rows,
-            push_aggregates: true,
-            rewrites,
-            one_lane: false,
-        };
-        let mut run = Run { arguments, execution: &mut execution, caches: Some(&self.plans.runs) };
         let answer = run.answer(&template).await;
         start.push_aggregates = execution.push_aggregates;
         start.rehearse = match answer {
@@ -407,6 +455,43 @@ impl Engine {
             Err(Declined::Unsuited) => None,
         };
         Ok(None)
+    }
+
+    /// Builds and keeps the template of a simple query. If that fails, a worker is to find out why.
+    async fn build(
+        &self,
+        statement: &Arc<Statement>,
+        simple: Simple,
+        run: &Run<'_>,
+        (shape, key, parameters, snapshot): Lesson,
+    ) -> Result<Option<Arc<Template>>> {
+        let (context, rewrites) = (
+            Arc::new((run.execution.states.clone(), statement.clone(), snapshot)),
+            run.execution.rewrites,
+        );
+        fn planner(of: &(Arc<ZoneStates>, Arc<Statement>, Snapshot)) -> Planner<'_> {
+            Planner::new(&of.0, &*of.1, Some(&of.2)).generic(&of.1.settings).only_tables()
+        }
+        let first = context.clone();
+        let draft = move || {
+            let planner = planner(&first);
+            let draft = Draft::of_tree(simple.tree(), &shape, &parameters, &planner)?;
+            Some(match draft.has_joins() {
+                true => ControlFlow::Continue(draft),
+                false => ControlFlow::Break(draft.finish(&Sizes::default(), rewrites, &planner)),
+            })
+        };
+        let template = match self.plan_on_pool(draft).await {
+            Some(ControlFlow::Continue(draft)) => {
+                let sizes = run.sizes(&draft).await?;
+                statement.enter(Phase::Planning);
+                self.plan_on_pool(move || draft.finish(&sizes, rewrites, &planner(&context))).await
+            }
+            finished => finished.and_then(ControlFlow::break_value).flatten(),
+        };
+        let template = template.map(Arc::new);
+        template.iter().for_each(|it| self.plans.insert(key.clone(), Slot::Ready(it.clone())));
+        Ok(template)
     }
 
     async fn run_in_worker(self: &Arc<Self>, start: &mut Start<'_>) -> Result<Answer> {
@@ -472,7 +557,7 @@ impl Engine {
         self: &Arc<Self>,
         statement: Arc<Statement>,
         rehearsal: Arc<Rehearsal>,
-        (shape, key, parameters, snapshot): (Shape, Key, Vec<ScalarValue>, Snapshot),
+        (shape, key, parameters, snapshot): Lesson,
     ) -> Result<Option<Arc<Template>>> {
         let engine = self.clone();
         let build = move || {
@@ -533,6 +618,9 @@ impl QueryService for Engine {
     }
 }
 
+/// What a template is built from, and kept under.
+type Lesson = (Shape, Key, Vec<ScalarValue>, Snapshot);
+
 /// A query that has been admitted, and has yet to start.
 struct Start<'a> {
     statement: Arc<Statement>,
@@ -544,7 +632,7 @@ struct Start<'a> {
     push_aggregates: bool,
     /// If it needs a new template, how far that may rewrite its joins.
     rehearse: Option<Rewrites>,
-    /// Whether a worker has rehearsed it, and handed it back.
+    /// Whether its template has been built for it, here or by a worker that has handed it back.
     is_planned: bool,
 }
 

@@ -1,4 +1,4 @@
-//! A query's text. A node reads only its tokens: parsing it is left to a worker.
+//! A query's text. It is parsed only when it has to be planned.
 
 use std::sync::Arc;
 

@@ -118,7 +118,8 @@ impl Shape {
 }
 
 fn is_among(words: &str, token: &Token) -> bool {
-    matches!(token, Token::Word(word) if words.split(' ').any(|it| it.eq_ignore_ascii_case(word)))
+    let Token::Word(word) = token else { return false };
+    words.as_bytes().split(|&it| it == b' ').any(|it| it.eq_ignore_ascii_case(word.as_bytes()))
 }
 
 /// Whether a character, just before a literal, may make another kind of it, as in `x'1F'` or `U&'a'`.

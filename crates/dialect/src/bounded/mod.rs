@@ -30,7 +30,7 @@ use trefoil_model::Filter;
 
 pub use self::expression::{Footprint, is_fixed, is_plain};
 pub use self::text::expanded_bytes;
-pub use self::text::{constant_bytes, widest_row};
+pub use self::text::{constant_bytes, is_small_pattern, widest_row};
 
 /// A logical plan has more steps, some of which only rename.
 const MAX_STEPS: usize = 16;

@@ -70,7 +70,7 @@ pub fn constant_bytes(constant: &ScalarValue) -> usize {
 }
 
 /// Whether a regular expression is small, even with its counted repetitions written out.
-pub(super) fn is_small_pattern(pattern: &str) -> bool {
+pub fn is_small_pattern(pattern: &str) -> bool {
     let parsed = (pattern.len() <= MAX_PATTERN_BYTES).then(|| regex_syntax::parse(pattern).ok());
     parsed.flatten().is_some_and(|parsed| positions(&parsed) <= MAX_POSITIONS)
 }

@@ -10,8 +10,8 @@
 //! the replicas reduce its scans, and finishes it on whole batches, in [`steps`]. Whatever is in doubt or
 //! too large at any point is left to a worker, which then plans the query in full.
 //!
-//! Building a template means planning a client's text, which a node must not risk. So a worker
-//! *rehearses* it. If building it was quick, the node does the very same thing, and the worker is free again
+//! Building a template means planning a client's text, which a node risks only if that is [`simple`], as most panels are.
+//! A worker *rehearses* any other. If building it was quick, the node does the very same thing, and the worker is free again
 //! before any row is read. What the node runs is judged by its real values and
 //! rows, and must be [bounded](trefoil_dialect::bounded).
 
@@ -20,6 +20,7 @@ mod cache;
 mod fragment;
 mod reader;
 mod run;
+mod simple;
 mod small_tables;
 mod steps;
 mod weight;
@@ -34,9 +35,11 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Volatility, lit};
+use datafusion::sql::sqlparser::ast;
 use fragment::Fragment;
 pub(crate) use run::{Arguments, Declined, Run, RunCaches};
 use serde::{Deserialize, Serialize};
+pub(crate) use simple::Simple;
 use trefoil_cluster::{Clearance, Snapshot};
 use trefoil_dialect::fill::placeholder;
 use trefoil_dialect::parameters;
@@ -88,7 +91,18 @@ impl Draft {
     pub fn of(shape: &Shape, values: &[ScalarValue], planner: &Planner) -> Option<Self> {
         let began = meter::thread_time();
         let query = parse_query(&with_cut_names(&shape.text, planner.snapshot?)).ok()?;
-        let admitted = statement::admit(&query).ok().filter(|it| it.reads_table)?;
+        let draft = Self::of_tree(&query, shape, values, planner)?;
+        Some(Self { cost: meter::thread_time() - began, ..draft })
+    }
+
+    /// The same, given the syntax of the shape's text.
+    pub fn of_tree(
+        query: &ast::Statement,
+        shape: &Shape,
+        values: &[ScalarValue],
+        planner: &Planner,
+    ) -> Option<Self> {
+        let admitted = statement::admit(query).ok().filter(|it| it.reads_table)?;
         let plan = planner.plan(admitted.query, &parameters::types_of(values)).ok()?;
         let tables = Basis::of(&plan, planner.named.take())?;
         let mut plan = generic(plan, shape, values).ok()?;
@@ -103,7 +117,12 @@ impl Draft {
         plans.push(plan);
         plans.iter().all(steps::may_suit).then_some(())?;
         let plans = plans.into_iter().map(|it| planner.optimize(it).ok()).collect::<Option<_>>()?;
-        Some(Self { tables, plans, cost: meter::thread_time() - began })
+        Some(Self { tables, plans, cost: Duration::ZERO })
+    }
+
+    /// Whether it needs the sizes of its scans to be finished.
+    pub fn has_joins(&self) -> bool {
+        self.plans.iter().any(joins::has_any)
     }
 
     /// The template, with its joins rewritten as far as is `allowed`.

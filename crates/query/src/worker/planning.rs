@@ -1,6 +1,5 @@
 //! One query in a worker: from its text to its types, or to its rows.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
@@ -14,9 +13,9 @@ use trefoil_dialect::parameters;
 use trefoil_model::{ErrorKind, Result};
 use trefoil_pgcatalog::Database;
 use trefoil_plan::joins::Rewrites;
-use trefoil_plan::logical::{Named, Needs, Planner};
+use trefoil_plan::logical::{Needs, Planner};
 use trefoil_plan::statement::{self, Admitted, Wanted};
-use trefoil_plan::{bucketing, deletion, pg_catalog, provenance, table};
+use trefoil_plan::{deletion, pg_catalog, table};
 use trefoil_scan::states::ZoneStates;
 use trefoil_sql::failure::from_datafusion;
 use trefoil_sql::statement::{discreet, long_names, parse_query, with_cut_names};
@@ -26,7 +25,8 @@ use super::columns::{decode_scalars, decode_types, encode_schema, encode_types, 
 use super::messages::{Freshness, Report, Task};
 use super::remote::Remote;
 use crate::execution::{Execution, draws_lots};
-use crate::template::{self, Arguments, Declined, Draft, Rehearsal, Run};
+use crate::prepared::{Bound, PreparedQuery};
+use crate::template::{Arguments, Declined, Draft, Rehearsal, Run};
 
 /// A node keeps no longer answer than this of a query that is [constant](Planning::is_constant).
 const MAX_CONSTANT_BYTES: usize = 4 << 10;
@@ -73,11 +73,8 @@ pub(super) async fn answer(
 
 /// A query as it is written.
 struct Planned {
-    plan: LogicalPlan,
+    bound: Bound,
     snapshot: Option<Snapshot>,
-    /// As in [`Planner`].
-    first_uses: HashMap<String, DataType>,
-    named: Named,
 }
 
 /// An error quotes no text that may hold a password.
@@ -151,27 +148,19 @@ impl Planning<'_> {
                 })
                 .await;
         }
-        let Planned { mut plan, snapshot, first_uses, mut named } =
-            self.plan(admitted, declared, None).await?;
-        let planner = self.planner(snapshot.as_ref());
-        let is_constant = snapshot.is_none() && self.is_constant(admitted, &plan);
-        let parameters =
-            parameters::infer(&plan, declared, &first_uses).map_err(from_datafusion)?;
-        let types: Vec<_> = parameters.into_iter().map(Some).collect();
-        if types != declared {
-            plan = planner.plan(admitted.query, &types).map_err(from_datafusion)?;
-        }
-        let bucketing = (!self.settings.plan_cache).then(|| bucketing::of(&plan, &planner));
-        let (bound, plan) = (plan.clone(), planner.analyze(plan).map_err(from_datafusion)?);
-        let mut columns = admitted.wanted.schema(&plan);
-        if admitted.wanted == Wanted::Rows {
-            columns = provenance::described(&columns, &bound).into();
-        }
-        let columns = encode_schema(&columns)?;
-        let (parameters, sources) = (encode_types(&types)?, std::mem::take(&mut named.sources));
-        let loose = std::mem::take(&mut named.loose);
-        let tables =
-            if is_constant { Some(Default::default()) } else { template::Basis::of(&plan, named) };
+        let Planned { bound, snapshot } = self.plan(admitted, declared, None).await?;
+        let is_constant = snapshot.is_none() && self.is_constant(admitted, &bound.plan);
+        let (PreparedQuery { parameters, schema, sources, loose, bucketing }, tables) = bound
+            .describe(
+                &self.planner(snapshot.as_ref()),
+                admitted,
+                declared,
+                !self.settings.plan_cache,
+            )
+            .map_err(from_datafusion)?;
+        let parameters = encode_types(&Vec::from_iter(parameters.into_iter().map(Some)))?;
+        let columns = encode_schema(&schema)?;
+        let tables = if is_constant { Some(Default::default()) } else { tables };
         self.report(Report::Described { parameters, columns, tables, sources, loose, bucketing })
             .await
     }
@@ -214,7 +203,7 @@ impl Planning<'_> {
                 Rehearsed::Unfit => unfit_at = Some(snapshot.stamp),
             }
         }
-        let Planned { plan, snapshot, .. } =
+        let Planned { bound: Bound { plan, .. }, snapshot } =
             self.plan(admitted, &types, execution.snapshot.take()).await?;
         let is_constant =
             snapshot.is_none() && parameters.is_empty() && self.is_constant(admitted, &plan);
@@ -246,7 +235,8 @@ impl Planning<'_> {
     async fn plan_deletion(&self, parameters: &[ScalarValue]) -> Result<()> {
         let (tree, types) = (self.tree().await?, parameters::types_of(parameters));
         let admitted = statement::admit(&tree)?;
-        let Planned { mut plan, snapshot, .. } = self.plan(admitted, &types, None).await?;
+        let Planned { bound: Bound { mut plan, .. }, snapshot } =
+            self.plan(admitted, &types, None).await?;
         // That may be only for a subquery's guard. The query that finds the series keeps its guards.
         if deletion::reads_target_twice(&plan)? {
             let planner = self.planner(snapshot.as_ref()).without_guards();
@@ -333,21 +323,17 @@ impl Planning<'_> {
     /// Unless it plainly reads a table, which it is shows by trying without. It may have `taken` one.
     async fn plan(
         &self,
-        Admitted { query, reads_table, .. }: Admitted<'_>,
+        query: Admitted<'_>,
         types: &[Option<DataType>],
         taken: Option<Snapshot>,
     ) -> Result<Planned> {
         let plan_at = |snapshot: Option<&Snapshot>| {
             let planner = self.planner(snapshot);
-            let planned = planner.plan(query, types).map(|plan| Planned {
-                plan,
-                snapshot: snapshot.cloned(),
-                first_uses: planner.first_uses.take(),
-                named: planner.named.take(),
-            });
+            let planned = Bound::new(&planner, query, types)
+                .map(|bound| Planned { bound, snapshot: snapshot.cloned() });
             (planned, planner.needs())
         };
-        let unstamped = (!reads_table).then(|| plan_at(None));
+        let unstamped = (!query.reads_table).then(|| plan_at(None));
         let needs = unstamped.as_ref().map_or(Needs::Snapshot, |&(_, needs)| needs);
         let snapshot = match needs {
             _ if taken.is_some() => taken,

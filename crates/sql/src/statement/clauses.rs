@@ -99,7 +99,8 @@ impl<'a> Words<'a> {
 
     /// Whether the tokens from `at` on are those of a pattern, in which `|` divides alternatives.
     fn are(&self, at: usize, pattern: &str) -> bool {
-        pattern.split(' ').enumerate().all(|(step, choices)| {
+        // Splitting bytes is several times quicker than splitting a short `str`, and each token meets some thirty patterns.
+        pattern.as_bytes().split(|&it| it == b' ').enumerate().all(|(step, choices)| {
             let Some((_, token)) = self.tokens.get(at.wrapping_add(step)) else { return false };
             let text = match token {
                 Token::Word(word) if word.quote_style.is_none() => word.value.as_str(),
@@ -118,7 +119,9 @@ impl<'a> Words<'a> {
                 Token::SingleQuotedString(_) => "'",
                 _ => return false,
             };
-            choices.split('|').any(|choice| choice.eq_ignore_ascii_case(text))
+            choices
+                .split(|&it| it == b'|')
+                .any(|choice| choice.eq_ignore_ascii_case(text.as_bytes()))
         })
     }
 

@@ -7,6 +7,7 @@
 //! and forgets the side in `trim(leading a, b)`.
 
 use std::any::TypeId;
+use std::cell::Cell;
 
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, Expr, UnaryOperator};
 use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
@@ -21,7 +22,10 @@ const POSTGRES: PostgreSqlDialect = PostgreSqlDialect {};
 type Parsed = Result<Expr, ParserError>;
 
 #[derive(Debug)]
-pub(super) struct Grammar;
+pub(super) struct Grammar {
+    /// How many more operands the parser may try. It backtracks, so the text's length does not bound them.
+    pub fuel: Cell<usize>,
+}
 
 macro_rules! as_in_postgres {
     ($($name:ident($($argument:ident: $ty:ty)?) -> $result:ty;)* $(+ $($question:ident)*)?) => {
@@ -89,6 +93,10 @@ impl Dialect for Grammar {
     }
 
     fn parse_prefix(&self, parser: &mut Parser) -> Option<Parsed> {
+        let Some(fuel) = self.fuel.get().checked_sub(1) else {
+            return Some(Err(ParserError::RecursionLimitExceeded));
+        };
+        self.fuel.set(fuel);
         if is_column_with_alias(parser) {
             return Some(parser.parse_identifier().map(Expr::Identifier));
         }

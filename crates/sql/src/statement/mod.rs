@@ -34,7 +34,7 @@ pub use materialized::{Materialization, NewMaterializedView};
 pub use named::{ASSIGN, ASSIGN_TO_COLUMN, Arguments, Declaration, Direction, Named};
 pub use objects::{Definition, Noun};
 pub use placeholders::number_placeholders;
-pub use query::{parse as parse_query, with_plain_literals};
+pub use query::{parse as parse_query, parse_short, with_plain_literals};
 pub use rights::{Alternative, Granted, RightsStatement};
 pub use secrets::{beginning, discreet, redact, without_secrets};
 use trefoil_model::{Error, ErrorKind, NodeId, Result, Table, cut_name};

@@ -1,11 +1,11 @@
-//! Parses queries. That can take any time and any stack, so it is a worker that does it.
+//! Parses queries. That can take any time and any stack, so a node parses only short ones itself.
 
 use std::borrow::Cow;
 
 use datafusion::sql::sqlparser::ast;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{self, Tokenizer};
-use trefoil_model::{ErrorKind, Result};
+use trefoil_model::{ErrorKind, NAME_BYTES, Result};
 use trefoil_scalar::Numeric;
 use trefoil_scalar::text::excerpt;
 
@@ -18,6 +18,12 @@ use crate::lexer::{Lexer, Token};
 const MAX_QUERY_BYTES: usize = 1 << 20;
 /// The parser backtracks, so it takes long to find that brackets go deeper than a high limit.
 const MAX_NESTING: usize = 100;
+
+/// The limits of a query that a node parses itself.
+const SHORT_BYTES: usize = 4 << 10;
+const SHORT_TOKENS: usize = 512;
+const SHORT_BRACKETS: usize = 6;
+const SHORT_NUMBER_BYTES: usize = 40;
 
 /// Counts the queries of one message against [`MAX_QUERY_BYTES`].
 #[derive(Default)]
@@ -34,12 +40,60 @@ impl Allowance {
 
 /// Parses one query, or an `EXPLAIN` of one. A node must not call this on a text that no worker has parsed.
 pub fn parse(sql: &str) -> Result<Box<ast::Statement>> {
+    parse_within(sql, usize::MAX)
+}
+
+/// Parses a short query in a bounded time, so a node may call this on any text. Gives nothing for a query that
+/// is long, deeply nested or wrong, or has a literal that could spell a number of many digits.
+pub fn parse_short(sql: &str) -> Option<Box<ast::Statement>> {
+    (sql.len() <= SHORT_BYTES).then_some(())?;
+    let (mut lexer, mut brackets) = (Lexer::new(sql), 0);
+    for _ in 0..SHORT_TOKENS {
+        let is_allowed = match lexer.next().ok()? {
+            Token::End => return parse_within(sql, 2 * SHORT_TOKENS).ok(),
+            Token::Symbol(b'(' | b'[') => {
+                brackets += 1;
+                brackets <= SHORT_BRACKETS
+            }
+            Token::Symbol(b')' | b']') => {
+                brackets = brackets.checked_sub(1)?;
+                true
+            }
+            Token::Word(name) => name.len() <= NAME_BYTES,
+            Token::Quoted(name) => name.len() <= NAME_BYTES,
+            Token::Number(digits) => {
+                digits.len() <= SHORT_NUMBER_BYTES
+                    && !has_long_exponent(digits)
+                    && !lexer.touches_word()
+                    && !lexer.rest().starts_with('_')
+            }
+            Token::Text(text) => !has_long_exponent(&text),
+            Token::Parameter(at) => at < SHORT_TOKENS,
+            Token::Symbol(_) => true,
+        };
+        is_allowed.then_some(())?;
+    }
+    None
+}
+
+/// Whether a text reads as a number whose exponent has more than two digits.
+fn has_long_exponent(text: &str) -> bool {
+    let is_numeral = |it: &str| it.bytes().all(|it| it.is_ascii_digit() || b"+-._".contains(&it));
+    text.trim().split_once(['e', 'E']).is_some_and(|(digits, exponent)| {
+        is_numeral(digits)
+            && is_numeral(exponent)
+            && exponent.trim_start_matches(['+', '-']).len() > 2
+    })
+}
+
+/// `fuel` is how many operands the parser may try.
+fn parse_within(sql: &str, fuel: usize) -> Result<Box<ast::Statement>> {
     check_length(sql.len())?;
-    let sql = &*with_plain_literals(sql)?;
-    let tokens = || Tokenizer::new(&Grammar, sql).tokenize_with_location();
+    let (sql, grammar) = (&*with_plain_literals(sql)?, &Grammar { fuel: fuel.into() });
+    let tokens = || Tokenizer::new(grammar, sql).tokenize_with_location();
     let read = |tokens: Vec<_>| {
         clauses::check_no_stray_with(&tokens)?;
-        let mut parser = Parser::new(&Grammar)
+        let mut parser = Parser::new(grammar)
             .with_recursion_limit(MAX_NESTING)
             .with_tokens_with_locations(clauses::respell(tokens));
         let statements = parser.parse_statements()?;
