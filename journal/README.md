@@ -46,6 +46,7 @@ Why things are as they are, with what was tried and what failed.
 - [What C-Store and heterogeneous replicas teach](prior-work.md)
 - [The router](router.md)
 - [Prices, queues and shedding](prices.md)
+- [Pricing layouts without asking for quotes](prices-from-profiles.md)
 - [Detours in a busy cluster](detours.md)
 - [Measuring what the layouts are worth](cold-reads.md)
 - [Advice on layouts](advice.md)
@@ -66,6 +67,7 @@ Why things are as they are, with what was tried and what failed.
 - [Steps from row to row, and the newest rows](steps-from-row-to-row.md)
 - [Planning a panel once](plan-cache.md)
 - [Generic plans, and running the small side first](generic-plans.md)
+- [Planning a simple query once, in the node](simple-queries.md)
 - [Where a warm panel's CPU goes](cost-of-a-panel.md)
 - [What a panel costs besides its rows](fixed-costs.md)
 - [What a small fresh query pays besides planning and scanning](round-trips.md)

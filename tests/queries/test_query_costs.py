@@ -72,11 +72,13 @@ def test_a_price_follows_the_window_the_summaries_and_the_cached_tiles(up):
     summarised = query("avg(value)", 3600)
     assert explain(summarised)[1][chosen] < explain(summarised, shortcuts="off")[1][chosen] / 4
 
-    # Every node sends the panel to the replica that has its tiles, though another would have been cheaper.
-    answer = cluster.sql(dear, layout="by_region")
+    # A node keeps a panel on the replica where it has left its tiles, though another would have been cheaper.
+    answer = cluster.sql(dear, shortcuts="off")
     for node in (1, 2, 3):
+        assert cluster.node(node).sql(dear, layout="by_region") == answer
         chosen, warm = explain(dear, node)
         assert chosen == "by_region" and warm[chosen] < cold[chosen] / 4
+        assert "because: it has this scan's tiles" in str(cluster.node(node).sql(f"EXPLAIN {dear}"))
         assert cluster.node(node).sql(dear) == answer
         read = "SELECT layouts FROM system.queries WHERE sql LIKE 'SELECT stddev%' ORDER BY started DESC LIMIT 1"
         assert cluster.node(node).value(read) == "by_region"

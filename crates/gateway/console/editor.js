@@ -166,13 +166,15 @@ function plot({ columns, rows }) {
 /** For each scan in the lines of an EXPLAIN, its table's layouts with their estimates. */
 function scansIn(lines) {
   const scans = [];
-  for (const line of lines) {
+  for (const [at, line] of lines.entries()) {
+    const previous = lines[at - 1];
     const table = tables.find(({ name }) => line === `scan of ${name}`);
     if (table) scans.push({ table: table.name, layouts: table.layouts.map(([name]) => ({ name })) });
     for (const layout of scans.at(-1)?.layouts ?? []) {
       const estimate = line.startsWith(`  ${layout.name}: `) && line.slice(layout.name.length + 4);
       if (/^\d/.test(estimate)) Object.assign(layout, { estimate, blocks: parseInt(estimate) });
       layout.isChosen ||= line === `  chosen: ${layout.name}`;
+      if (previous === `  chosen: ${layout.name}`) layout.reason = line.trim().replace(":", "");
     }
   }
   return scans;
@@ -182,10 +184,10 @@ function showCosts(statement, scans) {
   if (!scans.length) return;
   const scanCosts = ({ table, layouts }) => {
     const most = Math.max(...layouts.map((layout) => layout.blocks ?? 0));
-    const cost = ({ name, estimate = "no estimate", blocks, isChosen }, position) =>
+    const cost = ({ name, estimate = "no estimate", blocks, isChosen, reason }, position) =>
       el(
         `div.cost.layout-${position}`,
-        el("h3", el("span.name", name), isChosen && el("span.pill", "chosen"), el("span.quiet.right", estimate)),
+        el("h3", el("span.name", name), isChosen && el("span.pill", "chosen"), reason && el("span.quiet", reason), el("span.quiet.right", estimate)),
         bar({ fraction: blocks / most }),
       );
     return [scans.length > 1 && el("p.quiet", `scan of ${table}`), ...layouts.map(cost)];

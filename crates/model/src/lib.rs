@@ -21,6 +21,7 @@ mod layout;
 mod materialized;
 mod name;
 mod problem;
+mod profile;
 mod report;
 mod rights;
 mod rows;
@@ -58,6 +59,7 @@ pub use layout::{ColumnSet, Layout, NamedLayout};
 pub use materialized::{AggregatePart, Bucketing, Buckets, Continuous, GroupKey, Materialized};
 pub use name::{MAX_NAME_BYTES, NAME_BYTES, check_name, cut_name, find_named};
 pub use problem::{Problem, Severity};
+pub use profile::{Cardinalities, Profile, Stretch};
 pub use report::{
     Audit, Estimate, ReplicaAudit, ReplicaReport, ReplicaState, ReplicaStats, Task, TaskProgress,
 };

@@ -113,7 +113,16 @@ fn describe_scan(route: &Route, analyzed: bool, lines: &mut Vec<String>) {
         true => route.targets.iter().map(|target| target.replicas[0].layout).collect(),
         false => read.layouts,
     };
-    lines.extend(chosen.iter().map(|&layout| format!("  chosen: {}", table.layouts[layout].name)));
+    for layout in chosen {
+        lines.push(format!("  chosen: {}", table.layouts[layout].name));
+        let reasons = route.reasons.iter().filter(|it| it.0 == layout).map(|it| it.1.text());
+        lines.push(match Vec::from_iter(reasons).join("; ") {
+            reasons if reasons.is_empty() => {
+                "  because: the scan was moved after it had been routed".into()
+            }
+            reasons => format!("  because: {reasons}"),
+        });
+    }
     if analyzed {
         lines.push(format!("  blocks read: {}", read.blocks));
         let (work, Reads { bytes, requests }) = (milliseconds(read.work), read.reads);

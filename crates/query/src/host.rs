@@ -17,7 +17,7 @@ use crate::stages::Staging;
 
 pub(crate) trait Host: SystemTables {
     /// Routes a scan, of whose rows the replicas are to make a `grouping` if there is one. One that
-    /// `is_explained` waits for every replica's quote.
+    /// `is_explained` also has every replica count its blocks.
     fn route<'a>(
         &'a self,
         entry: &'a Arc<TableEntry>,

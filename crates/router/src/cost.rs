@@ -1,7 +1,7 @@
 //! The price of a scan: how long it keeps one thread busy.
 //!
-//! A replica counts what a scan would take, as a [`Cost`], and [`price`] turns that into time. The
-//! same price chooses the replica, admits the query and orders the work on the replica's node.
+//! What a scan would take is counted as a [`Cost`], and [`price`] turns that into time. The node that routes a scan counts by
+//! [profiles](crate::Pricer), to choose a replica and admit the query. The replica counts by its plan, to order its work.
 
 use std::time::Duration;
 
@@ -16,6 +16,27 @@ const ROW: f64 = 8.0;
 const BYTE: f64 = 0.72;
 const REQUEST: f64 = 18_000.0;
 
+// Other work, in the time that it takes to decode one value: passing over a run in a block or a series in a roster,
+// setting out to decode a run, and adding a summary to a total.
+pub(crate) const KEY: f64 = 3.0;
+pub(crate) const RUN: f64 = 24.0;
+pub(crate) const SUMMARY: f64 = 24.0;
+/// Strips decode so many values, and add so many rows, in the time of one that is by itself.
+pub(crate) const STRIP_VALUES: f64 = 4.0;
+pub(crate) const STRIP_ROWS: f64 = 12.0;
+/// Making a row's columns for a fragment, and running that, takes about so many simple operations.
+pub(crate) const SCAN_OPERATIONS: f64 = 3.0;
+/// The bytes of a summary, and the most that one request reads.
+pub(crate) const SUMMARY_BYTES: f64 = 12.0;
+pub(crate) const LONGEST_REQUEST: f64 = 262_144.0;
+/// A disk takes as long over so many more bytes as over one more read.
+pub(crate) const BYTES_LIKE_A_READ: f64 = 32_768.0;
+
+/// The nanoseconds that reading takes.
+pub(crate) fn of_reading(bytes: f64, requests: f64) -> f64 {
+    bytes * BYTE + requests * REQUEST
+}
+
 /// Even with every tile cached, a panel reads the edges of its window: about this share of it.
 const EDGES: f32 = 1.0 / 64.0;
 
@@ -26,7 +47,7 @@ pub fn price(cost: Cost) -> Duration {
     Duration::from_nanos(parts.iter().map(|&(count, each)| count as f64 * each).sum::<f64>() as u64)
 }
 
-/// What one replica says that a scan would take.
+/// What a scan would take on one replica.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Quote {
     /// The blocks of rows that the filter selects, whether or not summaries would stand in for them.
@@ -37,31 +58,9 @@ pub struct Quote {
     pub cold: Duration,
     /// The share of the window for which it has cached tiles, from 0 to 1.
     pub cached: f32,
-    /// Whether this shows what the replica's own order is worth. It does not while most of the rows are
-    /// in the buffer, where every layout costs the same, or are still in the order of another replica.
-    pub is_settled: bool,
-    /// Whether some of the replica's files are in another's order, whatever the scan selects.
-    pub is_unsorted: bool,
 }
 
 impl Quote {
-    /// What a replica is likely to say that is like those which said these. Any that are sorted speak alone.
-    pub fn mean(mut all: Vec<Self>) -> Self {
-        if all.iter().any(|quote| !quote.is_unsorted) {
-            all.retain(|quote| !quote.is_unsorted);
-        }
-        let count = all.len().max(1) as u32;
-        let mean = |of: fn(&Self) -> u64| all.iter().map(|it| of(it).div_ceil(count.into())).sum();
-        Self {
-            blocks: mean(|quote| quote.blocks),
-            rows: mean(|quote| quote.rows),
-            cold: all.iter().map(|quote| quote.cold / count).sum(),
-            cached: all.iter().map(|quote| quote.cached / count as f32).sum(),
-            is_settled: all.iter().all(|quote| quote.is_settled),
-            is_unsorted: false,
-        }
-    }
-
     /// The price of the next run.
     pub fn price(&self) -> Duration {
         self.price_over(1)

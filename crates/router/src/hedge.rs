@@ -2,8 +2,7 @@
 //!
 //! Replicas do not cost the same, so there is no one delay. A request is hedged once it is overdue
 //! by as long as the second replica would take. One of similar cost is then asked almost at once,
-//! and one that would read a hundred times as much only when the first is really stuck. Either way
-//! the query takes at most about twice what it would have with hindsight.
+//! and one that is over twice as dear only when the first is really stuck.
 //!
 //! Hedges add work just when things are slow, so they have an allowance: a small share of the time
 //! of the node's threads.
@@ -18,6 +17,12 @@ const SHARE: u32 = 20;
 const SAVING: Duration = Duration::from_secs(1);
 /// What a hedge costs even if it reads nothing.
 const REQUEST_TIME: Duration = Duration::from_micros(500);
+
+/// Whether a replica at the price `other` may race one that is still working, at the price `first`. One that is over twice
+/// as dear would seldom win, and would push other panels' files and tiles out of memory.
+pub fn is_worth_racing(first: Duration, other: Duration) -> bool {
+    other <= first.saturating_mul(2).saturating_add(REQUEST_TIME)
+}
 
 /// How long to wait before asking a replica at this price.
 pub fn hedge_delay(usual: UsualWait, price: Duration) -> Duration {
@@ -53,6 +58,13 @@ impl Allowance {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_replica_that_is_at_most_twice_as_dear_races_the_first() {
+        let races =
+            |other| is_worth_racing(Duration::from_millis(10), Duration::from_millis(other));
+        assert_eq!([5, 20, 21].map(races), [true, true, false]);
+    }
 
     #[test]
     fn hedges_take_a_twentieth_of_the_threads_however_many_are_wanted() {

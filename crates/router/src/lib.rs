@@ -1,8 +1,8 @@
 //! Which replica answers, and when: prices and load as pure decisions.
 //!
 //! Every replica of a partition gives the same answer, so nothing here can make a query wrong. It
-//! only decides how long the query takes. Each replica gives a [`Quote`] for a scan, [`rank()`] orders
-//! a partition's replicas by those, and [`FilterFingerprint`] says which scans are alike enough to share them.
+//! only decides how long the query takes. A [`Pricer`] gives a [`Quote`] for a scan of a replica, [`rank()`] orders
+//! a partition's replicas by those, and a [`ScanFingerprint`] says which scans are the same panel's.
 //! A query's [`price`] gives it a [`Class`], and an analyst's waits at the [`Gate`].
 //! On the replica's node, a [`Queue`] runs the cheapest work first, and under overload
 //! a [`Shedder`] refuses the dearest queries. [`RecentWait`] says which
@@ -15,6 +15,7 @@ mod fingerprint;
 mod gate;
 mod hedge;
 mod lateness;
+mod pricing;
 mod queue;
 mod rank;
 mod shedding;
@@ -23,11 +24,12 @@ mod starvation;
 pub use class::{Class, Kind, QueryFingerprint};
 pub use concurrency::Concurrency;
 pub use cost::{Quote, price};
-pub use fingerprint::{Agreement, FilterFingerprint, is_refresh};
+pub use fingerprint::{ScanFingerprint, is_refresh};
 pub use gate::{Gate, Ticket, Verdict};
-pub use hedge::{Allowance, hedge_delay};
+pub use hedge::{Allowance, hedge_delay, is_worth_racing};
 pub use lateness::{RecentWait, UsualWait, wait_in};
+pub use pricing::{Pricer, Selectivity, Wish};
 pub use queue::{Load, Queue, RequestId, SMALL, Tier};
-pub use rank::{BUSY_PATIENCE, Candidate, Policy, is_displaced, rank};
+pub use rank::{BUSY_PATIENCE, Candidate, Policy, Reason, is_displaced, rank};
 pub use shedding::{Demand, Magnitude, QueryId, Shedder};
 pub use starvation::Starvation;

@@ -53,7 +53,7 @@ pub struct Candidate {
     pub node: NodeId,
     /// Its position in the table's layouts.
     pub layout: usize,
-    /// What the scan would take there, if it has said.
+    /// What the scan would take there, unless it is in no state to say.
     pub quote: Option<Quote>,
     /// What its node is busy with.
     pub load: Load,
@@ -75,19 +75,73 @@ impl Candidate {
     }
 }
 
+/// Why a replica was chosen.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Reason {
+    /// It has the lowest price without tiles.
+    Cheapest,
+    /// It is about as cheap as that one, and comes first among the layouts or has far fewer blocks.
+    Tied,
+    /// It has the scan's tiles.
+    Warm,
+    /// The cheapest has lately failed, or none could be priced.
+    Failed,
+    /// The cheapest has been answering late.
+    Late,
+    /// The cheapest has a queue.
+    Busy,
+    /// The connection's `trefoil.routing`.
+    Policy,
+    /// The connection's `trefoil.layout`.
+    Forced,
+}
+
+impl Reason {
+    /// That for the first of some ranked candidates.
+    pub fn of(policy: Policy, ranked: &[Candidate]) -> Self {
+        let cold = |it: &Candidate| it.quote.map(|quote| quote.cold);
+        let cheapest = ranked.iter().filter(|it| it.quote.is_some()).min_by_key(|it| cold(it));
+        let Some((first, cheapest)) = ranked.first().zip(cheapest) else { return Self::Failed };
+        let least = cold(cheapest).unwrap_or_default();
+        match () {
+            () if policy != Policy::Adaptive => Self::Policy,
+            () if first.node == cheapest.node => Self::Cheapest,
+            () if cheapest.suspect => Self::Failed,
+            () if first.price_over(1) < cheapest.price_over(1) => Self::Warm,
+            () if cheapest.lateness > first.lateness => Self::Late,
+            () if cold(first) <= Some(least + least / 3) => Self::Tied,
+            () => Self::Busy,
+        }
+    }
+
+    /// As `EXPLAIN` gives it.
+    pub fn text(self) -> &'static str {
+        match self {
+            Self::Cheapest => "it has the lowest price",
+            Self::Tied => "it is about as cheap as any",
+            Self::Warm => "it has this scan's tiles",
+            Self::Failed => "the cheapest replica has failed",
+            Self::Late => "the cheapest replica is late",
+            Self::Busy => "the cheapest replica is busy",
+            Self::Policy => "trefoil.routing is set",
+            Self::Forced => "trefoil.layout is set",
+        }
+    }
+}
+
 /// Sorts the candidates of each partition of one scan, best first. `turn` counts the scans so far.
 /// The price of filling a replica's cache is spread over so many `runs` of the scan. The cluster `is_busy` if it has
 /// no processors to spare. Returns the price of the detours that it has chosen.
 ///
-/// Under every policy suspects come last, behind those that gave no quote. A quote may have been made
-/// for other constants, so a partition that had nothing to read is given the quotes of one that had.
+/// Under every policy suspects come last, behind those that have no quote. A profile may be older than
+/// a partition's rows, so a partition that had nothing to read is given the quotes of one that had.
 pub fn rank(
     policy: Policy,
     turn: u64,
     (runs, is_busy): (u32, bool),
     partitions: &mut [Vec<Candidate>],
 ) -> Duration {
-    fill_in(partitions, is_busy);
+    fill_in(partitions);
     let (together, mut detours) = (partitions_per_node(partitions), Duration::ZERO);
     for candidates in partitions.iter_mut().filter(|candidates| !candidates.is_empty()) {
         // Each sort is stable, so the order so far settles whatever its key leaves open.
@@ -175,16 +229,11 @@ fn home(candidates: &[Candidate], runs: u32, together: u32) -> Option<NodeId> {
     sound.find(ties).map(|home| home.node)
 }
 
-fn fill_in(partitions: &mut [Vec<Candidate>], is_busy: bool) {
+fn fill_in(partitions: &mut [Vec<Candidate>]) {
     let is_empty =
         |all: &[Candidate]| all.iter().all(|it| it.quote.is_none_or(|it| it.blocks == 0));
-    // When all are busy, it is a matter of luck whose quote comes in time.
-    if is_busy && partitions.iter().flatten().any(|it| it.quote.is_none()) {
-        let quoted = partitions.iter().flatten().filter_map(|it| Some((it.layout, it.quote?)));
-        let alike = BTreeMap::from_iter(quoted.filter(|(_, quote)| quote.blocks > 0));
-        for candidate in partitions.iter_mut().flatten().filter(|it| it.quote.is_none()) {
-            candidate.quote = alike.get(&candidate.layout).map(|&it| Quote { cached: 0.0, ..it });
-        }
+    if !partitions.iter().any(|all| is_empty(all)) {
+        return;
     }
     let mut dearest = BTreeMap::<usize, Quote>::new();
     for candidates in partitions.iter().filter(|all| !is_empty(all)) {
@@ -325,12 +374,20 @@ mod tests {
     }
 
     #[test]
-    fn a_quote_that_is_late_costs_a_replica_its_scan_only_if_the_others_are_idle() {
-        for (is_busy, expected) in [(false, 1), (true, 2)] {
-            let mut partitions = [replicas([90, 80, 5]), replicas([90, 80, 5])];
-            partitions[1][0].quote = None;
-            rank(Adaptive, 0, (1, is_busy), &mut partitions);
-            assert_eq!(partitions[1][0].layout, expected);
+    fn the_reason_names_what_kept_the_cheapest_replica_from_being_chosen() {
+        type Change = fn(&mut [Candidate]);
+        let cases: [(Change, Reason); 5] = [
+            (|_| {}, Reason::Cheapest),
+            (|all| quote(&mut all[2]).cached = 1.0, Reason::Warm),
+            (|all| all[0].suspect = true, Reason::Failed),
+            (|all| all[0].lateness = MS * 900, Reason::Late),
+            (|all| all[0].load = Load::of_requests(50, MS * 9, 4), Reason::Busy),
+        ];
+        for (change, expected) in cases {
+            let mut partitions = [replicas([200, 50, 10])];
+            change(&mut partitions[0]);
+            rank(Adaptive, 0, (1, false), &mut partitions);
+            assert_eq!(Reason::of(Adaptive, &partitions[0]), expected);
         }
     }
 

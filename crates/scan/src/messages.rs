@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use trefoil_dialect::bounded::Footprint;
 use trefoil_model::{Error, Filter, Grouping, PartitionId, Result, Staged, Stamp, Tag, Threshold};
-use trefoil_router::{Load, Quote};
+use trefoil_router::Load;
 use trefoil_store::{Known, Reads, Shortening, Totals, View};
 
 /// Which rows to read, and what to make of them.
@@ -138,7 +138,7 @@ impl From<Error> for Failure {
     }
 }
 
-/// What replicas are asked to quote for.
+/// A scan, as far as its price depends on it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Subject {
     pub filter: Filter,
@@ -156,9 +156,9 @@ pub(crate) struct Listed {
     pub tags: Vec<Option<Vec<Tag>>>,
 }
 
-/// The quote of each replica that was asked, if it is in a state to give one.
+/// What each replica that was asked says of itself, if it is in a state to.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Estimates {
-    pub replicas: Vec<Option<Quote>>,
+pub(crate) struct Answers<T> {
+    pub replicas: Vec<Option<T>>,
     pub load: Load,
 }

@@ -10,7 +10,10 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use trefoil_cluster::Cluster;
-use trefoil_model::{Error, ErrorKind, NodeId, PartitionId, Result, Stamp, Threshold};
+use trefoil_model::{
+    Error, ErrorKind, Filter, NodeId, PartitionId, Profile, Result, Stamp, Threshold,
+};
+use trefoil_router::Quote;
 use trefoil_sql::failure::{contain, from_arrow};
 use trefoil_store::Totals;
 use trefoil_wire::Service;
@@ -19,7 +22,7 @@ use super::batches;
 use super::cancellation::CancellationId;
 use super::dispatcher::Dispatcher;
 use super::stats::{Reading, StatsId};
-use crate::messages::{Estimates, Failure, Listed, Piece, Read, Subject, Summary};
+use crate::messages::{Answers, Failure, Listed, Piece, Read, Summary};
 use crate::{advice, pools};
 
 /// Most messages are shorter than this.
@@ -29,7 +32,8 @@ const HEAD_BYTES: usize = 16;
 
 #[derive(Serialize, Deserialize)]
 enum Call {
-    Estimate(Vec<PartitionId>, Subject),
+    Profile(Vec<(PartitionId, bool)>),
+    Estimate(Vec<PartitionId>, Filter),
     List(Vec<(PartitionId, Threshold)>, Stamp),
     Probe(Vec<(PartitionId, Threshold)>),
     Read(Read),
@@ -42,7 +46,8 @@ enum Call {
 
 #[derive(Serialize, Deserialize)]
 enum Reply {
-    Estimates(Estimates),
+    Profiles(Answers<Profile>),
+    Estimates(Answers<Quote>),
     Listings(Vec<Option<Listed>>),
     Reached(PartitionId),
     Batch(#[serde(skip)] Bytes),
@@ -50,13 +55,24 @@ enum Reply {
     Advice(Result<Bytes>),
 }
 
-pub(super) async fn estimate(
+pub(super) async fn profiles(
+    cluster: &dyn Cluster,
+    node: NodeId,
+    partitions: Vec<(PartitionId, bool)>,
+) -> Result<Answers<Profile>> {
+    match call(cluster, node, &Call::Profile(partitions)).try_next().await? {
+        Some(Reply::Profiles(profiles)) => Ok(profiles),
+        _ => Err(unreachable_node(node, "it sent no profiles")),
+    }
+}
+
+pub(super) async fn estimates(
     cluster: &dyn Cluster,
     node: NodeId,
     partitions: Vec<PartitionId>,
-    subject: Subject,
-) -> Result<Estimates> {
-    match call(cluster, node, &Call::Estimate(partitions, subject)).try_next().await? {
+    filter: Filter,
+) -> Result<Answers<Quote>> {
+    match call(cluster, node, &Call::Estimate(partitions, filter)).try_next().await? {
         Some(Reply::Estimates(estimates)) => Ok(estimates),
         _ => Err(unreachable_node(node, "it sent no estimates")),
     }
@@ -168,8 +184,11 @@ impl Dispatcher {
     async fn reply_to(self: Arc<Self>, call: Call) -> BoxStream<'static, Reply> {
         let scanner = self.scanner.clone();
         match call {
-            Call::Estimate(partitions, subject) => {
-                let estimates = contain(scanner.quote(&partitions, subject));
+            Call::Profile(partitions) => {
+                stream::iter(scanner.profiles(partitions).await.map(Reply::Profiles)).boxed()
+            }
+            Call::Estimate(partitions, filter) => {
+                let estimates = contain(scanner.estimates(&partitions, filter));
                 stream::iter(estimates.await.map(Reply::Estimates)).boxed()
             }
             Call::List(partitions, stamp) => {

@@ -49,8 +49,8 @@ pub(super) struct Directory {
     listings: Cache<PartitionId, Arc<Listing>>,
     /// The lists that are in use, by their fingerprints.
     lists: Mutex<HashMap<u64, Weak<List>>>,
-    /// Whether any value of a list passes a test, by the list's id and the test's digest.
-    outcomes: Cache<(u64, u128), bool>,
+    /// The share of a list's values that pass a test, by the list's id and the test's digest.
+    outcomes: Cache<(u64, u128), f32>,
     /// Whether no value is in two of some lists, by their ids.
     pub are_apart: Cache<Vec<u64>, bool>,
     /// When each partition that has lately been listed may be listed again.
@@ -93,6 +93,11 @@ impl Default for Directory {
 }
 
 impl Directory {
+    /// The last listing of a partition, which may lack newer values.
+    pub fn latest(&self, partition: PartitionId) -> Option<Arc<Listing>> {
+        self.listings.peek(&partition)
+    }
+
     fn keep(&self, partition: PartitionId, coverage: Coverage, tags: Vec<Option<Vec<Tag>>>) {
         let tags = Vec::from_iter(tags.into_iter().map(|values| Some(self.shared(values?))));
         let own_part = |list: &Arc<List>| list.values.bytes() / Arc::strong_count(list);
@@ -198,23 +203,32 @@ impl Dispatcher {
             return false;
         }
         for test in tests_of(filter, column) {
-            let (outcomes, key) = (&self.directory.outcomes, (list.id, test.digest()));
-            let known = outcomes.get(&key);
-            let mut passes = known.unwrap_or(false);
-            if known.is_none() {
-                tag_tests::prepare(filter, &self.scanner.states);
-                let mut steps = list.values.outcomes(test, table.columns[column].ty);
-                while !passes && let Some(outcome) = steps.next() {
-                    passes = outcome;
-                    tokio::task::yield_now().await;
-                }
-                outcomes.insert(key, passes, OUTCOME_BYTES);
-            }
-            if !passes {
+            if self.share_passing(list, (table, filter), test).await == 0.0 {
                 return false;
             }
         }
         true
+    }
+
+    /// The share of a list's values that pass one of a filter's tests, which reads only that tag.
+    pub(super) async fn share_passing(
+        &self,
+        list: &List,
+        (table, filter): (&Table, &Filter),
+        test: &TagTest,
+    ) -> f32 {
+        let (outcomes, key) = (&self.directory.outcomes, (list.id, test.digest()));
+        if let Some(known) = outcomes.get(&key) {
+            return known;
+        }
+        tag_tests::prepare(filter, &self.scanner.states);
+        let mut share = 0.0;
+        for passed in list.values.outcomes(test, table.columns[test.columns()[0]].ty) {
+            share += passed;
+            tokio::task::yield_now().await;
+        }
+        outcomes.insert(key, share, OUTCOME_BYTES);
+        share
     }
 
     /// The listing of each partition that has one which is whole at `stamp`. The others are asked for theirs.

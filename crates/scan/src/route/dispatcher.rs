@@ -1,6 +1,6 @@
 //! Where a scan goes: for each partition a threshold, and its replicas in the order to ask them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -10,37 +10,40 @@ use futures::stream::BoxStream;
 use trefoil_catalog::{Partition, Placement, TableEntry};
 use trefoil_cluster::{Cluster, EngineOptions, Settings};
 use trefoil_model::{Error, ErrorKind, Filter, Grouping, NodeId, Result, Stamp, Table, TimeRange};
-use trefoil_router::{Candidate, Class, Quote, is_displaced, rank};
+use trefoil_router::{Candidate, Class, Quote, Reason, Wish, is_displaced, rank};
 
 use super::buckets::Buckets;
 use super::calls;
 use super::cancellation::Cancellations;
 use super::directory::Directory;
-use super::estimates::{Quoted, Remembered};
 use super::health::ReplicaHealth;
-use super::inquiry::ByNode;
+use super::inquiry::PATIENCE;
+use super::prices::{Priced, Quotes};
+use super::profiles::{Freshness, Profiles};
+use super::repeats::{self, Repeats};
 use super::routed::{Route, Routing};
 use super::sample::Sample;
 use super::savings::Savings;
 use super::sharing::Hints;
 use super::stats::StatsRegistry;
 use super::target::{Choice, Target};
-use super::unsorted::Unsorted;
 use crate::advice::Adviser;
-use crate::messages::{Piece, Read, Subject};
+use crate::messages::{Piece, Read};
 use crate::serve::Scanner;
 
 const SUSPICION_CHECK: Duration = Duration::from_millis(50);
 /// A dashboard is expected to refresh so many more times, which share the price of filling a cache.
 const REFRESHES_AHEAD: u32 = 128;
+/// How long a dashboard's raw scan goes by one correction of its rows.
+const CORRECTION_LIFE: Duration = Duration::from_secs(300);
 
 /// One node's means of sending scans to replicas, its own included.
 pub struct Dispatcher {
     pub(crate) cluster: Arc<dyn Cluster>,
     pub(crate) scanner: Arc<Scanner>,
     pub(super) directory: Directory,
-    pub(super) remembered: Remembered,
-    pub(super) unsorted: Unsorted,
+    pub(super) profiles: Profiles,
+    repeats: Repeats,
     pub(super) health: ReplicaHealth,
     /// What each layout has been worth to this node's queries.
     pub savings: Savings,
@@ -56,19 +59,14 @@ pub struct Dispatcher {
     pub(super) turns: AtomicU64,
 }
 
-fn matching_rows(estimates: &[ByNode]) -> u64 {
-    let rows = |known: &ByNode| known.values().map(|quote| quote.rows).min();
-    estimates.iter().filter_map(rows).sum()
-}
-
 impl Dispatcher {
     /// A dispatcher that reads this node's own replicas through `scanner`.
     pub fn new(cluster: Arc<dyn Cluster>, scanner: Scanner, options: &EngineOptions) -> Self {
         Self {
             cluster,
             directory: Directory::default(),
-            remembered: Remembered::default(),
-            unsorted: Unsorted::default(),
+            profiles: Profiles::default(),
+            repeats: Repeats::default(),
             health: ReplicaHealth::new(options),
             scanner: Arc::new(scanner),
             savings: Savings::default(),
@@ -107,7 +105,7 @@ impl Dispatcher {
     }
 
     /// Routes a scan at `stamp`, of whose rows the replicas are to make `grouping` if there is one. One
-    /// that `is_explained` waits for every replica's quote.
+    /// that `is_explained` also has every replica count its blocks.
     pub async fn route(
         self: &Arc<Self>,
         entry: &Arc<TableEntry>,
@@ -136,26 +134,52 @@ impl Dispatcher {
         let thresholds = self.cluster.thresholds(&partitions, stamp);
         assert_eq!(thresholds.len(), partitions.len(), "a partition would go unread");
         let sample = Sample::of(&partitions);
-        let subject =
-            Subject { filter: filter.clone(), grouping: grouping.cloned(), shortcuts, tiles };
         let time = self.cluster.catalog().time.at(stamp);
-        let Quoted { partitions: estimates, fingerprint, is_refresh, least_work } =
-            self.quotes(&sample, &subject, time, is_explained).await;
+        let fingerprint =
+            repeats::fingerprint((entry.id, filter, grouping), (shortcuts, tiles), time);
+        let repeat = match is_explained || partitions.is_empty() {
+            true => self.repeats.peek(fingerprint),
+            false => self.repeats.note_scan(fingerprint, filter.time, sample.asked.len()),
+        };
+        let is_refresh = !is_explained && repeat.lock().is_refresh;
+        let freshness = match (is_explained, is_refresh) {
+            (true, _) => Freshness::New,
+            (_, true) => Freshness::Any,
+            _ => Freshness::Trusted,
+        };
+        let wish = Wish::new(table, filter, grouping.map(|it| &**it), shortcuts);
+        let Priced { partitions: priced, are_rows_known } =
+            self.price_replicas((table, &sample.asked), (filter, wish), stamp, freshness).await;
+        let (mut priced, now) = (sample.spread(priced), Instant::now());
+        let (least_work, correction) = {
+            let window = filter.time.last.min(time).saturating_sub(filter.time.first).max(1) as f32;
+            let repeat = repeat.lock();
+            for (partition, quotes) in partitions.iter().zip(&mut priced) {
+                for (node, quote) in partition.nodes().zip(quotes) {
+                    quote.iter_mut().for_each(|it| {
+                        it.cached = repeat.cached((partition.id, node), window, now)
+                    });
+                }
+            }
+            (
+                repeat.least_work(),
+                repeat.correction.filter(|it| is_refresh && now - it.1 < CORRECTION_LIFE),
+            )
+        };
+        let quotes = match is_explained {
+            true => Box::pin(self.explained(table, (&partitions, &sample), filter, &priced)).await,
+            false => Vec::new(),
+        };
 
         self.health.note_loads(self.cluster.node(), self.scanner.load());
         let is_busy = !is_explained && self.is_busy();
         let runs = if is_refresh { REFRESHES_AHEAD } else { 1 };
-        let mut quotes = vec![Vec::new(); if is_explained { table.layouts.len() } else { 0 }];
         let mut late = BTreeMap::<NodeId, Vec<_>>::new();
         let mut candidates = Vec::with_capacity(partitions.len());
-        for ((partition, known), &threshold) in partitions.iter().zip(&estimates).zip(&thresholds) {
+        for ((partition, known), &threshold) in partitions.iter().zip(&priced).zip(&thresholds) {
             let all = self.candidates(partition, known, |node| {
                 late.entry(node).or_default().push((partition.id, threshold));
             });
-            for (layout, quotes) in quotes.iter_mut().enumerate() {
-                let of_layout = all.iter().filter(|candidate| candidate.layout == layout);
-                quotes.extend(of_layout.filter_map(|it| it.quote).min_by_key(Quote::price));
-            }
             candidates.push(all);
         }
         late.into_iter().for_each(|(node, replicas)| self.probe(node, replicas));
@@ -174,10 +198,12 @@ impl Dispatcher {
             node: candidate.node,
             layout: candidate.layout,
             passes: 0,
+            price: candidate.quote.map_or(Duration::ZERO, |quote| quote.price()),
             hedge_price: candidate.hedge_price,
             lag: None,
         };
-        let mut targets = Vec::with_capacity(partitions.len());
+        let (mut targets, mut reasons) = (Vec::with_capacity(partitions.len()), BTreeSet::new());
+        let mut chosen = Vec::with_capacity(partitions.len());
         for ((partition, threshold), ranked) in partitions.iter().zip(thresholds).zip(candidates) {
             let allowed = ranked.iter().filter(|it| forced.is_none_or(|only| it.layout == only));
             let replicas: Vec<_> = allowed.map(choice).collect();
@@ -187,13 +213,30 @@ impl Dispatcher {
                     .error(message)
                     .with_hint("RESET trefoil.layout."));
             }
+            if is_explained {
+                let reason = forced
+                    .map_or_else(|| Reason::of(settings.routing, &ranked), |_| Reason::Forced);
+                reasons.insert((replicas[0].layout, reason));
+            }
+            // The ranking has given an empty partition the quotes of another.
+            let own = partition.nodes().zip(&priced[targets.len()]);
+            let own = own.filter_map(|(node, quote)| Some((partition.id, node, (*quote)?)));
+            chosen.extend(own.min_by_key(|&(_, node, _)| node != replicas[0].node));
             let (partition, is_long_ago) = (partition.id, sample.is_long_ago(targets.len()));
             targets.push(Target { partition, threshold, replicas, is_long_ago });
         }
-        let price = |(target, known): (&Target, &ByNode)| {
-            Some(known.get(&target.replicas[0].node)?.price())
-        };
-        let price = least_work.max(targets.iter().zip(&estimates).filter_map(price).sum());
+        let mut factors = correction.map(|(factors, _)| factors);
+        if grouping.is_none() && !are_rows_known && factors.is_none() {
+            let asked = targets.iter().filter(|it| !it.is_long_ago).map(|it| it.partition);
+            let asked = BTreeSet::from_iter(asked);
+            let asked = Vec::from_iter(chosen.iter().copied().filter(|it| asked.contains(&it.0)));
+            factors = Box::pin(self.correction(&asked, filter)).await;
+            repeat.lock().correction = factors.map(|factors| (factors, now));
+        }
+        let [of_rows, of_price] = factors.unwrap_or([1.0; 2]);
+        let rows = (chosen.iter().map(|it| it.2.rows as f64).sum::<f64>() * of_rows).round() as u64;
+        let price = chosen.iter().map(|it| it.2.price().as_secs_f64()).sum::<f64>() * of_price;
+        let price = least_work.max(Duration::try_from_secs_f64(price).unwrap_or(Duration::MAX));
         let first = partitions.iter().map(|partition| partition.time.first).min().unwrap_or(0);
         let last = partitions.iter().map(|partition| partition.time.last).max().unwrap_or(0);
         let routing = Routing {
@@ -205,11 +248,12 @@ impl Dispatcher {
             tiles,
             targets,
             quotes,
+            reasons,
             price,
             is_refresh,
             is_displaced,
-            fingerprint,
-            rows: matching_rows(&estimates),
+            fingerprint: (!is_explained).then_some(fingerprint),
+            rows,
             all_partitions: if is_explained { entry.partitions().count() } else { 0 },
         };
         let (entry, replicas) = (entry.clone(), self.clone());
@@ -223,35 +267,44 @@ impl Dispatcher {
         };
         let asked = route.targets.iter().filter(|target| !target.is_long_ago);
         let warm = asked.map(|target| (target.partition, target.replicas[0].node));
-        self.remembered.note_cached((route.entry.id, fingerprint), warm, route.stats.get().work);
+        self.repeats.note_answer(fingerprint, warm, route.stats.get().work);
     }
 
-    /// About how many of a table's rows would pass a filter.
-    pub(super) async fn count(self: &Arc<Self>, route: &Route, filter: &Filter) -> u64 {
-        let (table, mut partitions) =
-            (&*route.entry.table, route.entry.partitions_matching(filter));
-        if route.shortcuts {
-            partitions =
-                self.those_that_may_match(partitions, (table, filter), route.stamp, false).await;
-        }
-        let sample = Sample::of(&partitions);
-        let subject =
-            Subject { filter: filter.clone(), grouping: None, shortcuts: false, tiles: false };
-        let known = self.inquire(&sample.asked, &subject).wait(Duration::ZERO).await;
-        matching_rows(&sample.spread(known))
+    /// For each layout, the quotes of the replicas that have counted their blocks.
+    async fn explained(
+        self: &Arc<Self>,
+        table: &Table,
+        (partitions, sample): (&[Arc<Partition>], &Sample<'_>),
+        filter: &Filter,
+        priced: &[Quotes],
+    ) -> Vec<Vec<Quote>> {
+        let counted = self.estimates_of_all(sample, filter, PATIENCE).await;
+        let of_layout = |layout: usize| {
+            let of_partition =
+                |((partition, priced), counted): ((&Arc<Partition>, &Quotes), &Quotes)| {
+                    let all = partition.replicas.iter().zip(priced.iter().zip(counted));
+                    let all = all.filter(|(replica, _)| replica.layout == layout);
+                    let both = all.filter_map(|(_, (priced, counted))| {
+                        Some(Quote { blocks: (*counted)?.blocks, ..(*priced)? })
+                    });
+                    both.min_by_key(Quote::price)
+                };
+            partitions.iter().zip(priced).zip(&counted).filter_map(of_partition).collect()
+        };
+        (0..table.layouts.len()).map(of_layout).collect()
     }
 
     fn candidates(
         &self,
         partition: &Partition,
-        estimates: &ByNode,
+        quotes: &Quotes,
         mut probe: impl FnMut(NodeId),
     ) -> Vec<Candidate> {
         let now = Instant::now();
-        let candidate = |replica: &Placement| {
+        let candidate = |(replica, &quote): (&Placement, &Option<Quote>)| {
             let node = replica.member.node;
             let (known, needs_probe) = self.health.candidate((node, partition.id), now);
-            let (quote, is_silent) = (estimates.get(&node).copied(), self.is_suspect(node));
+            let is_silent = self.is_suspect(node);
             if needs_probe && !is_silent {
                 probe(node);
             }
@@ -262,7 +315,7 @@ impl Dispatcher {
                 ..known
             }
         };
-        partition.replicas.iter().map(candidate).collect()
+        partition.replicas.iter().zip(quotes).map(candidate).collect()
     }
 
     /// Sends a request to a node, which may be this one.

@@ -5,7 +5,8 @@
 //! and nothing of the request is used after: no row is counted twice.
 //!
 //! A node that is working on the request would have its work done twice, so that hedge must be paid for,
-//! and there is none while processors are short. A node that is *silent* is doing nothing, and its
+//! and there is none while processors are short. Nor is there any to replicas that are over twice as dear, until the request seems stuck.
+//! A node that is *silent* is doing nothing, and its
 //! hedges are free. To tell which it is, the node is sent a [probe](super::probes).
 //!
 //! A node can stay silent here and never be suspected, if only its small messages get out. So after a long
@@ -18,7 +19,7 @@ use futures::StreamExt;
 use futures::future::try_join_all;
 use trefoil_model::NodeId;
 use trefoil_resources::metrics;
-use trefoil_router::Class;
+use trefoil_router::{Class, is_worth_racing};
 
 use super::fetch::{Fetch, Held, Reply, by_node};
 use super::target::{Choice, Target};
@@ -27,6 +28,8 @@ use crate::pools;
 
 /// After a silence of this long, a late replica is better than none.
 const LONG_SILENCE: Duration = Duration::from_millis(400);
+/// A request that is overdue by this much may be waiting for a disk that has stalled, though its node is not silent.
+const STUCK: Duration = Duration::from_millis(400);
 
 impl Fetch {
     /// Whole replies for all of `targets`, from replicas other than their first. If there are to be
@@ -51,7 +54,14 @@ impl Fetch {
 
     async fn try_hedge(&self, node: NodeId, targets: &[Target]) -> Option<Vec<Reply>> {
         let price = targets.iter().map(|target| target.stand_in()?.hedge_price);
-        self.until_worth_hedging(node, price.sum::<Option<Duration>>()?).await;
+        let first = targets.iter().map(|target| target.replicas[0].price).sum();
+        let other = targets.iter().filter_map(|target| Some(target.stand_in()?.price)).sum();
+        self.until_worth_hedging(
+            node,
+            price.sum::<Option<Duration>>()?,
+            is_worth_racing(first, other),
+        )
+        .await;
         self.ask_instead(targets, Target::stand_in).await
     }
 
@@ -68,7 +78,7 @@ impl Fetch {
         try_join_all(by_node(moved).map(ask)).await.ok()
     }
 
-    async fn until_worth_hedging(&self, node: NodeId, price: Duration) {
+    async fn until_worth_hedging(&self, node: NodeId, price: Duration, may_race: bool) {
         let (dispatcher, health, began) =
             (&self.dispatcher, &self.dispatcher.health, Instant::now());
         loop {
@@ -77,7 +87,9 @@ impl Fetch {
             let (silence, delay) = (health.silence(node), health.hedge_delay(price));
             let long = LONG_SILENCE.max(health.hedge_delay(Duration::ZERO));
             if silence >= health.tolerated_lag(price).min(long)
-                || began.elapsed() >= delay && !dispatcher.is_busy() && health.pay_for_hedge(price)
+                || began.elapsed() >= delay + if may_race { Duration::ZERO } else { STUCK }
+                    && !dispatcher.is_busy()
+                    && health.pay_for_hedge(price)
             {
                 return tracing::debug!(%node, ?price, ?silence, "hedging a request");
             }

@@ -1,4 +1,4 @@
-//! One round of asking replicas what a scan would cost.
+//! One round of asking replicas about themselves, with one call to each node.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,73 +8,68 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, timeout_at};
-use trefoil_catalog::Partition;
-use trefoil_model::NodeId;
-use trefoil_router::Quote;
+use trefoil_model::{NodeId, PartitionId, Result};
 
-use super::calls;
 use super::dispatcher::Dispatcher;
-use crate::messages::Subject;
+use crate::messages::Answers;
 
-/// The longest wait for any estimate.
+/// The longest wait for any answer.
 pub(super) const PATIENCE: Duration = Duration::from_secs(1);
 
-/// The quotes of those of a partition's replicas that gave one.
-pub(super) type ByNode = BTreeMap<NodeId, Quote>;
+/// What those of a partition's replicas said whose nodes have replied. One that is in no state to answer says nothing.
+pub(super) type Heard<T> = BTreeMap<NodeId, Option<T>>;
 
-/// What one node said, of the partitions at some positions.
-type Heard = (NodeId, Vec<(usize, Option<Quote>)>);
+/// What one node said of the partitions at some positions.
+type Reply<T> = (NodeId, Vec<(usize, Option<T>)>);
 
 /// Calls that are under way, and what the others have brought.
-pub(super) struct Inquiry {
-    calls: FuturesUnordered<BoxFuture<'static, Heard>>,
-    found: Vec<ByNode>,
+pub(super) struct Inquiry<T> {
+    calls: FuturesUnordered<BoxFuture<'static, Reply<T>>>,
+    /// For each partition that was asked about.
+    pub heard: Vec<Heard<T>>,
 }
 
 impl Dispatcher {
-    /// One call to each node that is not suspect, for all its replicas among `partitions`.
-    pub(super) fn inquire(
+    /// Asks some replicas of each partition, unless their nodes are suspect.
+    pub(super) fn inquire<T: Send + 'static, Call>(
         self: &Arc<Self>,
-        partitions: &[Arc<Partition>],
-        subject: &Subject,
-    ) -> Inquiry {
-        let mut by_node = BTreeMap::<NodeId, Vec<usize>>::new();
-        for (index, partition) in partitions.iter().enumerate() {
-            partition.nodes().for_each(|node| by_node.entry(node).or_default().push(index));
+        partitions: impl Iterator<Item = (PartitionId, impl Iterator<Item = NodeId>)>,
+        ask: impl Fn(Arc<Self>, NodeId, Vec<PartitionId>) -> Call,
+    ) -> Inquiry<T>
+    where
+        Call: Future<Output = Result<Answers<T>>> + Send + 'static,
+    {
+        let (mut by_node, mut heard) = (BTreeMap::<NodeId, (Vec<_>, Vec<_>)>::new(), Vec::new());
+        for (at, (partition, nodes)) in partitions.enumerate() {
+            nodes.for_each(|node| by_node.entry(node).or_default().extend([(at, partition)]));
+            heard.push(Heard::new());
         }
         by_node.retain(|&node, _| !self.is_suspect(node));
-        let call = |(node, indexes): (NodeId, Vec<usize>)| {
-            let ids: Vec<_> = indexes.iter().map(|&index| partitions[index].id).collect();
-            let (dispatcher, subject) = (self.clone(), subject.clone());
+        let call = |(node, (positions, ids)): (NodeId, (Vec<usize>, _))| {
+            let (dispatcher, reply) = (self.clone(), ask(self.clone(), node, ids));
             async move {
-                let reply = match node == dispatcher.cluster.node() {
-                    true => dispatcher.scanner.quote(&ids, subject).await,
-                    false => calls::estimate(&*dispatcher.cluster, node, ids, subject).await,
-                };
-                let Ok(reply) = reply else { return (node, Vec::new()) };
+                let Ok(reply) = reply.await else { return (node, Vec::new()) };
                 dispatcher.health.note_loads(node, reply.load);
-                (node, indexes.into_iter().zip(reply.replicas).collect())
+                (node, positions.into_iter().zip(reply.replicas).collect())
             }
             .boxed()
         };
-        let found = vec![ByNode::new(); partitions.len()];
-        Inquiry { calls: by_node.into_iter().map(call).collect(), found }
+        Inquiry { calls: by_node.into_iter().map(call).collect(), heard }
     }
 }
 
-impl Inquiry {
-    /// What is known once all have answered, or `grace` after every partition has some estimate.
-    pub async fn wait(&mut self, grace: Duration) -> Vec<ByNode> {
-        let mut deadline = Instant::now() + PATIENCE.max(grace);
-        while let Ok(Some((node, heard))) = timeout_at(deadline, self.calls.next()).await {
-            for (index, estimate) in heard {
-                self.found[index].extend(estimate.map(|estimate| (node, estimate)));
+impl<T> Inquiry<T> {
+    /// Waits until all have answered, or for `grace` after every partition has some answer, or for `patience` in all.
+    pub async fn wait(&mut self, grace: Duration, patience: Duration) {
+        let mut deadline = Instant::now() + patience.max(grace);
+        while let Ok(Some((node, reply))) = timeout_at(deadline, self.calls.next()).await {
+            for (at, answer) in reply {
+                self.heard[at].insert(node, answer);
             }
-            if self.found.iter().all(|estimates| !estimates.is_empty()) {
+            if self.heard.iter().all(|heard| heard.values().any(Option::is_some)) {
                 deadline = deadline.min(Instant::now() + grace);
             }
         }
-        self.found.clone()
     }
 
     /// Whether every node has answered, or failed to.

@@ -1,9 +1,9 @@
 //! The gateway's side of a scan: chooses replicas, and fetches from them.
 //!
 //! The [`Dispatcher`] gives each scan a [`Route`]: for each partition that its `directory` of tags does not
-//! rule out a [`Target`], with its replicas in the order in which to ask them. That order goes by their quotes (`inquiry`), of which it keeps
-//! `estimates`, and by their `health`, which `probes` keep fresh. A scan of many partitions is estimated from a `sample` of them,
-//! which includes any that are `unsorted`.
+//! rule out a [`Target`], with its replicas in the order in which to ask them. That order goes by their
+//! `prices`, which this node works out from their `profiles` and from what it remembers of a scan's `repeats`, and by their `health`, which
+//! `probes` keep fresh. A scan of many days is priced from a `sample` of them. Replicas give `estimates` of their own only for large raw scans.
 //!
 //! `fetch` sends one request to each chosen node (`calls`), and turns to the next replica if that
 //! fails. A request that is overdue gets a `hedge`. The gateway keeps a chart's finished [`Buckets`],
@@ -26,7 +26,10 @@ mod health;
 mod hedge;
 mod inquiry;
 mod newest;
+mod prices;
 mod probes;
+mod profiles;
+mod repeats;
 mod replicas;
 mod routed;
 mod sample;
@@ -36,7 +39,6 @@ mod shortening;
 mod stats;
 mod steps;
 mod target;
-mod unsorted;
 
 pub use apart::Apart;
 pub use buckets::Buckets;

@@ -1,5 +1,6 @@
 //! A scan that has been routed, as a plan holds it.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +13,7 @@ use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::TableEntry;
 use trefoil_model::{Filter, Grouping, NodeId, Result, Stamp, TimeRange};
-use trefoil_router::{FilterFingerprint, Quote};
+use trefoil_router::{Quote, Reason, ScanFingerprint};
 use trefoil_sql::failure::from_datafusion;
 use trefoil_store::Best;
 
@@ -53,16 +54,18 @@ pub struct Routing {
     pub tiles: bool,
     /// Its partitions.
     pub targets: Vec<Target>,
-    /// For `EXPLAIN`: each layout's quotes, in each partition that has given one.
+    /// For `EXPLAIN`: each layout's quotes, in each partition that has one. Their blocks are the replicas' own counts.
     pub quotes: Vec<Vec<Quote>>,
+    /// For `EXPLAIN`: the layouts that were chosen, and why.
+    pub reasons: BTreeSet<(usize, Reason)>,
     /// What the chosen replicas are to take in all, given what they have cached.
     pub price: Duration,
     /// Whether it is a dashboard's refresh.
     pub is_refresh: bool,
     /// Whether a replica that has failed would have been cheaper.
     pub is_displaced: bool,
-    /// Under which its quotes are remembered, if they are.
-    pub(super) fingerprint: Option<FilterFingerprint>,
+    /// Under which it is remembered, unless it is only being explained.
+    pub(super) fingerprint: Option<ScanFingerprint>,
     /// About how many rows pass the filter.
     pub rows: u64,
     /// How many partitions the whole table has. They are counted only for `EXPLAIN`.

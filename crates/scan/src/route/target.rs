@@ -76,6 +76,8 @@ pub struct Choice {
     pub layout: usize,
     /// How often it has been passed over for being behind, or for having just gone.
     pub passes: u32,
+    /// What the scan is to take there.
+    pub price: Duration,
     /// Its price as a hedge, if it may be one.
     pub hedge_price: Option<Duration>,
     /// The lag that it has told this scan of.
@@ -104,7 +106,14 @@ mod tests {
         ] {
             let choice = |(node, price): (u32, Option<u64>)| {
                 let hedge_price = price.map(Duration::from_millis);
-                Choice { node: NodeId(node), layout: 0, passes: 0, hedge_price, lag: None }
+                Choice {
+                    node: NodeId(node),
+                    layout: 0,
+                    passes: 0,
+                    price: Duration::ZERO,
+                    hedge_price,
+                    lag: None,
+                }
             };
             let mut target = Target {
                 partition: PartitionId::default(),

@@ -1,4 +1,4 @@
-//! The replicas' side of a scan: gives `listings` of their tags, quotes a price for it, and runs it.
+//! The replicas' side of a scan: gives `listings` of their tags, describes them for `quotes`, and runs it.
 //!
 //! The [`Scanner`] runs a leaf's `fragment` over its replicas' `morsels`, perhaps in `pieces`, or has the store work out
 //! `aggregations`. Large scans wait their turn in the `scheduler`, and what is not cached is left to `read_ahead`.

@@ -27,16 +27,20 @@ const MEMORY: u64 = 256;
 static GAUGES: [Gauge; 2] = [const { Gauge::new() }; 2];
 
 /// Of the last [`MEMORY`] reads, in 1024ths so that they fade smoothly: how many were slow, and the microseconds of those.
-struct Gauge([AtomicU64; 2]);
+/// With those is the number of reads so far, up to [`MEMORY`].
+struct Gauge([AtomicU64; 2], AtomicU64);
 
 impl Gauge {
     const fn new() -> Self {
-        Self([const { AtomicU64::new(0) }; 2])
+        Self([const { AtomicU64::new(0) }; 2], AtomicU64::new(0))
     }
 
     /// Two threads may overwrite each other's notes, which loses only a sample.
     fn note(&self, waits: Waits) {
         let weight = waits.reads.min(MEMORY / 2);
+        if self.1.load(Relaxed) < MEMORY {
+            self.1.fetch_add(weight, Relaxed);
+        }
         for (sum, new) in
             self.0.iter().zip([waits.slow, waits.time.as_micros() as u64]).filter(|_| weight > 0)
         {
@@ -75,10 +79,11 @@ impl ReadAhead {
         self.is_on
     }
 
-    /// How much longer so many requests take than if they were cached, going by the node's last ones.
-    pub fn price(&self, requests: u64) -> Duration {
-        let rounds = if self.is_on { requests.div_ceil(DEPTH as u64) } else { 0 };
-        self.gauge.mean_wait().saturating_mul(rounds.try_into().unwrap_or(u32::MAX))
+    /// How much longer each of many reads takes than if it were cached, going by the node's last ones.
+    /// That is unknown until it has read some.
+    pub fn wait_for_each_read(&self) -> Option<Duration> {
+        let wait = if self.is_on { self.gauge.mean_wait() / DEPTH as u32 } else { Duration::ZERO };
+        (self.gauge.1.load(Relaxed) >= MEMORY).then_some(wait)
     }
 
     /// Does some work that may read.

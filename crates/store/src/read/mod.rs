@@ -2,4 +2,5 @@
 
 pub(crate) mod content;
 pub(crate) mod estimate;
+mod profile;
 pub(crate) mod scan;

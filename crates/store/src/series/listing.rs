@@ -22,6 +22,7 @@ const MAX_WRITE_BYTES: usize = 8 << 20;
 const VALUE_BYTES: usize = 48;
 /// So many values are tested at a time.
 const STEP: usize = 1024;
+const SAMPLED_INTERVALS: usize = 128;
 
 impl TagValues {
     /// One that is not listed never is again, since a dictionary only grows.
@@ -140,6 +141,19 @@ impl ListedValues {
         set.0.iter().any(|range| self.may_have_one_in(range))
     }
 
+    /// About the share of the values that are in a set. A long set is judged by a sample of its intervals.
+    pub fn share_in(&self, set: &TagSet) -> f64 {
+        let stride = set.0.len().div_ceil(SAMPLED_INTERVALS).max(1);
+        let count = |range: &TagRange| match range {
+            (Bound::Included(low), Bound::Included(high)) if low == high => {
+                usize::from(self.may_have_one_in(range))
+            }
+            _ => self.run_of(range).len(),
+        };
+        let found: usize = set.0.iter().step_by(stride).map(count).sum();
+        (found * stride) as f64 / self.sorted.len().max(1) as f64
+    }
+
     fn may_have_one_in(&self, range: &TagRange) -> bool {
         match range {
             (Bound::Included(low), Bound::Included(high)) if low == high => {
@@ -167,13 +181,13 @@ impl ListedValues {
         &rest[..rest.partition_point(|value| range.contains(value))]
     }
 
-    /// For each few values in turn, whether a test of this tag alone passes one. An error counts as a pass,
+    /// For each few values in turn, those that pass a test of this tag alone, as a share of all. An error counts as a pass,
     /// since it is for the replicas to say whether a row meets it.
-    pub fn outcomes(&self, test: &TagTest, ty: ColumnType) -> impl Iterator<Item = bool> {
+    pub fn outcomes(&self, test: &TagTest, ty: ColumnType) -> impl Iterator<Item = f32> {
         self.sorted.chunks(STEP).map(move |values| {
             let outcomes =
                 array_of(values.iter(), ty).ok().and_then(|it| test.evaluate(&[it]).ok());
-            outcomes.is_none_or(|outcomes| outcomes.true_count() > 0)
+            outcomes.map_or(values.len(), |it| it.true_count()) as f32 / self.sorted.len() as f32
         })
     }
 }

@@ -8,6 +8,7 @@
 //! A query over many days reads a dictionary for each, and needs little of it. So one that is read from its [file](stored) has
 //! only the codes. Each of its indexes is made when it is first used, and is kept up from then on.
 
+mod cardinalities;
 mod cohorts;
 mod differences;
 mod handle;
@@ -82,6 +83,7 @@ pub struct Dictionary {
     /// The latest ranking in each order that has been asked for.
     rankings: Mutex<Vec<Arc<Ranking>>>,
     outlines: Mutex<Vec<Arc<Outline>>>,
+    cardinalities: Mutex<Option<Arc<trefoil_model::Cardinalities>>>,
     /// Its weight in the cache of dormant ones, if it has been put there.
     weighed: AtomicU64,
     /// Its part of [`written_series_bytes`].
@@ -129,6 +131,7 @@ impl Dictionary {
             series,
             rankings,
             outlines,
+            cardinalities: Mutex::default(),
             weighed,
             counted,
         }
