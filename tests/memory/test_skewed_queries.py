@@ -55,7 +55,7 @@ def test_a_cached_plan_leaves_slow_statistics_to_a_worker(up):
     query = f"SELECT k / 2, {calls} FROM (SELECT n, v, row_number() OVER (ORDER BY n) AS k FROM r) x GROUP BY 1"
 
     # A worker does this work, since it can be killed. The node could not be stopped in the middle of it.
-    run_plans = ["query", "bulk", "dear", "analyst", "template"]
+    run_plans = ["query", "scan", "analyst", "template"]
     before = seconds_of(cluster, *run_plans)
     assert len(cluster.sql(query)) == 9001
     assert seconds_of(cluster, *run_plans) - before < 2

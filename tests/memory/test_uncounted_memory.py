@@ -55,7 +55,7 @@ def test_a_slow_disk_does_not_multiply_the_threads_that_keep_memory_for_scans(un
     def scanning_once_many_have_waited():
         list(pool.map(scan, range(4)))
         names = threads(node)
-        scanning = sum(names[it] for it in ("query", "bulk", "dear", "analyst"))
+        scanning = sum(names[it] for it in ("query", "scan", "analyst"))
         return scanning + names["fetch"] > 40 and scanning
 
     with fsyncs.slowing("*.segment"), ThreadPoolExecutor(4) as pool:
