@@ -5,6 +5,7 @@
 //! the changes of every group. The same seed and inputs give the same outputs.
 
 mod receipts;
+mod tails;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -186,6 +187,7 @@ impl Driver {
                 detector: Detector::default(),
                 ticks: 0,
                 uncommitted_bytes: 0,
+                tail_allowance: u64::MAX,
             },
             members: BTreeMap::new(),
             loading: BTreeMap::new(),
@@ -242,6 +244,7 @@ impl Driver {
                 self.context.ticks += 1;
                 let awake = self.awake.iter().filter_map(|group| self.members.get(group));
                 self.context.uncommitted_bytes = awake.map(Member::uncommitted_bytes).sum();
+                self.bound_tails();
                 self.with_receipts(Receipts::tick);
                 let Context { check_in, ticks, lineage, .. } = &mut self.context;
                 let voter = check_in.tick(*ticks, lineage.read().own_mark());

@@ -17,6 +17,8 @@ use crate::storage::Storage;
 const BYTES_PER_HEARTBEAT: usize = 4 << 20;
 /// A follower that lacks no more entries than this could stand in for another almost at once.
 const TOLERATED_LAG: u64 = 64;
+/// A follower that needs a checkpoint counts as answering for so long, so that a short pause does not void its copy.
+const COPY_PATIENCE: usize = 16 * ELECTION_TICKS;
 
 /// The entry by which a leader vouches for a member in doubt.
 #[derive(Clone, Copy)]
@@ -126,6 +128,7 @@ impl Followers {
             let context = postcard::to_extend(raft.store().history.reached(), ticks);
             message.context = context.expect("numbers serialise").into();
             message.index = everyone_has(raft);
+            message.log_term = self.everyone_answering_has(raft);
         }
         let Some(progress) = raft.mut_prs().get_mut(message.to) else { return };
         match message.msg_type {
@@ -218,9 +221,14 @@ impl Followers {
         matched(raft, peer) == raft.raft_log.last_index() && !self.condition(peer).is_in_doubt
     }
 
-    pub fn everyone_answering_has(&self, raft: &Raft<Storage>) -> Option<u64> {
-        let answering = raft.prs().iter().filter(|(peer, _)| self.answers(**peer));
-        answering.map(|(_, progress)| progress.matched).min()
+    /// One that has yet to have the time to answer counts too.
+    pub fn everyone_answering_has(&self, raft: &Raft<Storage>) -> u64 {
+        let answering = raft.prs().iter().filter(|&(&peer, progress)| {
+            let was_heard = self.known.get(&peer).is_some_and(|it| it.heard.is_some());
+            let is_copying = was_heard && progress.matched < raft.store().base();
+            self.silence(peer) <= if is_copying { COPY_PATIENCE } else { ELECTION_TICKS }
+        });
+        answering.map(|(_, progress)| progress.matched).min().unwrap_or(u64::MAX)
     }
 }
 

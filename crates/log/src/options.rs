@@ -16,11 +16,13 @@ pub struct Options {
     /// punctual. Heartbeats come six times as often, and the preferred leader is
     /// handed the lead once it has kept up for five times as long.
     pub election_timeout: Duration,
-    /// How many bytes of released entries a group keeps for a member that is away. A leader keeps
-    /// eight times as much for one that is back and catching up.
+    /// How many bytes of released entries a group keeps for a member that is away.
     pub tail_bytes: usize,
     /// The same limit, in entries.
     pub tail_entries: u64,
+    /// How many bytes of released entries all groups keep together. Only this limits what they keep for
+    /// members that are back and catching up.
+    pub kept_bytes: u64,
     /// Bytes of committed entries that a member keeps for a state machine that has not released them.
     /// With more it is *clogged*, and takes no entries, as if its disk were full.
     pub unreleased_bytes: usize,
@@ -54,8 +56,9 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             election_timeout: Duration::from_millis(600),
-            tail_bytes: 32 * MIB,
+            tail_bytes: 128 * MIB,
             tail_entries: 1 << 16,
+            kept_bytes: 4 << 30,
             unreleased_bytes: 512 * MIB,
             uncommitted_bytes: 64 * MIB,
             backlog_bytes: 256 * MIB,

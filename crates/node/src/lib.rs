@@ -251,8 +251,12 @@ async fn assemble(
         ..Default::default()
     };
     log_options.fit_memory(Share::Log.bytes() as usize);
+    if let Some((size, _)) = disk::size_and_available(disk.root()) {
+        log_options.kept_bytes = log_options.kept_bytes.min(size / 16);
+    }
     if let Some(bytes) = config.log_tail_bytes {
         log_options.tail_bytes = bytes as usize;
+        log_options.kept_bytes = log_options.kept_bytes.max(bytes.saturating_mul(8));
     }
     if let Some(bytes) = config.log_limit_bytes {
         log_options.unreleased_bytes = bytes as usize;

@@ -152,7 +152,8 @@ pub struct Tuning {
     #[arg(long, env = "TREFOIL_TOLERATED_WAIT", value_name = "TIME")]
     pub tolerated_wait: Option<Span>,
 
-    /// Log to keep for a follower that is away. One that misses more copies a checkpoint instead.
+    /// Log to keep for a follower that is away. One that misses more copies a checkpoint instead
+    /// [default: 128MiB]
     #[arg(long, env = "TREFOIL_LOG_TAIL", value_name = "SIZE")]
     pub log_tail: Option<Size>,
 

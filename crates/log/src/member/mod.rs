@@ -76,6 +76,8 @@ pub(crate) struct Context {
     pub ticks: usize,
     /// What the groups that this node leads had yet to commit at the last tick.
     pub uncommitted_bytes: usize,
+    /// See [`truncation::allowance`].
+    pub tail_allowance: u64,
 }
 
 pub(crate) struct Member {
@@ -114,6 +116,7 @@ pub(crate) struct Member {
     released: u64,
     /// So does the log of every member, as the leader last said.
     everyone_has: u64,
+    everyone_answering_has: u64,
     /// For how many ticks it has held more for the state machine than it may.
     clogged: Option<usize>,
     /// The latest entry that is said to be committed. It may not have arrived yet.
@@ -177,6 +180,7 @@ impl Member {
             is_fetching: false,
             released: 0,
             everyone_has: 0,
+            everyone_answering_has: 0,
             clogged: None,
             announced: LogPosition::default(),
             leaders_base: None,
@@ -333,12 +337,17 @@ impl Member {
         }
     }
 
-    fn truncate(&mut self, context: &Context) {
+    /// The bytes of entries that it holds only for other members.
+    pub fn kept_bytes(&self) -> u64 {
+        self.raft.store().bytes_between(0, self.released.min(self.raft.raft_log.applied))
+    }
+
+    pub fn truncate(&mut self, context: &Context) {
         let released = self.released.min(self.raft.raft_log.applied);
         let mut marks = Marks {
             released,
             everyone: self.everyone_has,
-            everyone_answering: None,
+            everyone_answering: self.everyone_answering_has,
             overdue: self.overdue,
         };
         if let Some((lead, raft)) = self.lead_in(self.raft.term) {
@@ -349,7 +358,8 @@ impl Member {
                 Vec::from_iter(raft.prs().iter().map(|(id, it)| (*id, it.matched.min(committed))));
             raft.mut_store().history.advance(base, reached.into_iter());
         }
-        if let Some(index) = truncation::cut(self.raft.store(), marks, &context.options) {
+        let Context { tail_allowance, options, .. } = context;
+        if let Some(index) = truncation::cut(self.raft.store(), marks, *tail_allowance, options) {
             self.raft.mut_store().truncate_through(index);
         }
     }
@@ -390,8 +400,12 @@ impl Member {
     }
 
     pub fn shorten(&mut self, context: &Context) {
-        self.overdue = self.raft.raft_log.applied;
+        self.overdue = self.overdue.max(self.released.min(self.raft.raft_log.applied));
         self.truncate(context);
+        // A flush would free little of a log that is mostly kept for others.
+        if self.kept_bytes() <= self.unreleased_bytes() as u64 {
+            self.overdue = self.raft.raft_log.applied;
+        }
     }
 
     fn announce(&mut self, committed: LogPosition) {

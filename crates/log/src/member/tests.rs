@@ -33,6 +33,7 @@ pub(super) fn start(reboots: u64) -> (Member, Context) {
         detector: Default::default(),
         ticks: 0,
         uncommitted_bytes: 0,
+        tail_allowance: u64::MAX,
     };
     let applied = LogPosition::default();
     let spec = GroupSpec { id: GROUP, founders, newcomer: false, preferred_leader: None, applied };

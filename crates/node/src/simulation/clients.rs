@@ -108,10 +108,7 @@ impl Clients {
     pub fn start(self, tasks: &mut JoinSet<()>) {
         let (rest, new_tables) = (ms(any(&[60, 200])), any(&[0.01, 0.01, 0.15]));
         (0..CLIENTS).for_each(|_| _ = tasks.spawn(self.keep_working(rest, new_tables)));
-        // With these clients too, the worst weather keeps some of those storms from healing in time.
-        if !super::replacing::is_plain() && !super::zones::is_plain() {
-            super::transactions::start(self, tasks);
-        }
+        super::transactions::start(self, tasks);
     }
 
     async fn keep_working(self, rest: Duration, new_tables: f64) {

@@ -53,11 +53,6 @@ pub fn is_wanted() -> bool {
     std::env::var_os(WANTED).is_some()
 }
 
-/// Whether it is no variant.
-pub fn is_plain() -> bool {
-    std::env::var(WANTED).is_ok_and(|it| it == "1")
-}
-
 pub fn is_slow_join_wanted() -> bool {
     std::env::var(WANTED).is_ok_and(|kind| kind == SLOW_JOIN)
 }

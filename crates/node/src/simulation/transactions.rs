@@ -1,4 +1,4 @@
-//! The clients that use transactions, which are at work in all but two kinds of storm.
+//! The clients that use transactions, which are at work in every storm.
 //!
 //! A transaction is a numbered write like the [others](super::clients), made in several statements. It may be guarded or
 //! serializable, create a table, roll statements back, delete rows that it has added, read its own, and be given up at any

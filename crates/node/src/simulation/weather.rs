@@ -61,12 +61,6 @@ pub struct Setup {
 }
 
 impl Setup {
-    /// For a storm that must heal while the clients go on writing. A copy that outlasts eight tails of the log
-    /// begins again, and eight of the shortest are about a second's worth.
-    pub fn with_time_for_copies(self) -> Self {
-        Self { tail_entries: self.tail_entries.max(32), ..self }
-    }
-
     pub fn draw() -> Self {
         Self {
             nodes: any(&[3, 3, 4, 5]),

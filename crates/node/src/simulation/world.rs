@@ -74,10 +74,7 @@ pub fn run_what_is_ready(runtime: &Runtime) {
 /// Runs one seed, on a thread that has done nothing else. Panics at a broken promise.
 pub fn run(seed: u64, dir: &Path) -> Tally {
     ambient::take_over(seed);
-    let setup = overdue::adapt(zones::adapt(Setup::draw()));
-    let heals_under_load = zones::are_wanted() || replacing::is_wanted();
-    let setup = if heals_under_load { setup.with_time_for_copies() } else { setup };
-    let runtime = new_runtime();
+    let (setup, runtime) = (overdue::adapt(zones::adapt(Setup::draw())), new_runtime());
     let (weather, faults) = (Weather::stormy(), faults::schedule(STORM));
     let machine = |id: u32| Machine::new(NodeId(id), dir.join(id.to_string()));
     let world: &World = Box::leak(Box::new(World {

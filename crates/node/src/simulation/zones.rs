@@ -50,11 +50,6 @@ pub fn are_wanted() -> bool {
     std::env::var_os(WANTED).is_some()
 }
 
-/// Whether it is no variant.
-pub fn is_plain() -> bool {
-    std::env::var(WANTED).is_ok_and(|it| it == "1")
-}
-
 fn come_during_moves() -> bool {
     std::env::var(WANTED).is_ok_and(|it| it == DURING_MOVES)
 }
