@@ -221,12 +221,14 @@ impl Followers {
         matched(raft, peer) == raft.raft_log.last_index() && !self.condition(peer).is_in_doubt
     }
 
-    /// One that has yet to have the time to answer counts too.
+    /// One that has yet to have the time to answer counts too, and one that takes no entries does not.
     pub fn everyone_answering_has(&self, raft: &Raft<Storage>) -> u64 {
         let answering = raft.prs().iter().filter(|&(&peer, progress)| {
             let was_heard = self.known.get(&peer).is_some_and(|it| it.heard.is_some());
             let is_copying = was_heard && progress.matched < raft.store().base();
-            self.silence(peer) <= if is_copying { COPY_PATIENCE } else { ELECTION_TICKS }
+            let Condition { is_full, is_clogged, .. } = self.condition(peer);
+            let patience = if is_copying { COPY_PATIENCE } else { ELECTION_TICKS };
+            self.silence(peer) <= patience && !is_full && !is_clogged
         });
         answering.map(|(_, progress)| progress.matched).min().unwrap_or(u64::MAX)
     }

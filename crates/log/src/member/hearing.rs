@@ -112,7 +112,8 @@ impl Member {
                 self.patience.note_lesser_rival();
             }
             MsgHeartbeat if is_current => {
-                (self.everyone_has, self.everyone_answering_has) = (message.index, message.log_term);
+                (self.everyone_has, self.everyone_answering_has) =
+                    (message.index, message.log_term);
                 if let Some(reached) = take_reached(&mut message) {
                     let base = record.base.index.0;
                     self.raft.mut_store().history.set_reached(base, reached);
