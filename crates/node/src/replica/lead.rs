@@ -358,8 +358,11 @@ impl Inbox {
         *self.last_activity.lock() = Instant::now();
     }
 
-    pub fn quiet_for(&self) -> Duration {
-        self.last_activity.lock().elapsed()
+    /// `None` while a write is on its way into the log or the store.
+    pub fn quiet_for(&self) -> Option<Duration> {
+        let is_idle = self.unapplied_bytes.available_permits() == UNAPPLIED_BYTES
+            && self.unapplied_large_bytes.available_permits() == UNAPPLIED_LARGE_BYTES;
+        is_idle.then(|| self.last_activity.lock().elapsed())
     }
 }
 

@@ -19,6 +19,9 @@ use crate::catalog::client::CatalogClient;
 use crate::net::peers::Ping;
 
 const ROUND: Duration = Duration::from_millis(500);
+/// After a change it rests for so many times as long as that took, so that a slow catalog has time for writes.
+const REST_PER_CHANGE: u32 = 4;
+const LONGEST_REST: Duration = Duration::from_secs(10);
 const STRAGGLERS_EVERY: Duration = Duration::from_secs(5);
 const FENCES_AT_ONCE: usize = 256;
 /// A replica that is awake costs processor time. With more of them than this, as while history is loaded,
@@ -32,9 +35,9 @@ pub(crate) async fn keep_sealing(
     client: Arc<CatalogClient>,
     after: Duration,
 ) -> Result<()> {
-    let mut catalog = Arc::<Catalog>::default();
+    let (mut catalog, mut rest) = (Arc::<Catalog>::default(), ROUND);
     loop {
-        tokio::time::sleep(ROUND).await;
+        tokio::time::sleep(rest).await;
         let before = std::mem::replace(&mut catalog, client.copy.get());
         let changed: HashSet<_> =
             catalog.partitions_changed_since(&before).map(|it| it.id).collect();
@@ -56,11 +59,13 @@ pub(crate) async fn keep_sealing(
         }
         let steps = futures::stream::iter(due).buffer_unordered(FENCES_AT_ONCE);
         let steps: Vec<_> = steps.filter_map(std::future::ready).collect().await;
+        let began = tokio::time::Instant::now();
         if !steps.is_empty()
             && let Err(error) = client.make_transitions(steps).await
         {
             tracing::debug!("cannot seal quiet partitions yet: {error}");
         }
+        rest = (began.elapsed() * REST_PER_CHANGE).clamp(ROUND, LONGEST_REST);
     }
 }
 
@@ -107,7 +112,9 @@ impl Replica {
             return None;
         }
         match partition.phase {
-            Phase::Open { .. } => (self.inbox.quiet_for() >= after).then(|| partition.to_closing()),
+            Phase::Open { .. } => {
+                (self.inbox.quiet_for()? >= after).then(|| partition.to_closing())
+            }
             Phase::Closing => Some(partition.to_sealed(self.committed_fence().await.ok()?)),
             Phase::Sealed(_) => None,
         }

@@ -108,7 +108,26 @@ impl Clients {
     pub fn start(self, tasks: &mut JoinSet<()>) {
         let (rest, new_tables) = (ms(any(&[60, 200])), any(&[0.01, 0.01, 0.15]));
         (0..CLIENTS).for_each(|_| _ = tasks.spawn(self.keep_working(rest, new_tables)));
+        tasks.spawn(self.keep_reading_sealed());
         super::transactions::start(self, tasks);
+    }
+
+    /// A seal may last only moments, so one more client looks out for them.
+    async fn keep_reading_sealed(self) {
+        loop {
+            sleep(up_to(ms(300))).await;
+            let catalog = self.0.any_machine().node().map(|node| node.cluster.catalog());
+            let Some(catalog) = catalog else { continue };
+            let entry = catalog.table_at(TABLE, catalog.changed);
+            let sealed =
+                entry.iter().flat_map(|it| it.partitions()).filter(|it| it.seal().is_some());
+            let some =
+                sealed.map(|it| (it.time.first, it.shard)).choose_multiple(&mut rand::rng(), 2);
+            if !some.is_empty() {
+                let call = self.0.spawn(async move { _ = self.read(some, Recency::Fresh).await });
+                let _ = timeout(IMPATIENCE, call).await;
+            }
+        }
     }
 
     async fn keep_working(self, rest: Duration, new_tables: f64) {
