@@ -166,6 +166,10 @@ def test_a_bad_file_that_few_disks_have_costs_one_rebuild(unstarted, fsyncs, fil
         assert node.is_running()
         assert eventually(lambda: readings.read(node)) == rows
     wait_until(lambda: incarnation(cluster, 3) == 1, "it has one new name")
+    node.kill()
+    with releases.previous():
+        refusal = trefoil("node", "--config", node.dir / "config.toml", check=False)
+    assert refusal.returncode and f"format version {releases.FORMAT}" in refusal.stderr, "the old release is kept from its new disk"
 
 
 def test_a_node_that_can_read_none_of_its_files_is_rebuilt_without_an_operator(unstarted, fsyncs):
