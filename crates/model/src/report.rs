@@ -107,11 +107,13 @@ pub struct ReplicaReport {
     pub progress: Option<TaskProgress>,
 }
 
-/// The two stages of making a replica from a peer's files.
+/// The stages of making a replica from a peer's files.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Task {
     /// Fetching them as they are, from this node.
     Copying(NodeId),
+    /// Checking those that it has fetched.
+    Checking,
     /// Rewriting them in its own order.
     Sorting,
 }

@@ -19,11 +19,11 @@ pub enum Priority {
     Queries = 3,
     /// Planning, and scans that are queued.
     Bulk = 7,
-    /// Merges, rebuilds and backups. Scans get dearer if merges fall behind, so these go before the dear ones.
+    /// Merges, checks and backups. Scans get dearer if merges fall behind, so these go before the dear ones.
     Background = 10,
     /// Dear scans.
     Dear = 12,
-    /// Analysts. They get a twentieth of a core that queries want: little, but their work does end.
+    /// Analysts, and sorting copies. They get a twentieth of a core that queries want: little, but their work does end.
     Lowest = 16,
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use trefoil_exact::Digest;
-use trefoil_model::{Audit, ErrorKind, Result, Stamp};
+use trefoil_model::{Audit, Content, ErrorKind, Result, Stamp};
 
 use crate::View;
 use crate::compaction::rollup::Rollup;
@@ -25,22 +25,41 @@ pub fn check_manifest(version: &Version) -> Result<()> {
 
 /// Reads every byte of every numbered file, one segment at a time, and every row of the memtable.
 pub fn audit(version: &Version) -> Result<Audit> {
-    audit_since(version, version.applied.stamp.horizon())
+    audit_onto(Tally::since(version.applied.stamp.horizon()), version, &drop)
 }
 
 /// The same where nobody will compare the history, which spares decoding the stamps.
 pub fn check_rows(version: &Version) -> Result<()> {
-    audit_since(version, Visibility::NEVER).map(drop)
+    check_rows_beside(version, Content::default(), &drop)
 }
 
-fn audit_since(version: &Version, horizon: Stamp) -> Result<Audit> {
-    let mut tally = Tally::since(horizon);
+/// The same for a version that lacks segments with this content. `checked` is told the bytes of each segment.
+pub fn check_rows_beside(version: &Version, rest: Content, checked: &dyn Fn(u64)) -> Result<()> {
+    let tally =
+        Tally { rows: rest.rows, live: Digest(rest.digest), ..Tally::since(Visibility::NEVER) };
+    audit_onto(tally, version, checked).map(drop)
+}
+
+/// The live rows of some segments of a version that is awake.
+pub fn content_of_segments<'a>(
+    version: &Version,
+    segments: impl IntoIterator<Item = &'a WithReplacements<Segment>>,
+) -> Result<Content> {
+    let (mut tally, mut rows) = (Tally::since(Visibility::NEVER), RowSet::new(&version.table));
+    for segment in segments {
+        tally.add_segment(segment, &version.dictionary, &mut rows)?;
+    }
+    Ok(Content { rows: tally.rows, digest: tally.live.0 })
+}
+
+fn audit_onto(mut tally: Tally, version: &Version, checked: &dyn Fn(u64)) -> Result<Audit> {
     let mut rows = RowSet::new(&version.table);
 
     if let Some(series) = &version.series_file {
         let stored = series.read(&version.table)?;
         for segment in version.segments.iter() {
             tally.add_segment(segment, &stored, &mut rows)?;
+            checked(segment.data.index_extent.end());
         }
     }
     version.rollups.iter().try_for_each(check_rollup)?;
@@ -62,21 +81,19 @@ fn audit_since(version: &Version, horizon: Stamp) -> Result<Audit> {
     Ok(Audit { rows: tally.rows, digest: tally.live.0, history: history.0 })
 }
 
-/// Holds every byte of every file against its checksum, and decodes no row.
-pub fn check_all_bytes(version: &Version) -> Result<()> {
-    check_manifest(version)?;
+/// Holds every byte of every numbered file against its checksum, and decodes no row. `checked` is told the bytes
+/// of each segment and rollup.
+pub fn check_files(version: &Version, checked: &dyn Fn(u64)) -> Result<()> {
     version.series_file.iter().try_for_each(|series| series.read(&version.table).map(drop))?;
     version.flushed_transactions.check()?;
-    version.indexed_files().try_for_each(|it| check_bytes(&it.file.path, it.index_extent))
+    version.indexed_files().try_for_each(|Segment { file, index_extent, .. }| {
+        check_bytes(&file.path, *index_extent).map(|()| checked(index_extent.end()))
+    })
 }
 
 /// Checks one segment of a version that is awake.
 pub fn check_segment(version: &Version, segment: &WithReplacements<Segment>) -> Result<()> {
-    Tally::since(Visibility::NEVER).add_segment(
-        segment,
-        &version.dictionary,
-        &mut RowSet::new(&version.table),
-    )
+    content_of_segments(version, [segment]).map(drop)
 }
 
 pub fn check_rollup(Rollup { data, .. }: &Rollup) -> Result<()> {

@@ -51,7 +51,7 @@ pub use aggregate::{
     Totals, Whole, declined,
 };
 pub use audit::Scrub;
-pub use files::checkpoint::{Checkpoint, MANIFEST_NAME, still_to_copy};
+pub use files::checkpoint::{Checkpoint, MANIFEST_NAME, Predecessor, still_to_copy};
 pub use files::export::{ExportedFile, exported_files};
 pub use files::format::check_format;
 pub use files::manifest::Reach;

@@ -136,6 +136,11 @@ impl Peers {
         self.own_handlers.get_or_init(|| Arc::new(handlers)).clone()
     }
 
+    /// This node's copy of the catalog.
+    pub fn catalog(&self) -> Arc<Catalog> {
+        self.catalog.borrow().clone()
+    }
+
     /// The id by which configs, backups and clients name this cluster.
     pub fn cluster_id(&self) -> ClusterId {
         self.catalog.borrow().epoch.cluster_id(self.first_id)

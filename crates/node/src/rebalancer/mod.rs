@@ -15,7 +15,7 @@ use trefoil_catalog::{
     Action, Catalog, Change, Health, LossCosts, Partition, Plan, REPLICAS, Step, plan_repairs,
 };
 use trefoil_log::Roster;
-use trefoil_model::{ErrorKind, MemberId, NodeId, PartitionId, ReplicaState, Result};
+use trefoil_model::{ErrorKind, MemberId, NodeId, PartitionId, ReplicaState, Result, Task};
 
 use self::disks::Disks;
 use self::stuck::{Headway, Stuck};
@@ -25,6 +25,7 @@ use crate::findings::{Findings, keep_judging_zones};
 use crate::net::leaders::{GroupMembers, Leaders};
 use crate::queries::GetLossCosts;
 use crate::replica::audit::{DigestAt, VouchAt};
+use crate::replica::damage::Suspect;
 use crate::replica::lead::Mark;
 use crate::replica::roster::{Inspect, Steer};
 use crate::runtime::threads::blocking;
@@ -199,7 +200,8 @@ async fn advance(
     let mut headway = None;
     let outcome = match partition.incoming {
         Some(incoming) => {
-            build(&leaders, &partition, incoming.placement.member, &mut headway).await
+            let ends_a_copy = incoming.replaces.is_some_and(|old| !lost.contains(&old));
+            build(&leaders, &partition, incoming.placement.member, ends_a_copy, &mut headway).await
         }
         None => settle(&leaders, &catalog, &partition, &lost).await,
     };
@@ -214,10 +216,12 @@ async fn advance(
     (partition, step, headway)
 }
 
+/// If the move `ends_a_copy`, which may be the last without a fault, the new replica must have read all its rows.
 async fn build(
     leaders: &Leaders,
     partition: &Partition,
     new: MemberId,
+    ends_a_copy: bool,
     headway: &mut Option<Headway>,
 ) -> Result<Option<Action>> {
     let (id, revision) = (partition.id, partition.revision);
@@ -225,16 +229,21 @@ async fn build(
     let report = leaders.peers.call(new.node, &Inspect { partition: id, revision }).await??;
     *headway = None;
     let (_, learners) = steer(leaders, partition, vec![new]).await?;
-    *headway = Some([report.progress.map_or(0, |it| it.done_bytes), report.stats.applied.0]);
+    let (bytes, applied) = (report.progress.map_or(0, |it| it.done_bytes), report.stats.applied.0);
+    let is_checking = report.progress.is_some_and(|it| it.task == Task::Checking);
+    *headway = Some(if is_checking { [0, bytes, applied] } else { [bytes, 0, applied] });
     let is_whole = matches!(report.state, ReplicaState::Ready | ReplicaState::Sorting);
     if !is_whole || !learners.contains(&new) {
         return Ok(None);
     }
-    if agrees_with_a_replica(leaders, partition, new.node).await? {
+    if agrees_with_a_replica(leaders, partition, new.node, ends_a_copy).await? {
         tracing::info!("node {} has built a replica of partition {id}", new.node);
         return Ok(Some(Action::Finish));
     }
     tracing::error!("the replica of partition {id} that node {} built is wrong", new.node);
+    // The fault may have come with the copy, and the next would have it too.
+    let suspect = Suspect(id);
+    join_all(partition.nodes().map(|node| leaders.peers.call(node, &suspect))).await;
     Ok(Some(Action::Abandon))
 }
 
@@ -244,10 +253,12 @@ async fn agrees_with_a_replica(
     leaders: &Leaders,
     partition: &Partition,
     new: NodeId,
+    by_rows: bool,
 ) -> Result<bool> {
     let mark = leaders.ask(&GroupMembers::from(partition), &Mark(partition.id)).await;
     let (id, index) = (partition.id, mark.map_err(|unconfirmed| unconfirmed.error)?);
-    let (audit, digest) = (VouchAt { partition: id, index }, DigestAt { partition: id, index });
+    let (audit, digest) =
+        (VouchAt { partition: id, index, by_rows }, DigestAt { partition: id, index });
     let others = partition.nodes().filter(|&node| node != new);
     let (audit, digests) = tokio::join!(
         leaders.peers.call(new, &audit),

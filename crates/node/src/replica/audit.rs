@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use trefoil_model::{Audit, LogIndex, NodeId, PartitionId, Result};
 use trefoil_store::View;
 
+use super::Replica;
 use super::local::LocalReplicas;
 use crate::net::call::{Call, Handlers};
 use crate::net::peers::Peers;
@@ -34,6 +35,7 @@ pub(crate) struct DigestAt {
 pub(crate) struct VouchAt {
     pub partition: PartitionId,
     pub index: LogIndex,
+    pub by_rows: bool,
 }
 
 impl Call for VouchAt {
@@ -60,8 +62,15 @@ pub(crate) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
     handlers.serve(local, |local, AuditAt { partition, index }| {
         examine(local, (partition, index), |_, view| view.audit())
     });
-    handlers.serve(local, |local, VouchAt { partition, index }| {
-        examine(local, (partition, index), trefoil_store::Replica::vouch_for)
+    handlers.serve(local, |local, VouchAt { partition, index, by_rows }| {
+        examine(local, (partition, index), move |replica, view| {
+            let digest = replica.store.vouch_for(view, by_rows)?;
+            // Sorting checks the rows, and this copy needs no sorting.
+            if !by_rows && !replica.store.has_read_all() && !replica.is_unsorted() {
+                replica.suspicion.notify_one();
+            }
+            Ok(digest)
+        })
     });
 }
 
@@ -69,12 +78,12 @@ pub(crate) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
 async fn examine<T: Send + 'static>(
     local: Arc<LocalReplicas>,
     (partition, index): (PartitionId, LogIndex),
-    read: fn(&trefoil_store::Replica, &View) -> Result<T>,
+    read: impl FnOnce(&Replica, &View) -> Result<T> + Send + 'static,
 ) -> Result<T> {
     let replica = local.replica(partition).await?;
     let (view, own) = (replica.marked_view(index, PATIENCE).await, replica.clone());
     let outcome = match view {
-        Ok(view) => local.context.audits.run(move || read(&own.store, &view)).await,
+        Ok(view) => local.context.audits.run(move || read(&own, &view)).await,
         Err(error) => Err(error),
     };
     replica.confess().await.map_or(outcome, Err)

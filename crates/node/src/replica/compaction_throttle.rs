@@ -4,8 +4,8 @@
 //! merges one at a time and, if it is being queried, rests after each for several times as long as it worked.
 //! No merge is put off for long, so resting cannot run up a debt.
 //!
-//! Sorting a copy cannot wait like that, since panels are slower until it is done. It takes no rests, but
-//! on a node that is being queried it goes one copy at a time, and the one that queries miss most goes first.
+//! Sorting a copy takes no rests, since it has only the cores that nothing else wants. On a node that is being
+//! queried it goes one copy at a time, and the hours that queries miss most go first.
 
 use std::cmp::Reverse;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -16,8 +16,15 @@ use tokio::time::Instant;
 
 use super::priority_lock::{Place, PriorityLock};
 
-/// Which copy is sorted first: that of the newest window, and then that of the layout with the least rank.
-pub(super) type SortOrder = (Reverse<i64>, u8);
+/// Which copy has its next segment sorted first. See [`sort_order`].
+pub(super) type SortOrder = (Reverse<(u32, i64)>, u8);
+
+/// The copy goes first whose segment about the most queries have wanted, then that of the latest hour, and then that of
+/// the layout with the least `rank`.
+pub(super) fn sort_order((demand, time): (u64, i64), rank: u8) -> SortOrder {
+    const HOUR: i64 = 3_600_000_000;
+    (Reverse((demand.saturating_add(1).ilog(4), time.div_euclid(HOUR))), rank)
+}
 
 /// Merging then takes a fifth of one thread.
 const REST_PER_WORK: u32 = 4;
@@ -92,6 +99,13 @@ mod tests {
         throttle.note_query();
         let (first, second) = (turn(), turn());
         assert!(first.is_some() && second.is_none());
+    }
+
+    #[test]
+    fn the_most_wanted_hour_of_any_copy_is_sorted_first() {
+        let hour = |count: i64| count * 3_600_000_000;
+        let order = [(900, hour(3), 2), (70, hour(9), 0), (90, hour(9) + 1, 1), (0, hour(20), 0)];
+        assert!(order.map(|(demand, time, rank)| sort_order((demand, time), rank)).is_sorted());
     }
 
     #[test]

@@ -54,7 +54,7 @@ impl Call for Outvote {
 
 /// Tells a replica that a copy of its files failed its checks.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Suspect(pub PartitionId);
+pub(crate) struct Suspect(pub PartitionId);
 
 impl Call for Suspect {
     type Reply = ();

@@ -69,6 +69,8 @@ pub(crate) struct ReplicaContext {
     pub(super) merges: Pool,
     /// For those that are overdue, at the normal priority.
     pub(super) hurried_merges: Pool,
+    /// Sorting segments that are in another order, below the priority of every panel.
+    pub(super) sorts: Pool,
     pub throttle: CompactionThrottle,
     /// Looking up writes that may be repeats.
     pub(super) comparisons: Pool,
@@ -118,6 +120,7 @@ impl ReplicaContext {
             unhurried_flushes: Pool::new(&threads.background, slots),
             merges: Pool::new(&threads.background, slots),
             hurried_merges: Pool::new(&threads.flushing, slots),
+            sorts: Pool::new(&threads.idle, cores.min(gibs / 2).max(slots)),
             throttle: CompactionThrottle::new(),
             comparisons: Pool::new(&threads.background, slots.min(2)),
             copies: Semaphore::new(COPIES_AT_ONCE),

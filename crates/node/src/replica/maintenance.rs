@@ -1,6 +1,5 @@
 //! Flushing and merging, behind the writes.
 
-use std::cmp::Reverse;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -13,7 +12,7 @@ use tokio::time::Instant;
 use trefoil_model::{ErrorKind, Fence, PartitionId, Result};
 
 use super::Replica;
-use super::compaction_throttle::{LONGEST_WAIT, SortOrder};
+use super::compaction_throttle::{LONGEST_WAIT, SortOrder, sort_order};
 use super::local::{LocalReplicas, ReplicaContext};
 use super::retry::Backoff;
 use crate::net::call::{Call, Handlers};
@@ -120,7 +119,8 @@ impl Replica {
     }
 
     fn sort_order(&self) -> SortOrder {
-        (Reverse(self.partition.lock().time.first), self.copy_rank.load(Ordering::Relaxed))
+        let next = self.store.most_wanted_unsorted().unwrap_or_default();
+        sort_order(next, self.copy_rank.load(Ordering::Relaxed))
     }
 
     async fn come_to_rest(self: &Arc<Self>) {
@@ -174,10 +174,7 @@ impl Replica {
                     true => None,
                     false => context.throttle.turn_to_sort(self.sort_order()).await,
                 };
-                // Dashboards read what is being written, and spend more without its layout than the sort takes.
-                let is_live = self.store.buffer_bytes() > 0;
-                let pool = if is_live { &context.hurried_merges } else { &context.merges };
-                if self.sort(pool, usize::MAX).await? {
+                if self.sort(&context.sorts, usize::MAX).await? {
                     continue;
                 }
             }

@@ -35,7 +35,7 @@ const LOOK_AHEAD: usize = 128;
 const PAUSE: Duration = Duration::from_millis(100);
 /// For so long a replica that could not sort lets others go first.
 const STEP_ASIDE_FOR: Duration = Duration::from_secs(4);
-const AFTER_EVERY_COPY: SortOrder = (Reverse(i64::MIN), u8::MAX);
+const AFTER_EVERY_COPY: SortOrder = (Reverse((0, i64::MIN)), u8::MAX);
 
 /// The replicas of a node that are yet to be sorted.
 #[derive(Default)]
@@ -167,8 +167,7 @@ impl LocalReplicas {
     async fn sort_some(&self, replica: &Arc<Replica>) -> Result<()> {
         let (context, arrangement) = (&self.context, replica.store.arrangement());
         let turn = context.throttle.turn_to_sort(AFTER_EVERY_COPY).await;
-        let any =
-            replica.sort(&context.merges, if turn.is_some() { 1 } else { usize::MAX }).await?;
+        let any = replica.sort(&context.sorts, if turn.is_some() { 1 } else { usize::MAX }).await?;
         drop(turn);
         if replica.is_unsorted() {
             if !any {
@@ -194,7 +193,7 @@ impl Replica {
         self.partition.lock().key()
     }
 
-    fn is_unsorted(&self) -> bool {
+    pub(super) fn is_unsorted(&self) -> bool {
         self.store.stats().foreign_segments > 0
     }
 }

@@ -53,7 +53,8 @@ impl LocalReplicas {
             }
             if let Some(progress) = report.progress {
                 let left = progress.total_bytes.saturating_sub(progress.done_bytes);
-                status.rebuild_left[usize::from(progress.task == Task::Sorting)] += left;
+                status.rebuild_left[usize::from(!matches!(progress.task, Task::Copying(_)))] +=
+                    left;
                 status.rebuild_bytes += progress.total_bytes;
             }
             let is_settled = is_counted && report.state == ReplicaState::Ready && lag < NOTABLE_LAG;

@@ -2,7 +2,7 @@
 //!
 //! The peer flushes, pins its files and [sends](super::checkpoint_source) them as they are, in its own order,
 //! which costs it no sorting. They are usable as soon as they are installed, and merging then rewrites
-//! them into this replica's layout.
+//! them into this replica's layout. A replica that is only behind keeps its own files wherever the two do not differ.
 //!
 //! Files wait in a folder for each peer, which outlives a crash of either end. Every attempt leases
 //! a new checkpoint and fetches only the segments that the folder lacks. That also lets a long copy
@@ -17,11 +17,14 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use trefoil_catalog::Placement;
 use trefoil_log::Verdict;
 use trefoil_model::{Error, ErrorKind, LogIndex, LogPosition, NodeId, ReplicaState, Result, Task};
 use trefoil_resources::metrics;
-use trefoil_store::{Damage, MANIFEST_NAME, still_to_copy};
+use trefoil_store::{Damage, MANIFEST_NAME, Predecessor, still_to_copy};
 
 use super::Replica;
 use super::checkpoint_source::{Fetch, LEASE_LAPSES_AFTER, LeaseCheckpoint, Renew, Wanted};
@@ -44,6 +47,8 @@ const CHUNK_PATIENCE: Duration = Duration::from_secs(5);
 /// A round that took this long is followed by another, for what has been written meanwhile.
 const LONG_ROUND: Duration = Duration::from_secs(10);
 const MAX_ROUNDS: usize = 4;
+/// Small files cost mostly round trips and fsyncs, so several are on their way at once.
+const FILES_AT_ONCE: usize = 8;
 
 /// What speaks against copying from a peer, the gravest first. The least is tried first.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -56,6 +61,8 @@ struct Drawbacks {
     has_another_layout: bool,
     /// Bytes cost more between zones than within one.
     shared_domains: Reverse<usize>,
+    /// Its runs are of another length. They suit this layout's queries worse, and take three times as long to sort.
+    has_another_grain: bool,
     /// This node's copies from it, which spreads them over both survivors.
     copies: usize,
     leads: bool,
@@ -67,6 +74,7 @@ struct Source {
     node: NodeId,
     is_unwritable: bool,
     has_another_layout: bool,
+    has_another_grain: bool,
     shared_domains: usize,
 }
 
@@ -76,7 +84,9 @@ struct Transfer<'a> {
     context: &'a ReplicaContext,
     peer: NodeId,
     staging: PathBuf,
-    last_heard: Instant,
+    last_heard: Mutex<Instant>,
+    /// Files of many chunks come one at a time, so that a crash leaves few that are not whole.
+    large_files: Semaphore,
 }
 
 impl Replica {
@@ -164,6 +174,11 @@ impl Replica {
     async fn sources(&self, context: &ReplicaContext) -> Vec<Source> {
         let (peers, partition) = (&context.peers, self.partition.lock().clone());
         let layout = partition.placements().find(|it| it.member == peers.me).map(|it| it.layout);
+        let table = peers.catalog().tables.get(&partition.table).map(|it| it.table.clone());
+        let grain_of = |layout: Option<usize>| {
+            let (table, layout) = table.as_ref().zip(layout)?;
+            table.layouts.get(layout).map(|it| (it.grain, it.order.first() == Some(&table.time)))
+        };
         let source = async |replica: &Placement| {
             let node = replica.member.node;
             let is_writable = peers.knows(replica.member)
@@ -173,6 +188,7 @@ impl Replica {
                 node,
                 is_unwritable: !is_writable,
                 has_another_layout: Some(replica.layout) != layout,
+                has_another_grain: grain_of(Some(replica.layout)) != grain_of(layout),
                 shared_domains: peers.domains_shared_with(node),
             }
         };
@@ -225,6 +241,7 @@ impl<'a> Transfer<'a> {
             is_unwritable: source.is_unwritable,
             has_another_layout: source.has_another_layout,
             shared_domains: Reverse(source.shared_domains),
+            has_another_grain: source.has_another_grain,
             copies: sources.iter().filter(|&&busy| busy == source.node).count(),
             leads: leader == Some(source.node),
         };
@@ -232,7 +249,8 @@ impl<'a> Transfer<'a> {
             untried.remove((0..untried.len()).min_by_key(|&at| drawbacks(untried[at]))?).node;
         sources.push(peer);
         let staging = replica.staging(peer);
-        Some(Self { replica, context, peer, staging, last_heard: Instant::now() })
+        let (last_heard, large_files) = (Instant::now().into(), Semaphore::new(1));
+        Some(Self { replica, context, peer, staging, last_heard, large_files })
     }
 
     /// Stays with the peer through a restart.
@@ -242,7 +260,7 @@ impl<'a> Transfer<'a> {
                 Err(error)
                     if error.kind == ErrorKind::Unavailable
                         && has_files(&self.staging)
-                        && self.last_heard.elapsed() < SOURCE_PATIENCE =>
+                        && self.last_heard.lock().elapsed() < SOURCE_PATIENCE =>
                 {
                     tokio::time::sleep(RETRY_AFTER).await
                 }
@@ -252,8 +270,35 @@ impl<'a> Transfer<'a> {
     }
 
     async fn copy(&mut self, at_least: LogIndex) -> Result<LogPosition> {
+        let (replica, status) =
+            (self.replica.clone(), self.replica.group.status().borrow().clone());
+        let is_behind = !(replica.is_quarantined() || status.is_unproven || status.is_forked);
+        // A repair must find out whether its donor has the same fault.
+        let whole = match replica.is_quarantined() || replica.counts_for(self.context.peers.me) {
+            true => Predecessor::Replaced,
+            false => Predecessor::Nothing,
+        };
+        if is_behind && !replica.store.view().is_unwritten() {
+            // A store that cannot flush may yet be replaced whole.
+            let pin = move || replica.store.checkpoint();
+            if let Ok(own) = self.context.installs.run(pin).await {
+                match self.copy_over(Predecessor::Behind(own.into()), at_least).await {
+                    Err(error) if error.kind == ErrorKind::Mismatch => {
+                        tracing::info!("partition {} can keep no file: {error}", self.replica.id)
+                    }
+                    outcome => return outcome,
+                }
+            }
+        }
+        self.copy_over(whole, at_least).await
+    }
+
+    async fn copy_over(&mut self, own: Predecessor, at_least: LogIndex) -> Result<LogPosition> {
+        let own = Arc::new(own);
         for _ in 0..MAX_ROUNDS {
-            if self.round(Wanted::AtLeast(at_least), still_to_copy).await? < LONG_ROUND {
+            let own = own.clone();
+            let needed = move |staging: &Path| still_to_copy(staging, &own);
+            if self.round(Wanted::AtLeast(at_least), needed).await? < LONG_ROUND {
                 break;
             }
         }
@@ -270,7 +315,10 @@ impl<'a> Transfer<'a> {
         };
         let install = move || {
             super::set_aside::keep_unless_proven(&disk, &replica, differs)?;
-            let position = replica.store.install(&staging)?;
+            let bytes = bytes_in(&staging);
+            *replica.meter.lock() = Meter::start(Task::Checking, bytes, bytes);
+            let checked = |bytes| replica.meter.lock().advance(bytes);
+            let position = replica.store.install_over(&own, &staging, &checked)?;
             #[cfg(all(test, target_os = "linux"))]
             if position.index < replica.group.status().borrow().committed {
                 crate::simulation::check_is_no_last_copy(replica.id);
@@ -315,9 +363,11 @@ impl<'a> Transfer<'a> {
             );
             *self.replica.meter.lock() = Meter::start(Task::Copying(peer), total, left);
             let started = Instant::now();
-            for name in missing {
-                self.fetch(lease, &name, length_of(&name)?).await?;
-            }
+            let (this, length_of) = (&*self, &length_of);
+            let fetch =
+                |name: String| async move { this.fetch(lease, &name, length_of(&name)?).await };
+            let fetches = futures::stream::iter(missing).map(fetch);
+            fetches.buffer_unordered(FILES_AT_ONCE).try_collect::<()>().await?;
             Ok(started.elapsed())
         };
         tokio::select! {
@@ -338,25 +388,37 @@ impl<'a> Transfer<'a> {
         }
     }
 
-    async fn fetch(&mut self, lease: u64, name: &str, length: u64) -> Result<()> {
+    async fn fetch(&self, lease: u64, name: &str, length: u64) -> Result<()> {
         let receiving = &self.context.receiving;
-        let path = self.staging.join(name);
-        let file = Arc::new(blocking(move || create_anew(&path)).await?);
-        let mut offset = 0;
-        while offset < length {
+        let turn = match length > receiving.chunk_bytes() {
+            true => self.large_files.acquire().await.ok(),
+            false => None,
+        };
+        let (path, mut file, mut offset) = (Arc::new(self.staging.join(name)), None, 0);
+        let last = loop {
             let bytes = (length - offset).min(receiving.chunk_bytes());
             let fetch = Fetch { lease, name: name.to_owned(), offset, bytes };
-            let chunk = from_source(self.call_for_chunk(&fetch).await)?;
-            let (file, bytes) = (file.clone(), chunk.len() as u64);
-            blocking(move || (&*file).write_all(&chunk)).await?;
-            (offset, self.last_heard) = (offset + bytes, Instant::now());
+            let chunk = match bytes {
+                0 => Default::default(),
+                _ => from_source(self.call_for_chunk(&fetch).await)?,
+            };
+            let bytes = chunk.len() as u64;
+            (offset, *self.last_heard.lock()) = (offset + bytes, Instant::now());
             self.replica.meter.lock().advance(bytes);
             metrics::REBUILD_COPIED.inc_by(bytes);
             receiving.take(bytes).await;
-        }
+            if offset >= length {
+                break chunk;
+            }
+            let path = path.clone();
+            file = Some(blocking(move || append(file, &path, &chunk)).await?);
+        };
+        drop(turn);
         // What failed to sync may read back whole, and a later attempt would keep it.
-        let path = self.staging.join(name);
-        Ok(blocking(move || file.sync_all().inspect_err(|_| _ = fs::remove_file(path))).await?)
+        let finish = move || {
+            append(file, &path, &last)?.sync_all().inspect_err(|_| _ = fs::remove_file(&*path))
+        };
+        Ok(blocking(finish).await?)
     }
 }
 
@@ -368,6 +430,12 @@ impl Drop for Transfer<'_> {
     }
 }
 
+/// Writes to a file that has been begun, or else begins it.
+fn append(file: Option<File>, path: &Path, bytes: &[u8]) -> io::Result<File> {
+    let mut file = file.map_or_else(|| create_anew(path), Ok)?;
+    file.write_all(bytes).map(|()| file)
+}
+
 /// A file that an earlier copy left may have been installed since, as a hard link, and must not be written to.
 fn create_anew(path: &Path) -> io::Result<File> {
     match File::create_new(path) {
@@ -376,6 +444,11 @@ fn create_anew(path: &Path) -> io::Result<File> {
         }
         outcome => outcome,
     }
+}
+
+fn bytes_in(staging: &Path) -> u64 {
+    let entries = fs::read_dir(staging).into_iter().flatten().flatten();
+    entries.filter_map(|entry| entry.metadata().ok()).map(|it| it.len()).sum()
 }
 
 /// Whether a folder holds more than a manifest.

@@ -41,6 +41,8 @@ pub(crate) struct Threads {
     pub background: Handle,
     /// Sending files to backups and fetching them, at the same priority.
     pub backups: Handle,
+    /// Sorting copies, at the lowest.
+    pub idle: Handle,
     runtimes: Vec<Runtime>,
 }
 
@@ -74,6 +76,11 @@ impl Threads {
             .thread_keep_alive(idle_life)
             .on_thread_start(|| Priority::Background.take())
             .build()?;
+        let idle = Builder::new_current_thread()
+            .thread_name("sort")
+            .thread_keep_alive(idle_life)
+            .on_thread_start(|| Priority::Lowest.take())
+            .build()?;
         let backups =
             runtime("backup", 1).on_thread_start(|| Priority::Background.take()).build()?;
         Ok(Self {
@@ -85,7 +92,8 @@ impl Threads {
             applying: Executor::start("apply", (2 * cores).min(16), control.handle())?,
             flushing: flushing.handle().clone(),
             background: background.handle().clone(),
-            runtimes: vec![control, queries, intake, flushing, background, backups],
+            idle: idle.handle().clone(),
+            runtimes: vec![control, queries, intake, flushing, background, backups, idle],
         })
     }
 
@@ -94,8 +102,8 @@ impl Threads {
     pub fn only(runtime: &Handle) -> Self {
         let [control, queries, intake, flushing, background] = [(); 5].map(|()| runtime.clone());
         let (applying, runtimes) = Default::default();
-        let backups = runtime.clone();
-        Self { control, queries, intake, applying, flushing, background, backups, runtimes }
+        let (backups, idle) = (runtime.clone(), runtime.clone());
+        Self { control, queries, intake, applying, flushing, background, backups, idle, runtimes }
     }
 }
 

@@ -267,6 +267,7 @@ impl ReplicaView {
         let task = own.and_then(|it| it.progress).map(|progress| {
             let task = match progress.task {
                 Task::Copying(source) => format!("copying from node {source}"),
+                Task::Checking => "checking".into(),
                 Task::Sorting => "sorting".into(),
             };
             (task, progress.done_bytes as f64 / progress.total_bytes.max(1) as f64)

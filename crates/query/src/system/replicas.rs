@@ -209,6 +209,7 @@ pub(super) fn replica_columns(columns: &mut Columns<'_, ReplicaRow>) {
     let progress = |row: &ReplicaRow| row.report.as_ref()?.progress;
     columns.text("task", |row| match progress(row)?.task {
         Task::Copying(node) => Some(format!("copying from node {node}")),
+        Task::Checking => Some("checking".into()),
         Task::Sorting => Some("sorting".into()),
     });
     columns.integer("task_bytes", |row| Some(progress(row)?.total_bytes));

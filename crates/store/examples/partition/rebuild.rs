@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use trefoil_model::{Layout, Table};
-use trefoil_store::{Options, Replica};
+use trefoil_store::{Options, Predecessor, Replica};
 
 use crate::timed;
 
@@ -19,7 +19,7 @@ pub fn measure(survivor: &Replica, table: &Arc<Table>, lost: &Layout) -> Result<
     for (name, path) in checkpoint.files() {
         timed(&mut copying, || fs::write(staging.path().join(name), fs::read(path)?))?;
     }
-    timed(&mut checking, || new.install(staging.path()))?;
+    timed(&mut checking, || new.install_over(&Predecessor::Nothing, staging.path(), &drop))?;
     while new.stats().foreign_segments > 0 {
         timed(&mut sorting, || new.merge())?;
     }

@@ -24,13 +24,14 @@ use trefoil_model::{
     OnConflict, ReplicaStats, Result, Rows, Stamp, Table, TransactionId, WriteId,
 };
 
-use crate::audit::{check_all_bytes, check_rows};
+use crate::audit::{check_files, check_manifest, check_rows};
 use crate::compaction::forget;
 use crate::compaction::policy::{self, Candidate, Situation};
 use crate::compaction::rewrite::Rewriter;
 use crate::compaction::roll::roll_up;
 use crate::compaction::rollup::{self, Plan, Rollup};
-use crate::files::checkpoint::{self, Checkpoint};
+use crate::files::checkpoint::{self, Checkpoint, Predecessor};
+use crate::files::difference::date_outputs;
 use crate::files::directory::{Directory, Kind, MANIFEST, StoredFile, corrupt, failed, seal};
 use crate::files::export;
 use crate::files::manifest::Manifest;
@@ -876,13 +877,26 @@ impl Replica {
         outcome.map(|()| true)
     }
 
-    /// The digest of a view of it, as its stored rows bear out. If it has read them all since it was opened, as after
-    /// a copy, then their bytes' checksums do.
-    pub fn vouch_for(&self, view: &View) -> Result<u128> {
-        if !self.has_read_all.load(Ordering::Relaxed) {
+    /// How many queries have wanted the segment that [`sort`](Self::sort) would take, and the time of its last row.
+    pub fn most_wanted_unsorted(&self) -> Option<(u64, i64)> {
+        let version = self.version();
+        let foreign = version.segments.iter().filter(|it| self.is_foreign(&it.data));
+        foreign.map(|it| (it.data.demand.load(Ordering::Relaxed), it.time.last)).max()
+    }
+
+    /// Whether every row of its files has been read and digested since it was opened.
+    pub fn has_read_all(&self) -> bool {
+        self.has_read_all.load(Ordering::Relaxed)
+    }
+
+    /// The digest of a view of it, once its files have passed their checksums. If that is to be borne out `by_rows`,
+    /// they are all read too, unless they [have been](Self::has_read_all).
+    pub fn vouch_for(&self, view: &View, by_rows: bool) -> Result<u128> {
+        if by_rows && !self.has_read_all() {
             return view.audit().map(|audit| audit.digest);
         }
-        check_all_bytes(&view.0).inspect_err(|error| view.0.alarm.note(error))?;
+        let checked = check_manifest(&view.0).and_then(|()| check_files(&view.0, &drop));
+        checked.inspect_err(|error| view.0.alarm.note(error))?;
         Ok(view.digest())
     }
 
@@ -904,7 +918,8 @@ impl Replica {
     fn rewrite(&self, before: &Version, chosen: &[usize]) -> Result<()> {
         let inputs: Vec<&WithReplacements<Segment>> =
             chosen.iter().map(|&at| &before.segments[at]).collect();
-        let outputs = self.rewriter(before, before.flushed.stamp).merge(&inputs)?;
+        let mut outputs = self.rewriter(before, before.flushed.stamp).merge(&inputs)?;
+        date_outputs(&mut outputs, &inputs, before.flushed.stamp.horizon());
         self.commit(None, |version, _| {
             version.replace_segments(&inputs, &outputs, before.flushed.stamp)
         })
@@ -982,11 +997,22 @@ impl Replica {
     ///
     /// The caller removes `staging` afterwards, whatever the outcome.
     pub fn install(&self, staging: &Path) -> Result<LogPosition> {
+        self.install_over(&Predecessor::Replaced, staging, &drop)
+    }
+
+    /// The same, given what this replica is to the copy. `checked` is told the bytes of each file that has passed.
+    pub fn install_over(
+        &self,
+        predecessor: &Predecessor,
+        staging: &Path,
+        checked: &dyn Fn(u64),
+    ) -> Result<LogPosition> {
         self.directory.check_healthy()?;
         self.directory.establish()?;
         self.prepare_folder()?;
+        let own = (self.options.owner, &Arc::clone(&self.version().table));
         let (new, writers) =
-            checkpoint::adopt(&self.directory, staging, self.options.owner, &self.version().table)?;
+            checkpoint::adopt(&self.directory, (staging, predecessor), own, checked)?;
 
         let (_merging, _flushing) = (self.merging.write(), self.flushing.lock());
         let old_alarm = Arc::clone(&self.version().alarm);
@@ -1000,7 +1026,7 @@ impl Replica {
         old_alarm.set(None);
         self.prepared.lock().clear();
         self.defer_sorting(false);
-        self.has_read_all.store(true, Ordering::Relaxed);
+        self.has_read_all.store(matches!(predecessor, Predecessor::Replaced), Ordering::Relaxed);
         // What cannot be removed now is an orphan for the next open.
         self.saved.lock().wreckage.drain(..).for_each(|file| _ = fs::remove_file(file));
         Ok(new.applied.position)

@@ -145,7 +145,7 @@ pub struct Index {
     pub replaced_rows: u64,
     /// The stamp at which the last of those was.
     pub last_replaced: Stamp,
-    /// The stamp of the newest row. A scan at or above it need not read stamps.
+    /// The stamp of the newest row, or of a later change that a merge has forgotten. A scan at or above it need not read stamps.
     pub last_written: Stamp,
     /// Is added to each stamp in the file's blocks and pages. Only the manifest's copy of an index can have one,
     /// if the segment was written [before its commit](crate::transaction::prepared).

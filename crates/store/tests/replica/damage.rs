@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 
 use trefoil_model::{ColumnType, ErrorKind, Filter, PartitionId, Result};
-use trefoil_store::{MANIFEST_NAME, Options, Owner, Replica, Scrub, still_to_copy};
+use trefoil_store::{MANIFEST_NAME, Options, Owner, Predecessor, Replica, Scrub, still_to_copy};
 
 use crate::model::{Cell, EPOCH, Model, open, position, scan, stage, table};
 
@@ -146,7 +146,7 @@ fn a_copy_that_is_taken_up_again_keeps_only_the_segments_that_are_whole() {
     let staging = stage(&peer.checkpoint().unwrap());
     let whole = contents(staging.path());
     let segments_to_copy = || {
-        let names = still_to_copy(staging.path()).unwrap().into_iter();
+        let names = still_to_copy(staging.path(), &Predecessor::Replaced).unwrap().into_iter();
         let segments = names.filter(|name| name.ends_with(".segment"));
         segments.map(|name| staging.path().join(name)).collect::<Vec<_>>()
     };
@@ -170,7 +170,11 @@ fn a_harmed_checkpoint_is_refused_and_the_replica_stays_as_it_was() {
     let ((_, peer), (model, replica)) = (filled(dirs[0].path(), 1), filled(dirs[1].path(), 2));
     let staging = stage(&peer.checkpoint().unwrap());
     let before = contents(dirs[1].path());
-    with_each_harm(staging.path(), || assert_corrupt(replica.install(staging.path())));
+    with_each_harm(staging.path(), || {
+        for predecessor in [Predecessor::Replaced, Predecessor::Nothing] {
+            assert_corrupt(replica.install_over(&predecessor, staging.path(), &drop));
+        }
+    });
     assert_eq!(contents(dirs[1].path()), before);
     assert_eq!(replica.applied(), position(2));
     model.check_all(&replica.view());

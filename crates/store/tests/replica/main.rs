@@ -5,6 +5,7 @@ mod changes;
 mod concurrency;
 mod corrections;
 mod damage;
+mod differences;
 mod exports;
 mod forgetting;
 mod fuzz;

@@ -11,7 +11,7 @@ use trefoil_model::{
 };
 use trefoil_store::{Delete, Options, Publish, Replica, View, Write};
 
-use crate::model::{EPOCH, Model, Row, SECOND, open, position, scan, stage, to_rows};
+use crate::model::{EPOCH, Model, Row, SECOND, open, position, scan, to_rows};
 use crate::random::Random;
 
 /// A change of rows, as the model takes it.
@@ -268,7 +268,7 @@ impl Home {
     }
 
     pub fn copy(&self, peer: &Self) {
-        self.replica.install(stage(&peer.replica.checkpoint().unwrap()).path()).unwrap();
+        crate::differences::take_what_differs(&self.replica, &peer.replica);
     }
 
     /// May flush, merge or doze.
