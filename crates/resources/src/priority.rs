@@ -21,9 +21,9 @@ pub enum Priority {
     Scans = 6,
     /// Planning in a worker.
     Bulk = 7,
-    /// Merges, rebuilds and backups.
+    /// Merges, checks and backups.
     Background = 10,
-    /// Analysts. They get a twentieth of a core that queries want: little, but their work does end.
+    /// Analysts, and sorting copies. They get a twentieth of a core that queries want: little, but their work does end.
     Lowest = 16,
 }
 
