@@ -9,6 +9,7 @@ from peers import tuned
 from peers.answers import disagreement
 from peers.duck import Duck
 from peers.ours import Trefoil
+from peers.joined import SHAPES as JOINED_SHAPES
 from peers.race import Race
 from peers.shapes import SHAPES
 from peers.tape import Query, Rows, Tape
@@ -17,7 +18,7 @@ from peers.tape import Query, Rows, Tape
 SMALL = {"seed": 3, "turbines": 8, "sites": 4, "shards": 2, "history": "4m"}
 
 
-@pytest.mark.parametrize(("panels", "panel_rate"), [("fixed", 10), ("mixed", 40)])
+@pytest.mark.parametrize(("panels", "panel_rate"), [("fixed", 10), ("mixed", 40), ("joined", 30)])
 def test_every_query_as_written_for_duckdb_gives_trefoils_answer(cluster, tmp_path, panels, panel_rate):
     ours = Trefoil(cluster)
     report = ours.bench(**SMALL, panels=panels, panel_rate=1, warmup="0s", duration="1s")
@@ -36,7 +37,9 @@ def test_every_query_as_written_for_duckdb_gives_trefoils_answer(cluster, tmp_pa
     # Most must agree as they are timed, and on more than an empty answer.
     assert len(race.findings.inexact) < len(queries) / 10
     assert sum(answer.num_rows > 0 for answer in answers.values()) > len(queries) * 0.7
-    assert panels == "fixed" or {query.shape for query in queries} == set(SHAPES)
+    shapes = {query.shape for query in queries}
+    assert panels != "mixed" or shapes == set(SHAPES)
+    assert panels != "joined" or shapes >= set(JOINED_SHAPES)
 
     query = max(queries, key=lambda query: answers[query].num_rows)
     race = Race(duck, {query: [answers[query][1:]]})

@@ -54,6 +54,18 @@ def test_mixed_panels_and_studies_of_every_kind_are_answered_and_pass_both_check
         assert kinds <= {row["class"] for row in rows if row["count"]} and len(kinds & checked) >= 3
 
 
+def test_joined_panels_and_studies_are_answered_and_pass_both_checks_while_events_are_logged(cluster):
+    joined = ["--panels=joined", *VARIED[1:], "--seed=3", "--duration=20s", "--analyst-rate=3"]
+    done = trefoil("bench", "--url", cluster.url, *joined)
+    report = json.loads(done.stdout)
+    assert report["valid"] and report["misses"] == [] and "not compared" not in done.stderr, done.stderr
+    rows = report["classes"] + report["kinds"]
+    checked = {row["class"] for row in rows if row["checked"] and row["compared_with_scan"]}
+    panels = {"rated", "limits", "forecast", "revenue", "during", "outside", "logbook"}
+    for kinds in [panels, {"earnings", "worst_forecasts", "lead_up", "availability", "overheating"}]:
+        assert kinds <= {row["class"] for row in rows if row["count"]} and len(kinds & checked) >= 2
+
+
 def test_varied_panels_void_the_run_when_somebody_changes_the_assets_behind_its_back(cluster):
     with ThreadPoolExecutor() as threads:
         run = threads.submit(trefoil, "bench", "--url", cluster.url, *VARIED, "--duration=10s", "--seed=1", check=False)

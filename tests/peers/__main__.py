@@ -16,7 +16,7 @@ def main():
     parser = argparse.ArgumentParser("cargo xtask peers", description=__doc__)
     add = parser.add_argument
     add("--seed", type=int, default=secrets.randbelow(2**32), help="[a new one]")
-    add("--panels", choices=["fixed", "varied", "mixed"], default="fixed", help="what dashboards ask [fixed]")
+    add("--panels", choices=["fixed", "varied", "mixed", "joined"], default="fixed", help="what dashboards ask [fixed]")
     add("--turbines", type=int, default=1000, help="turbines in the fleet [1000]")
     add("--sites", type=int, help="sites that they stand on [72]")
     add("--shards", type=int, help="shards of Trefoil's table [12]")

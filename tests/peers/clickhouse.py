@@ -17,6 +17,7 @@ from .writer import MINUTE, ROLLUPS, Writer, between, roll_up, texts
 #: Of the codecs tried, the quickest to write and to read, and the smallest.
 QUICK = {"keys": "LZ4", "value": "LZ4"}
 SMALL = {"keys": "Delta, ZSTD(9)", "value": "ZSTD(9)"}
+TYPES = {str: "String", int: "Int64", float: "Float64"}
 CACHE_BYTES = 16 << 30
 #: The cache of conditions is off because only a second try could hit it: no window ever repeats.
 FOR_QUERIES = """SET max_threads = 1, join_use_nulls = 1, use_uncompressed_cache = 1,
@@ -101,10 +102,10 @@ class ClickHouse:
         self.run("OPTIMIZE TABLE by_time FINAL")
         for table in ORDERS.keys() - {"by_time"}:
             self.fill(table, "by_time")
-        assets = tape.assets()
-        columns = ", ".join(f"{name} {tags.get(name, 'String')}" for name in assets[0])
-        self.run(f"CREATE TABLE fleet_assets ({columns}) ENGINE Memory")
-        self.run("INSERT INTO fleet_assets VALUES " + ", ".join(f"({texts(row.values())})" for row in assets))
+        for table, rows in tape.other_tables().items():
+            columns = ", ".join(f"{name} {tags.get(name, TYPES[type(value)])}" for name, value in rows[0].items())
+            self.run(f"CREATE TABLE {table} ({columns}) ENGINE Memory")
+            self.run(f"INSERT INTO {table} VALUES " + ", ".join(f"({texts(row.values())})" for row in rows))
 
     def sizes(self):
         """The bytes of each order with the small codec."""

@@ -53,8 +53,10 @@ class Duck:
         source = roll_up("by_series.readings", "date_trunc('minute', time)")
         for rollup in ROLLUPS:
             sizes[rollup], source = self._create(rollup, source, count // 60), f"FROM {rollup}.readings"
-        self.connection.register("assets", pa.Table.from_pylist(tape.assets()))
-        run(f"CREATE TABLE fleet_assets AS SELECT * REPLACE ({enums['turbine']}) FROM assets")
+        for table, rows in tape.other_tables().items():
+            self.connection.register("listed", pa.Table.from_pylist(rows))
+            tags = ", ".join(enums[name] for name in rows[0] if name in TAGS)
+            run(f"CREATE TABLE {table} AS SELECT * REPLACE ({tags}) FROM listed")
         run("SET threads = 1")
         return sizes
 

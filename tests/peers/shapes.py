@@ -9,6 +9,7 @@ from dataclasses import replace
 from datetime import datetime
 from zoneinfo import ZoneInfo
 
+from . import joined
 from .tape import Query, Rows
 from .writer import Key, NeedsRows, Term, Writer, clause, expression, names, number
 
@@ -23,7 +24,7 @@ SHAPES: dict[str, Callable[..., Texts]] = {}
 def spellings(w: Writer, query: Query) -> list[str]:
     """The ways to write a query for a set-up: none, if that has a rollup which cannot answer it."""
     try:
-        return list(SHAPES[query.shape](w, query.rows, *query.arguments))
+        return list((SHAPES | joined.SHAPES)[query.shape](w, query.rows, *query.arguments))
     except NeedsRows:
         return []
 

@@ -83,8 +83,9 @@ class Tape:
     def queries(self, *track):
         return [Query.of(number, **line) for number, line in enumerate(self._lines(*track))]
 
-    def assets(self):
-        return self._lines("assets")
+    def other_tables(self):
+        """The rows of each table that queries join."""
+        return {"fleet_assets": self._lines("assets")} | (self._lines("operations")[0] if self.panels == "joined" else {})
 
     def write(self, seconds, path):
         """Saves the rows of these seconds as an Arrow stream."""

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 
@@ -13,7 +14,8 @@ use crate::clock::{self, SECOND};
 use crate::cold;
 use crate::conductor::Conductor;
 use crate::data::Fleet;
-use crate::load::Desk;
+use crate::data::operations::Operations;
+use crate::load::{Clerk, Desk};
 use crate::monitor;
 use crate::options::{BenchOptions, Clocks, Panels, Setup};
 use crate::pace::Pace;
@@ -54,7 +56,7 @@ pub async fn bench(options: BenchOptions) -> Result<Report> {
             pool.ask(&statement).await?;
         }
     }
-    if setup.panels == Panels::Mixed {
+    if matches!(setup.panels, Panels::Mixed | Panels::Joined) {
         pool.ask(CREATE_VIEW).await?;
     }
 
@@ -62,6 +64,13 @@ pub async fn bench(options: BenchOptions) -> Result<Report> {
     eprintln!("seed {}: loading {length} of history", setup.seed);
     let first_second = (clock::now() - clock::micros(setup.history)).max(0) / SECOND;
     let ledger = Mutex::new(Ledger::new(first_second, setup.sites));
+    let operations = Operations::new(setup.seed, first_second * SECOND);
+    let mut clerk = match setup.panels {
+        Panels::Joined => {
+            Some(Clerk::start((&fleet, operations), &pool, &ledger, options.replace).await?)
+        }
+        _ => None,
+    };
     let (pace, writes) = (Pace::new(setup.sites), Mutex::new(vec![]));
     let record = |Receipt { site, deliveries, withheld, saved }: Receipt, is_timed: bool| {
         let timed = deliveries.iter().filter(|_| is_timed && saved.rows > 0);
@@ -84,8 +93,8 @@ pub async fn bench(options: BenchOptions) -> Result<Report> {
     let history = Phase::new(&std::mem::take(&mut *writes.lock()), &usage);
 
     let (since, asked) = (first_second * SECOND, 0.into());
-    let mixer = (setup.panels == Panels::Mixed)
-        .then(|| Mixer::new(fleet.clone(), setup.seed, clock::micros(setup.history)).into());
+    let mixer = Mixer::of(setup.panels, fleet.clone(), setup.seed, clock::micros(setup.history))
+        .map(Arc::new);
     let conductor = Conductor {
         setup: &setup,
         cluster: &cluster,
@@ -102,10 +111,14 @@ pub async fn bench(options: BenchOptions) -> Result<Report> {
         tokio::select! {
             trials = conductor.play_all() => Ok((trials?, pace.end())),
             () = monitor::keep_sampling(&pool, &samples) => unreachable!("it never ends"),
+            Some(error) = OptionFuture::from(clerk.as_mut().map(Clerk::keep_logging)) => Err(error),
         }
     };
     let writing = writers.run(&pace, |receipt| record(receipt, true));
     let ((), (trials, until)) = tokio::try_join!(writing, playing)?;
+    if let Some(clerk) = clerk {
+        clerk.save(until).await?;
+    }
     if counts_merging {
         pool.ask("CHECKPOINT").await?;
     }

@@ -109,7 +109,7 @@ pub struct BenchOptions {
     /// How long to spend checking answers after the run
     #[arg(long, value_parser = humantime::parse_duration, default_value = "1m")]
     pub check_time: Duration,
-    /// Drop the table `readings` first, if there is one, and for varied panels `fleet_assets`
+    /// Drop the table `readings` first, if there is one, and the tables that the panels join
     #[arg(long)]
     pub replace: bool,
 }
@@ -138,6 +138,8 @@ pub enum Panels {
     Varied,
     /// The same, but a third have joins, `lag`, latest values, local days and the like; and more kinds of study
     Mixed,
+    /// Varied panels, but half join a register of turbines, a log of events, forecasts or prices; and studies that do
+    Joined,
 }
 
 /// How turbines time their readings.
@@ -210,7 +212,10 @@ impl Setup {
         let turbines = options.turbines.unwrap_or(turbines);
         let panel_rate = options.panel_rate.unwrap_or(panel_rate);
         let is_varied = options.panels != Panels::Fixed;
-        ensure!(is_varied || options.pools.is_none(), "--pools is for --panels varied or mixed");
+        ensure!(
+            is_varied || options.pools.is_none(),
+            "--pools is for --panels varied, mixed or joined"
+        );
         let pools = ((panel_rate / PANEL_RATE_PER_POOL).ceil() as usize).max(1);
         let setup = Self {
             panels: options.panels,
@@ -260,7 +265,7 @@ impl Setup {
         if let Some(name) = self.scenarios.iter().find(has_pages).map(|it| it.name()) {
             ensure!(
                 self.panels != Panels::Fixed,
-                "{name} is played only with --panels varied or mixed"
+                "{name} is played only with --panels varied, mixed or joined"
             );
         }
         ensure!(self.duration.min(self.step).as_secs() > 0, "--duration and --step are 1s or more");

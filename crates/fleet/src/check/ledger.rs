@@ -5,6 +5,7 @@ use std::ops::Range;
 
 use crate::clock::Micros;
 use crate::data::Delivery;
+use crate::data::operations::Operations;
 
 /// From just before a request was first sent until just after its success was seen.
 #[derive(Clone, Copy, Debug)]
@@ -17,6 +18,16 @@ pub struct Ledger {
     /// Where history begins.
     pub first_second: i64,
     pub sites: Vec<SiteLedger>,
+    /// Only a run with joined panels has one.
+    pub logbook: Option<Logbook>,
+}
+
+/// The changes to the log of events. One is in flight at a time.
+pub struct Logbook {
+    pub operations: Operations,
+    pub spans: Vec<Span>,
+    /// The time up to which the log has the events: at first, and after each change.
+    pub ends: Vec<Micros>,
 }
 
 /// A site has one write in flight at a time, so the table always holds a prefix of its writes.
@@ -31,7 +42,7 @@ pub struct SiteLedger {
 
 impl Ledger {
     pub fn new(first_second: i64, sites: usize) -> Self {
-        Self { first_second, sites: vec![SiteLedger::default(); sites] }
+        Self { first_second, sites: vec![SiteLedger::default(); sites], logbook: None }
     }
 }
 

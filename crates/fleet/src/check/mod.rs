@@ -29,7 +29,7 @@ use std::ops::RangeInclusive;
 
 pub use self::answer::Answer;
 pub use self::cell::Cell;
-pub use self::ledger::{Ledger, Span};
+pub use self::ledger::{Ledger, Logbook, Span};
 pub use self::mixed::{Cells, MixedSample};
 pub use self::studies::Inquiry;
 pub use self::varied::{Sample, Table};

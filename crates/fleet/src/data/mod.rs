@@ -6,6 +6,7 @@
 //!
 //! This file says who stands where, `sensors` what they read, and `schedule` when they send it.
 
+pub mod operations;
 mod schedule;
 mod sensors;
 

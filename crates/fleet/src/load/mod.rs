@@ -2,6 +2,7 @@
 
 mod analysts;
 mod backfill;
+mod clerk;
 mod fault;
 mod outcomes;
 mod rescan;
@@ -11,6 +12,7 @@ use std::sync::atomic::{AtomicI64, Ordering};
 
 pub use self::analysts::{Desk, ask_studies};
 pub use self::backfill::{Resent, backfill};
+pub use self::clerk::Clerk;
 pub use self::fault::{Fault, fault_command, inflict, victim};
 pub use self::outcomes::{Ending, Evidence, Kept, Outcomes, Subject, Timed};
 pub use self::rescan::rescan;

@@ -8,7 +8,7 @@ use super::figures::{Bar, Figure};
 use super::stage::Queries;
 use super::{Report, StageReport, TrialReport};
 use crate::monitor::Sample;
-use crate::options::{Clocks, Panels};
+use crate::options::Clocks;
 use crate::scenario::Role;
 
 /// A summary that would be longer leaves out the stages that are only there to compare with,
@@ -46,7 +46,7 @@ impl Report {
             format_duration(setup.duration),
         );
         if let Some(pools) = setup.pools {
-            let panels = if setup.panels == Panels::Mixed { "mixed" } else { "varied" };
+            let panels = format!("{:?}", setup.panels).to_lowercase();
             text += &format!(", {panels} panels in {pools} x 100 connections");
         }
         if setup.clocks == Clocks::Uneven {

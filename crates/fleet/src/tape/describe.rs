@@ -69,6 +69,7 @@ pub fn mixed(fleet: &Fleet, query: &mixed::Query, due: Micros) -> Value {
         Level::Range => "range",
     };
     let call = match query.shape {
+        Shape::Joined(question) => super::operations::call(question),
         Shape::EventLog { event, rows } => ("event_log", json!([past(event), rows])),
         Shape::EventCounts { event, by } => ("event_counts", json!([past(event), column(by)])),
         Shape::LatestOfEach { highest } => ("latest_of_each", json!([highest])),

@@ -4,6 +4,7 @@
 //! its correction if that had been sent. So whoever loads them is spared the replacing.
 
 mod describe;
+mod operations;
 mod queries;
 
 use std::io::Write;
@@ -20,6 +21,7 @@ use serde::Serialize;
 
 use self::queries::Queries;
 use crate::clock::{MILLISECOND, Micros, SECOND};
+use crate::data::operations::Operations;
 use crate::data::{Fleet, MODELS, REGIONS, SENSORS, Version};
 use crate::options::Panels;
 
@@ -59,6 +61,8 @@ enum Track {
     Rows { first: i64, end: i64 },
     /// The rows of `fleet_assets`, as lines of JSON
     Assets,
+    /// The tables of joined panels, as one line of JSON
+    Operations,
     /// The last REFRESHES of every dashboard before the writes stopped, as lines of JSON
     Panels { panel_rate: f64, refreshes: i64 },
     /// So many of the analysts' queries
@@ -71,12 +75,16 @@ pub fn tape(options: &TapeOptions, out: impl Write) -> Result<()> {
     let fleet = Fleet::new(seed, turbines, sites)?;
     let fleet = Arc::new(match panels {
         Panels::Fixed => fleet,
-        Panels::Varied | Panels::Mixed => fleet.with_uneven_clocks(seed),
+        Panels::Varied | Panels::Mixed | Panels::Joined => fleet.with_uneven_clocks(seed),
     });
     let queries = Queries::new(&fleet, seed, panels, first_second * SECOND..until);
     match *track {
         Track::Rows { first, end } => write_rows(&fleet, first..end, until, out),
         Track::Assets => write_lines(describe::assets(&fleet), out),
+        Track::Operations => write_lines(
+            [operations::tables(&fleet, &Operations::new(seed, first_second * SECOND), until)],
+            out,
+        ),
         Track::Panels { panel_rate, refreshes } => {
             write_lines(queries.panels(panel_rate, refreshes), out)
         }

@@ -48,8 +48,7 @@ impl<'a> Queries<'a> {
     pub fn new(fleet: &'a Arc<Fleet>, seed: u64, panels: Panels, history: Range<Micros>) -> Self {
         let grammar =
             (panels != Panels::Fixed).then(|| Grammar::new(fleet.clone(), seed, history.start));
-        let mixer = (panels == Panels::Mixed)
-            .then(|| Mixer::new(fleet.clone(), seed, history.end - history.start));
+        let mixer = Mixer::of(panels, fleet.clone(), seed, history.end - history.start);
         Self { fleet, seed, grammar, mixer, analysts: Analysts::new(fleet, seed), history }
     }
 

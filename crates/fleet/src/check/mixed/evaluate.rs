@@ -7,6 +7,7 @@ use std::ops::RangeInclusive;
 use arrow::array::timezone::Tz;
 use chrono::{Datelike, NaiveTime, TimeZone, Timelike};
 
+use super::joined::Tables;
 use crate::check::Cell;
 use crate::check::scan::Row;
 use crate::clock::{Micros, SECOND};
@@ -62,7 +63,13 @@ impl Times {
 }
 
 /// `rows` are in the order of their turbines, sensors and times.
-pub fn answer(fleet: &Fleet, query: &Query, times: &Times, rows: &[Row]) -> Vec<Vec<Expected>> {
+pub fn answer(
+    fleet: &Fleet,
+    query: &Query,
+    times: &Times,
+    rows: &[Row],
+    tables: Option<Tables>,
+) -> Vec<Vec<Expected>> {
     use Expected::{About, Exactly, Null, Rounded, Text, Time};
     let all = || rows.iter().copied();
     let of_sensor = |at: usize| all().filter(move |row| row.2 == query.sensors[at]);
@@ -73,6 +80,12 @@ pub fn answer(fleet: &Fleet, query: &Query, times: &Times, rows: &[Row]) -> Vec<
         [Some(first), line.map(|it| Text(it.into())), Some(last)].into_iter().flatten().collect()
     };
     match query.shape {
+        Shape::Joined(question) => tables.expect("a run with joined queries has them").answer(
+            fleet,
+            (query, question),
+            times,
+            rows,
+        ),
         Shape::EventLog { event, rows: limit } => {
             let mut events = events(rows, event);
             events.sort_by_key(|(row, _)| Reverse(row.0));

@@ -1,9 +1,11 @@
 //! Checks the answer to a mixed query as a varied panel's is: against what was sent, and against a scan.
 
 mod evaluate;
+mod joined;
 
 use self::evaluate::{Expected, Times};
-use super::ledger::{Ledger, Span};
+use self::joined::Tables;
+use super::ledger::{Ledger, Span, in_flight};
 use super::scan::{Row, SiteScan};
 use super::varied::covered_times;
 use super::{Cell, Verdict, plausible_now};
@@ -105,9 +107,7 @@ impl MixedSample {
         let (times, is_exact) = self.times(now);
         let shift = if let Shape::Overlay { shift, .. } = query.shape { shift } else { 0 };
         let wanted = *times.earlier(shift).start()..=*times.rows.end();
-        let covers = |turbine| {
-            query.scope.as_ref().is_none_or(|it| it.members.contains(&it.tag.of(fleet, turbine, 0)))
-        };
+        let covers = |turbine| !query.sensors.is_empty() && query.covers(fleet, turbine);
         let scans = SiteScan::of(fleet, ledger, covers, &query.sensors);
         let size: usize = scans.iter().map(|scan| scan.most_rows(&wanted, *span)).sum();
         if size > MOST_ROWS {
@@ -116,7 +116,9 @@ impl MixedSample {
         let mut settled = vec![];
         let in_doubt = scans.iter().map(|scan| scan.split(&wanted, *span, |row| settled.push(row)));
         let in_doubt = Vec::from_iter(in_doubt);
-        let choices = in_doubt.iter().fold(1_usize, |all, site| all.saturating_mul(site.len()));
+        let tables = self.tables(ledger);
+        let choices =
+            in_doubt.iter().fold(tables.len(), |all, site| all.saturating_mul(site.len()));
         if choices > MOST_CHOICES || choices * size > MOST_ROWS {
             return Verdict::Skipped;
         }
@@ -129,7 +131,7 @@ impl MixedSample {
                 choice /= outcomes.len();
             }
             rows.sort_by_key(order);
-            let expected = evaluate::answer(fleet, query, &times, &rows);
+            let expected = evaluate::answer(fleet, query, &times, &rows, tables[choice]);
             answer.difference(&expected, 2, |cell, it: &Expected| it.allows(cell))
         };
         match (0..choices).map(difference).collect::<Option<Vec<_>>>() {
@@ -137,6 +139,17 @@ impl MixedSample {
             None if is_exact => Verdict::Right,
             None => Verdict::Undecided,
         }
+    }
+
+    /// Each state of the operator's tables that it may have seen, as far as that matters to it.
+    fn tables(&self, ledger: &Ledger) -> Vec<Option<Tables>> {
+        let (Shape::Joined(question), Some(book)) = (self.query.shape, &ledger.logbook) else {
+            return vec![None];
+        };
+        let open = in_flight(&book.spans, self.span);
+        let ends =
+            &book.ends[open.start..=if question.reads_events() { open.end } else { open.start }];
+        ends.iter().map(|&as_of| Some(Tables { operations: book.operations, as_of })).collect()
     }
 
     /// The times that it covered, and whether those are exact.
@@ -157,8 +170,11 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
+    use crate::check::Logbook;
     use crate::check::tests::{NOW, QUICK, World};
     use crate::clock::SECOND;
+    use crate::data::operations::Operations;
+    use crate::options::Panels;
     use crate::traffic::mixed::Mixer;
     use crate::traffic::varied::Grammar;
 
@@ -176,11 +192,18 @@ mod tests {
 
     #[test]
     fn an_answer_with_a_wrong_cell_or_a_row_too_few_fails_both_checks() {
-        let world = World::uneven();
+        [Panels::Mixed, Panels::Joined].into_iter().for_each(damage_answers);
+    }
+
+    fn damage_answers(panels: Panels) {
+        let (mut world, operations) = (World::uneven(), Operations::new(5, NOW - 90 * SECOND));
+        world.ledger.logbook = Some(Logbook { operations, spans: vec![], ends: vec![NOW] });
         let (fleet, mut rows) = (Arc::new(Fleet::new(5, 12, 4).unwrap()), world.acknowledged());
         rows.sort_by_key(|row| (row.1, row.2, row.0));
-        let (grammar, mixer) =
-            (Grammar::new(fleet.clone(), 5, 0), Mixer::new(fleet.clone(), 5, 90 * SECOND));
+        let (grammar, mixer) = (
+            Grammar::new(fleet.clone(), 5, 0),
+            Mixer::of(panels, fleet.clone(), 5, 90 * SECOND).unwrap(),
+        );
         let panels =
             (0..40).flat_map(|number| mixer.replace(number, &mut grammar.page(number, NOW)));
         let studies = (0..44).filter_map(|number| mixer.study(number, NOW - 90 * SECOND..NOW).ok());
@@ -195,7 +218,13 @@ mod tests {
             let mut sample = MixedSample { query, due: NOW, span: QUICK, answer: Cells(vec![]) };
             let (times, _) = sample.times(Some(NOW));
             rows.retain(|row| times.rows.contains(&row.0));
-            let expected = evaluate::answer(&fleet, &sample.query, &times, &rows);
+            let expected = evaluate::answer(
+                &fleet,
+                &sample.query,
+                &times,
+                &rows,
+                sample.tables(&world.ledger)[0],
+            );
             let as_of = [Cell::Integer(1), Cell::Time(NOW)];
             let right = || {
                 Cells::new(expected.iter().map(|row| row.iter().map(cell).chain(as_of).collect()))

@@ -7,6 +7,7 @@ use super::{Buckets, Category, Event, Kind, Level, Period, Query, Shape};
 use crate::chance::{Chance, Dice};
 use crate::clock::{Micros, SECOND};
 use crate::data::{Fleet, Version};
+use crate::options::Panels;
 use crate::traffic::varied::{Form, Panel, SHARE_SAMPLED, Selection, Tag, Window};
 use crate::traffic::{self, Bucket, Class, Popularity};
 
@@ -15,6 +16,7 @@ const HOUR: Micros = 60 * MINUTE;
 const DAY: Micros = 24 * HOUR;
 
 const OF_EACH_PAGE: usize = 2;
+const JOINED_OF_EACH_PAGE: usize = 3;
 const STATES: [&str; 4] = ["alarm_code", "breaker_state", "pump_state", "operating_mode"];
 const COUNTERS: [&str; 3] = ["energy", "revolutions", "run_hours"];
 const WATCHED: [&str; 4] = ["wind_speed", "bearing_temp", "vibration", "active_power"];
@@ -27,6 +29,8 @@ pub struct Mixer {
     popularity: Popularity,
     /// In seconds. An earlier period from before the history would cost nothing.
     longest_shift: i64,
+    /// Whether it draws [joined](super::joined) queries instead.
+    is_joined: bool,
 }
 
 impl Mixer {
@@ -34,10 +38,23 @@ impl Mixer {
     pub fn new(fleet: Arc<Fleet>, seed: u64, history: Micros) -> Self {
         let longest_shift = (history / 2 / MINUTE).max(1) * 60;
         let popularity = Popularity::new(&fleet, seed);
-        Self { fleet, chance: Chance::new(seed).named("mixed"), popularity, longest_shift }
+        Self {
+            fleet,
+            chance: Chance::new(seed).named("mixed"),
+            popularity,
+            longest_shift,
+            is_joined: false,
+        }
     }
 
-    /// Takes two panels off a dashboard's page, and returns those that it has instead. They have its scope and
+    /// The same for these panels, if they need one.
+    pub fn of(panels: Panels, fleet: Arc<Fleet>, seed: u64, history: Micros) -> Option<Self> {
+        let is_joined = panels == Panels::Joined;
+        (is_joined || panels == Panels::Mixed)
+            .then(|| Self { is_joined, ..Self::new(fleet, seed, history) })
+    }
+
+    /// Takes some panels off a dashboard's page, and returns those that it has instead. They have its scope and
     /// its range of time, and stay the same as it is refreshed and zoomed.
     pub fn replace(&self, dashboard: usize, page: &mut Vec<Panel>) -> Vec<Query> {
         let window = page.iter().filter_map(|panel| panel.window).max_by_key(|&it| length(it));
@@ -47,10 +64,12 @@ impl Mixer {
             let chance = self.chance.named("panel").at(dashboard as i64).at(index as i64);
             let chance = members.fold(chance, |chance, &member| chance.at(member as i64));
             let scope = panel.selections.into_iter().find(|it| it.tag != Tag::Sensor);
-            Author { mixer: self, chance, dice: chance.dice(), scope }.panel(window)
+            let author = Author { mixer: self, chance, dice: chance.dice(), scope };
+            if self.is_joined { author.joined_panel(window) } else { author.panel(window) }
         };
+        let count = if self.is_joined { JOINED_OF_EACH_PAGE } else { OF_EACH_PAGE };
         // Drop-downs come first.
-        page.drain(page.len() - OF_EACH_PAGE..).enumerate().map(query).collect()
+        page.drain(page.len() - count..).enumerate().map(query).collect()
     }
 
     /// The study of this number, for a table that holds these times; or else which of the usual studies it is.
@@ -63,7 +82,10 @@ impl Mixer {
         }
         let chance = self.chance.named("study").at(number as i64);
         let author = Author { mixer: self, chance, dice: chance.dice(), scope: None };
-        Ok(author.study(Kind::STUDIES[turn / 2], history))
+        Ok(match self.is_joined {
+            true => author.joined_study(Kind::JOINED_STUDIES[turn / 2], history),
+            false => author.study(Kind::STUDIES[turn / 2], history),
+        })
     }
 }
 
@@ -73,10 +95,10 @@ fn length(window: Window) -> Micros {
 }
 
 /// Draws one query.
-struct Author<'a> {
+pub(super) struct Author<'a> {
     mixer: &'a Mixer,
     chance: Chance,
-    dice: Dice,
+    pub dice: Dice,
     scope: Option<Selection>,
 }
 
@@ -151,14 +173,23 @@ impl Author<'_> {
                 Shape::Pair { by, level }
             }
         };
-        let category = Category { kind, is_fleet_wide: self.scope.is_none() };
-        let (spelling, is_sampled) = (self.dice.below(6), self.dice.happens(SHARE_SAMPLED));
-        Query { category, scope: self.scope, sensors, window, shape, spelling, is_sampled }
+        self.as_panel(kind, sensors, window, shape)
     }
 
-    /// Spans are sized, and stretched with the history, as the usual studies' are.
+    pub fn as_panel(
+        &mut self,
+        kind: Kind,
+        sensors: Vec<usize>,
+        window: Option<Window>,
+        shape: Shape,
+    ) -> Query {
+        let category = Category { kind, is_fleet_wide: self.scope.is_none() };
+        let (spelling, is_sampled) = (self.dice.below(6), self.dice.happens(SHARE_SAMPLED));
+        Query { category, scope: self.scope.clone(), sensors, window, shape, spelling, is_sampled }
+    }
+
     fn study(mut self, kind: Kind, history: Range<Micros>) -> Query {
-        let (fleet, popularity) = (&*self.mixer.fleet, &self.mixer.popularity);
+        let popularity = &self.mixer.popularity;
         let mut sensors = vec![self.sensor_of(&WATCHED)];
         let above = self.high_reading(sensors[0], 3);
         let (tag, minutes, shape) = match kind {
@@ -180,6 +211,19 @@ impl Author<'_> {
                 (Tag::Site, 10..30, Shape::AfterEvents { above, seconds: self.dice.within(5..60) })
             }
         };
+        self.as_study(kind, sensors, (tag, minutes), shape, history)
+    }
+
+    /// It covers one member of a tag for some minutes, which are stretched with the history as the usual studies' are.
+    pub fn as_study(
+        &mut self,
+        kind: Kind,
+        sensors: Vec<usize>,
+        (tag, minutes): (Tag, Range<i64>),
+        shape: Shape,
+        history: Range<Micros>,
+    ) -> Query {
+        let (fleet, popularity) = (&*self.mixer.fleet, &self.mixer.popularity);
         let turbine = popularity.turbine(fleet, &mut self.dice).turbine.expect("it draws one");
         let stretch = ((history.end - history.start) / HOUR).clamp(1, 24);
         let span = self.dice.within(minutes.start * MINUTE..minutes.end * MINUTE) * stretch;
@@ -210,7 +254,7 @@ impl Author<'_> {
     }
 
     /// What a chart of this scope can have a few lines for, and what a table of it has rows for.
-    fn tags(&self) -> (Tag, Tag) {
+    pub fn tags(&self) -> (Tag, Tag) {
         match self.class() {
             Class::OfTurbine => (Tag::Turbine, Tag::Turbine),
             Class::OfSite => (Tag::Model, Tag::Turbine),
@@ -220,14 +264,14 @@ impl Author<'_> {
     }
 
     /// Of a round width that gives the range 100 to 1,000 points. Zooming changes them and nothing else.
-    fn buckets(&self, range: Window) -> Buckets {
+    pub fn buckets(&self, range: Window) -> Buckets {
         let (dice, seconds) = (&mut self.chance.named("buckets").dice(), length(range) / SECOND);
         let widths = [1, 2, 5, 10, 30, 60, 120, 300, 600].into_iter();
         let widths = Vec::from_iter(widths.filter(|it| (100..=1_000).contains(&(seconds / it))));
         Buckets(dice.pick(&widths), dice.pick(&[Bucket::DateBin, Bucket::FloorOfEpoch]))
     }
 
-    fn sensor_of(&mut self, families: &[&str]) -> usize {
+    pub fn sensor_of(&mut self, families: &[&str]) -> usize {
         let (family, all) = (self.dice.pick(families), &self.mixer.fleet.sensors);
         self.dice
             .pick(&Vec::from_iter((0..all.len()).filter(|&it| all[it].name.starts_with(family))))

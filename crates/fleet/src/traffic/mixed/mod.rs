@@ -1,9 +1,10 @@
-//! The kinds of query that `--panels mixed` adds: those that are more than a grouped aggregate.
+//! The kinds of query that `--panels mixed` and [`joined`] add: those that are more than a grouped aggregate.
 //!
 //! As for the varied panels, this file says what a query can be, `grammar` draws it, `sql` writes it
 //! out, and the checker works from the description.
 
 mod grammar;
+pub mod joined;
 mod sql;
 
 pub use self::grammar::Mixer;
@@ -11,6 +12,7 @@ pub use self::sql::CREATE_VIEW;
 use super::varied::{Selection, Tag, Window};
 use super::{Bucket, Class, STUDY_TARGET};
 use crate::clock::Micros;
+use crate::data::Fleet;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
@@ -28,6 +30,18 @@ pub enum Kind {
     Extract,
     Episodes,
     AfterEvents,
+    Rated,
+    Limits,
+    Forecast,
+    Revenue,
+    During,
+    Outside,
+    Logbook,
+    Earnings,
+    WorstForecasts,
+    LeadUp,
+    Availability,
+    Overheating,
 }
 
 /// A line of the report.
@@ -96,6 +110,8 @@ pub enum Shape {
     /// For each time that the first of two sensors rose past a level: turbine, time, and the mean and count
     /// of the second sensor in the seconds from then on.
     AfterEvents { above: f64, seconds: i64 },
+    /// A question to the operator's other tables. One about events alone has no sensors.
+    Joined(joined::Question),
 }
 
 /// Of a reading, beside the one before it in its series.
@@ -139,6 +155,26 @@ impl Kind {
 
     pub const STUDIES: [Self; 5] =
         [Self::DailyPeaks, Self::Quantiles, Self::Extract, Self::Episodes, Self::AfterEvents];
+
+    pub const JOINED_PANELS: [Self; 7] = [
+        Self::Rated,
+        Self::Limits,
+        Self::Forecast,
+        Self::Revenue,
+        Self::During,
+        Self::Outside,
+        Self::Logbook,
+    ];
+
+    pub const JOINED_STUDIES: [Self; Self::STUDIES.len()] =
+        [Self::Earnings, Self::WorstForecasts, Self::LeadUp, Self::Availability, Self::Overheating];
+}
+
+impl Query {
+    /// Whether a turbine is in its scope.
+    pub fn covers(&self, fleet: &Fleet, turbine: usize) -> bool {
+        self.scope.as_ref().is_none_or(|it| it.members.contains(&it.tag.of(fleet, turbine, 0)))
+    }
 }
 
 impl Category {
@@ -158,12 +194,24 @@ impl Category {
             Kind::Extract => "extract",
             Kind::Episodes => "episodes",
             Kind::AfterEvents => "after_events",
+            Kind::Rated => "fleet_rated",
+            Kind::Limits => "fleet_limits",
+            Kind::Forecast => "fleet_forecast",
+            Kind::Revenue => "fleet_revenue",
+            Kind::During => "fleet_during",
+            Kind::Outside => "fleet_outside",
+            Kind::Logbook => "fleet_logbook",
+            Kind::Earnings => "earnings",
+            Kind::WorstForecasts => "worst_forecasts",
+            Kind::LeadUp => "lead_up",
+            Kind::Availability => "availability",
+            Kind::Overheating => "overheating",
         };
         if self.is_fleet_wide { name } else { name.trim_start_matches("fleet_") }
     }
 
     pub fn is_panel(self) -> bool {
-        Kind::PANELS.contains(&self.kind)
+        Kind::PANELS.contains(&self.kind) || Kind::JOINED_PANELS.contains(&self.kind)
     }
 
     pub fn target(self) -> Micros {

@@ -26,8 +26,8 @@ impl Query {
     }
 }
 
-struct Writer<'a> {
-    query: &'a Query,
+pub(super) struct Writer<'a> {
+    pub query: &'a Query,
     fleet: &'a Fleet,
     /// Without it, literal bounds are two parameters.
     due: Option<Micros>,
@@ -49,6 +49,7 @@ impl Writer<'_> {
             |by: Option<Tag>| by.map_or(String::new(), |tag| format!(", {}", tag.column_name()));
         let keys = |by: Option<Tag>| if by.is_some() { "1, 2" } else { "1" };
         match *shape {
+            Shape::Joined(question) => self.joined(question),
             Shape::EventLog { event, rows: limit } => (
                 "time, turbine, value, previous".into(),
                 format!("{} ORDER BY time DESC, turbine LIMIT {limit}", events(&rows, event)),
@@ -227,30 +228,38 @@ impl Writer<'_> {
     }
 
     /// The scope's rows of some sensors, in the window or so many seconds before it.
-    fn rows(&self, sensors: &[usize], shift: i64) -> String {
+    pub fn rows(&self, sensors: &[usize], shift: i64) -> String {
+        self.rows_with("", "", sensors, shift)
+    }
+
+    /// The same, with some text after the table's name, and more joins.
+    pub fn rows_with(&self, alias: &str, joins: &str, sensors: &[usize], shift: i64) -> String {
         let (join, scope) =
             self.query.scope.as_ref().map(|it| it.clauses(self.fleet)).unwrap_or_default();
         let filters = Vec::from_iter(scope.into_iter().chain(self.filters(sensors, shift)));
         let table = if self.query.spelling == 5 { "telemetry" } else { "readings" };
-        format!("{table}{join} WHERE {}", filters.join(" AND "))
+        format!("{table}{alias}{join}{joins} WHERE {}", filters.join(" AND "))
     }
 
     fn filters(&self, sensors: &[usize], shift: i64) -> Vec<String> {
         let mut filters =
             Scope { sensors: Some(sensors.into()), ..Scope::default() }.sql(self.fleet);
-        let shifted = |it| if shift == 0 { it } else { format!("{it} - {}", interval(shift)) };
-        filters.extend(self.bounds().map(|it| it.map(shifted)).map(|[from, to]| {
-            match self.query.window {
-                Some(Window::Moving { edges: Edges::Relative, delay: 0, .. }) if shift == 0 => {
-                    format!("time > {from}")
-                }
-                Some(Window::Moving { edges: Edges::Relative, .. }) => {
-                    format!("time > {from} AND time <= {to}")
-                }
-                _ => format!("time BETWEEN {from} AND {to}"),
-            }
-        }));
+        filters.extend(self.window_on("time", shift));
         filters
+    }
+
+    /// The condition that a column is in the window, or so many seconds before it.
+    pub fn window_on(&self, time: &str, shift: i64) -> Option<String> {
+        let shifted = |it| if shift == 0 { it } else { format!("{it} - {}", interval(shift)) };
+        self.bounds().map(|it| it.map(shifted)).map(|[from, to]| match self.query.window {
+            Some(Window::Moving { edges: Edges::Relative, delay: 0, .. }) if shift == 0 => {
+                format!("{time} > {from}")
+            }
+            Some(Window::Moving { edges: Edges::Relative, .. }) => {
+                format!("{time} > {from} AND {time} <= {to}")
+            }
+            _ => format!("{time} BETWEEN {from} AND {to}"),
+        })
     }
 
     fn bounds(&self) -> Option<[String; 2]> {
