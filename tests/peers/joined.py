@@ -33,7 +33,7 @@ def joined(w: Writer, rows: Rows, join: Term, keys: list[Key], function: str, of
         return
     columns = [key if isinstance(key, str) else f"{w.bucket(key)} AS bucket" for key in own]
     for more, source in _sources(w, rows, join):
-        readings = f"SELECT {', '.join(columns)}, {w.bucket(1)} AS at, value FROM {w.scan(rows)}{more}"
+        readings = f"SELECT {', '.join(columns)}, {w.bucket(1)} AS tick, value FROM {w.scan(rows)}{more}"
         yield f"SELECT {shown}, {function}({of}) AS level, count(*) FROM {source.format(readings, joins)} {rest}"
 
 
@@ -50,11 +50,11 @@ def _sources(w: Writer, rows: Rows, join: Term) -> Iterator[tuple[str, str]]:
         spans = f"(SELECT turbine, id, {start} AS opens, {end} AS closes FROM {events}) AS e"
         if kind == "outside":
             # A turbine's events do not overlap, so only the last that has begun can hold a reading.
-            nearest = f"SELECT r.*, closes FROM ({{}}) AS r ASOF LEFT JOIN {spans} ON r.turbine = e.turbine AND at >= opens"
-            yield "", f"({nearest}) AS n{{}} WHERE closes IS NULL OR at >= closes"
+            nearest = f"SELECT r.*, closes FROM ({{}}) AS r ASOF LEFT JOIN {spans} ON r.turbine = e.turbine AND tick >= opens"
+            yield "", f"({nearest}) AS n{{}} WHERE closes IS NULL OR tick >= closes"
         else:
             for more in ["", f" AND turbine IN (SELECT turbine FROM {events})"]:
-                yield more, f"({{}}) AS r JOIN {spans} USING (turbine){{}} WHERE at >= opens AND at < closes"
+                yield more, f"({{}}) AS r JOIN {spans} USING (turbine){{}} WHERE tick >= opens AND tick < closes"
     else:
         yield "", "({}) AS r{}"
 

@@ -9,20 +9,25 @@ use crate::clock::{self, Micros, SECOND, iso};
 use crate::data::operations::{EVENT_KINDS, Event, FORECAST_SECONDS, Operations, PRICE_SECONDS};
 use crate::data::{Fleet, REGIONS};
 
-/// Each with its columns. The log is an ordinary table, as an application would keep it.
+/// Each with its definition. The log is an ordinary table, as an application would keep it.
 const TABLES: [(&str, &str); 4] = [
     (
         "turbine_specs",
-        "turbine text PRIMARY KEY, owner text, rated_power float8, temperature_limit float8",
+        "(turbine text PRIMARY KEY, owner text, rated_power float8, temperature_limit float8)",
     ),
     (
         "forecasts",
-        "period timestamptz, location text, expected float8, PRIMARY KEY (period, location)",
+        "(period timestamptz, location text, expected float8, PRIMARY KEY (period, location)) \
+         WITH (max_ahead = '2 days', shards = 1)",
     ),
-    ("prices", "period timestamptz, market text, price float8, PRIMARY KEY (period, market)"),
+    (
+        "prices",
+        "(period timestamptz, market text, price float8, PRIMARY KEY (period, market)) \
+         WITH (max_ahead = '2 days', shards = 1)",
+    ),
     (
         "fleet_events",
-        "id bigint PRIMARY KEY, turbine text, kind text, began timestamptz, ended timestamptz",
+        "(id bigint PRIMARY KEY, turbine text, kind text, began timestamptz, ended timestamptz)",
     ),
 ];
 const ROWS_PER_INSERT: usize = 5_000;
@@ -51,11 +56,11 @@ impl<'a> Clerk<'a> {
         replaces: bool,
     ) -> Result<Self> {
         let clerk = Self { fleet, pool, ledger, operations, logged: clock::now() - DELAY };
-        for ((table, columns), rows) in TABLES.into_iter().zip(clerk.first_rows()) {
+        for ((table, definition), rows) in TABLES.into_iter().zip(clerk.first_rows()) {
             if replaces {
                 pool.ask(&format!("DROP TABLE IF EXISTS {table}")).await?;
             }
-            pool.ask(&format!("CREATE TABLE {table} ({columns})")).await?;
+            pool.ask(&format!("CREATE TABLE {table} {definition}")).await?;
             for rows in rows.chunks(ROWS_PER_INSERT) {
                 pool.ask(&format!("INSERT INTO {table} VALUES {}", rows.join(", "))).await?;
             }
