@@ -8,8 +8,8 @@ import pytest
 from peers import tuned
 from peers.answers import disagreement
 from peers.duck import Duck
-from peers.ours import Trefoil
 from peers.joined import SHAPES as JOINED_SHAPES
+from peers.ours import Trefoil
 from peers.race import Race
 from peers.shapes import SHAPES
 from peers.tape import Query, Rows, Tape
