@@ -14,8 +14,8 @@ use crate::gate::is_acknowledgement;
 use crate::storage::Storage;
 
 /// What is proposed. It is hashed on the caller's thread, since the driver must do nothing that takes long.
-pub(crate) struct Payload {
-    pub data: Bytes,
+pub struct Payload {
+    pub(crate) data: Bytes,
     digest: u64,
 }
 

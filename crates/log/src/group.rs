@@ -18,7 +18,7 @@ use crate::lead::Request;
 use crate::lineage::{Recollection, SharedLineage};
 use crate::prerequisites::{Dependency, Prerequisites};
 use crate::threads::{Inbox, closed};
-use crate::{Log, Roster, Status};
+use crate::{Log, Payload, Roster, Status};
 
 /// Keeps a batch well below the 2 GiB that raft-engine can write at once.
 const LARGEST_ENTRY: usize = 256 << 20;
@@ -137,17 +137,17 @@ impl Group {
         term: Term,
         data: Bytes,
     ) -> BoxFuture<'static, Result<LogIndex, Failure>> {
-        self.propose_with(term, data, Dependency::None)
+        self.propose_with(term, data.into(), Dependency::None)
     }
 
     /// The same, but it is refused if one of the `earlier` proposals was.
     pub fn propose_after(
         &self,
         term: Term,
-        data: Bytes,
+        data: impl Into<Payload>,
         earlier: &Prerequisites,
     ) -> BoxFuture<'static, Result<LogIndex, Failure>> {
-        self.propose_with(term, data, Dependency::After(earlier.clone()))
+        self.propose_with(term, data.into(), Dependency::After(earlier.clone()))
     }
 
     /// As [`Self::propose_after`], and it becomes one of the `earlier` proposals itself.
@@ -157,17 +157,18 @@ impl Group {
         data: Bytes,
         earlier: &Prerequisites,
     ) -> BoxFuture<'static, Result<LogIndex, Failure>> {
-        self.propose_with(term, data, Dependency::Among(earlier.clone()))
+        self.propose_with(term, data.into(), Dependency::Among(earlier.clone()))
     }
 
     fn propose_with(
         &self,
         term: Term,
-        data: Bytes,
+        payload: Payload,
         dependency: Dependency,
     ) -> BoxFuture<'static, Result<LogIndex, Failure>> {
-        let permit = self.proposals.take(data.len()).filter(|_| data.len() <= LARGEST_ENTRY);
-        let propose = |reply| Request::Propose(data.into(), reply);
+        let bytes = payload.data.len();
+        let permit = self.proposals.take(bytes).filter(|_| bytes <= LARGEST_ENTRY);
+        let propose = |reply| Request::Propose(payload, reply);
         self.request(term, (permit, dependency), propose, Failure::Unknown)
     }
 

@@ -85,6 +85,7 @@ mod truncation;
 mod turns;
 mod wal;
 
+pub use chain::Payload;
 pub use files::is_panic_foreseen;
 pub use format::check_format;
 pub use group::{Entry, Failure, Group, GroupSpec};

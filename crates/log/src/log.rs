@@ -67,8 +67,8 @@ impl Log {
         }
     }
 
-    /// The driver's thread, on which to read packets. Nothing that takes long
-    /// may run there. A stepped log has none.
+    /// The driver's thread, on which to read packets and to propose. Nothing that takes long
+    /// may run there, and its tasks end with the log. A stepped log has none.
     pub fn runtime(&self) -> Option<&tokio::runtime::Handle> {
         self.threads.runtime.as_ref()
     }

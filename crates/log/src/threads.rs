@@ -4,8 +4,8 @@
 //! old entries, one deletes old files, and one checksums and sends large packets. If any of them fails or
 //! panics (raft-engine panics on a failed fsync), the driver stops every group, for good.
 //!
-//! The driver's thread waits in a runtime, so that it can wait for its peers' packets too. No other
-//! thread then stands between it and a heartbeat, or a small write.
+//! To wake a thread costs more than a round does. So the driver's thread waits in a runtime, on which the node reads its
+//! peers' packets and [proposes its writes](crate::Log::runtime). And the writer itself runs the round that follows an fsync.
 
 use std::any::Any;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -16,6 +16,7 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::sync::watch;
@@ -31,6 +32,7 @@ use crate::packet::Packet;
 use crate::wal::Wal;
 use crate::{Lane, Options, Transport};
 
+const THREAD_NAME: &str = "writes";
 /// A round ends after this many inputs, so that a flood cannot hold back the answers.
 const INPUTS_PER_ROUND: usize = 512;
 /// Beyond this many, packets that wait to be encoded are dropped, as the network may.
@@ -105,6 +107,36 @@ impl Outlets {
     }
 }
 
+/// The driver with its outlets. The driver's thread and the writer take turns at it, and the former removes it in the end.
+#[derive(Clone)]
+struct Rounds(Arc<Mutex<Option<Running>>>);
+
+struct Running {
+    driver: Driver,
+    outlets: Outlets,
+    /// No round may follow one that has failed, on either thread.
+    failure: Option<Error>,
+}
+
+impl Rounds {
+    /// Has the driver take some inputs, and sends what comes of them. Says whether it needs ticks.
+    fn run(&self, take_inputs: impl FnOnce(&mut Driver) -> Result<()>) -> Result<bool> {
+        let mut running = self.0.lock();
+        let Running { driver, outlets, failure } = running.as_mut().ok_or_else(closed)?;
+        failure.clone().map_or(Ok(()), Err)?;
+        let outcome = without_panic(|| {
+            take_inputs(driver)?;
+            // A thread that is gone has put its failure in the inbox.
+            let output = driver.finish_round()?;
+            output.batch.into_iter().for_each(|batch| drop(outlets.batches.send(batch)));
+            output.reads.into_iter().for_each(|read| drop(outlets.reads.send(read)));
+            output.packets.into_iter().for_each(|packet| outlets.send(packet));
+            Ok(driver.needs_ticks())
+        });
+        outcome.inspect_err(|error| *failure = Some(error.clone()))
+    }
+}
+
 impl Threads {
     /// No threads yet, and the driver's ends of the inbox and of the news of its failure.
     pub fn none() -> (Self, UnboundedReceiver<Event>, watch::Sender<Option<Error>>) {
@@ -121,12 +153,6 @@ impl Threads {
     ) -> Result<Self> {
         let (mut threads, events, report) = Self::none();
         let tick = options.tick();
-
-        let (batches, queue) = mpsc::channel();
-        let disk = wal.clone();
-        threads.assist("log-writer", move |inbox| {
-            write(&disk, &queue, inbox, tick * TICKS_PER_LOOK)
-        })?;
 
         let (reads, queue) = mpsc::channel::<Read>();
         let disk = wal.clone();
@@ -156,18 +182,23 @@ impl Threads {
         })?;
 
         let (reboots, receipt, lineage) = (wal.reboots()?, wal.receipt()?, wal.lineage()?);
+        let mark = options.mark.clone();
+        let mut driver = Driver::new(me, options, reboots, receipt, lineage, rand::random());
+        driver.keep_time_by(Arc::new(raw_millis), boot_id());
+        let (batches, queue) = mpsc::channel();
         let outlets = Outlets { transport, batches, reads, bulk, unsent, _purger };
-        let ((started, start), disk) = (mpsc::channel(), wal.clone());
-        threads.assist("log-driver", move |_| {
-            let runtime = Builder::new_current_thread().enable_all().build()?;
+        let rounds = Rounds(Arc::new(Some(Running { driver, outlets, failure: None }).into()));
+
+        let ((started, start), disk, own_rounds) = (mpsc::channel(), wal.clone(), rounds.clone());
+        threads.assist(THREAD_NAME, move |_| {
+            let runtime =
+                Builder::new_current_thread().enable_all().thread_name(THREAD_NAME).build()?;
             let _ = started.send(runtime.handle().clone());
-            let mark = options.mark.clone();
-            let mut driver = Driver::new(me, options, reboots, receipt, lineage, rand::random());
-            driver.keep_time_by(Arc::new(raw_millis), boot_id());
             // Unanswered requests outlive the report of the failure, where their senders look for its cause.
             let (mut events, mut round) = (events, Vec::new());
-            let driving = drive(&mut driver, &mut events, &mut round, &outlets, tick);
+            let driving = drive(&own_rounds, &mut events, &mut round, tick);
             let failure = without_panic(|| runtime.block_on(driving)).err();
+            let Running { driver, .. } = own_rounds.0.lock().take().expect("only this takes it");
             if let Some(error) = &failure {
                 tracing::error!("the log has failed, and all its groups stop: {error}");
             }
@@ -179,9 +210,15 @@ impl Threads {
             report.send_replace(failure.clone());
             driver.stop(&failure.unwrap_or_else(closed));
             disk.stop_waiting();
+            runtime.shutdown_background();
             Ok(())
         })?;
         threads.runtime = Some(start.recv().map_err(|_| closed())?);
+
+        let disk = wal.clone();
+        threads.assist("log-writer", move |inbox| {
+            write(&disk, &queue, (inbox, &rounds), tick * TICKS_PER_LOOK)
+        })?;
         Ok(threads)
     }
 
@@ -222,7 +259,12 @@ pub(crate) fn reason_of(panic: &dyn Any) -> &str {
 }
 
 /// A batch that does not fit even in the reserve waits for room, and the disk then seems to hang.
-fn write(wal: &Wal, queue: &Receiver<Batch>, inbox: &Inbox, patience: Duration) -> Result<()> {
+fn write(
+    wal: &Wal,
+    queue: &Receiver<Batch>,
+    (inbox, rounds): (&Inbox, &Rounds),
+    patience: Duration,
+) -> Result<()> {
     let (mut reserve, mut was_full, mut waiting) = (wal.reserve.lock(), false, None::<Batch>);
     loop {
         let fits = reserve.make_room(waiting.as_ref().map_or(0, Batch::bytes));
@@ -233,7 +275,11 @@ fn write(wal: &Wal, queue: &Receiver<Batch>, inbox: &Inbox, patience: Duration) 
             match wal.write(&batch) {
                 Ok(()) => {
                     reserve.take_back();
-                    inbox.send(Input::Saved(batch), None);
+                    // The driver's thread has been ticking since the batch was given out, so it need not hear of this.
+                    rounds.run(|driver| {
+                        driver.handle(Input::Saved(batch));
+                        Ok(())
+                    })?;
                 }
                 Err(error) if error.kind == ErrorKind::DiskFull => waiting = Some(batch),
                 Err(error) => return Err(error),
@@ -248,40 +294,39 @@ fn write(wal: &Wal, queue: &Receiver<Batch>, inbox: &Inbox, patience: Duration) 
 }
 
 async fn drive(
-    driver: &mut Driver,
+    rounds: &Rounds,
     events: &mut UnboundedReceiver<Event>,
     round: &mut Vec<Event>,
-    outlets: &Outlets,
     tick: Duration,
 ) -> Result<()> {
-    let mut next_tick = pin!(tokio::time::sleep(tick));
+    let (mut next_tick, mut needs_ticks) = (pin!(tokio::time::sleep(tick)), true);
     loop {
         tokio::select! {
             biased;
             1.. = events.recv_many(round, INPUTS_PER_ROUND) => {}
-            () = &mut next_tick, if driver.needs_ticks() => {}
+            () = &mut next_tick, if needs_ticks => {}
+        }
+        if round.iter().any(|event| matches!(event, Event::Close)) {
+            return Ok(());
         }
         let is_flooded = round.len() == INPUTS_PER_ROUND;
         round.reverse();
-        while let Some(event) = round.pop() {
-            match event {
-                Event::Input(input, _permit) => driver.handle(input),
-                Event::Failed(error) => return Err(error),
-                Event::Close => return Ok(()),
+        needs_ticks = rounds.run(|driver| {
+            while let Some(event) = round.pop() {
+                match event {
+                    Event::Input(input, _permit) => driver.handle(input),
+                    Event::Failed(error) => return Err(error),
+                    Event::Close => unreachable!("the round would not have begun"),
+                }
             }
-        }
-        let now = Instant::now();
-        if now >= next_tick.deadline() {
-            // Missed ticks are not made up for: the silence was this process's, not its peers'.
-            next_tick.as_mut().reset(now + tick);
-            driver.handle(Input::Tick);
-        }
-
-        // A thread that is gone has put its failure in the inbox.
-        let output = driver.finish_round()?;
-        output.batch.into_iter().for_each(|batch| drop(outlets.batches.send(batch)));
-        output.reads.into_iter().for_each(|read| drop(outlets.reads.send(read)));
-        output.packets.into_iter().for_each(|packet| outlets.send(packet));
+            let now = Instant::now();
+            if now >= next_tick.deadline() {
+                // Missed ticks are not made up for: the silence was this process's, not its peers'.
+                next_tick.as_mut().reset(now + tick);
+                driver.handle(Input::Tick);
+            }
+            Ok(())
+        })?;
         if is_flooded {
             // The sockets must have their turn.
             tokio::task::yield_now().await;

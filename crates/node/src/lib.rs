@@ -262,6 +262,7 @@ async fn assemble(
     }
     let log = Log::open(&disk.log(), me, log_options, Outbox::new(peers.clone()))?;
     supervisor.spawn("the log", log.failed().map(Err));
+    peers.drive_writes_on(log.runtime().expect("it is not stepped"), &threads.intake);
     let log = Arc::new(log);
 
     let node_context =

@@ -134,16 +134,14 @@ impl CatalogClient {
             };
             drop(client.copy.settled().wait_for(is_saved).await);
         });
-        {
-            // A query then gets its stamp without waking any other thread of this node.
-            let _query_threads = client.leaders.peers.runtime(TrafficClass::Stamps).enter();
-            supervisor.spawn(
-                "stamping queries",
-                Batcher::new(&client, TrafficClass::Stamps, 0).run(reading),
-            );
+        for (name, traffic_class, queue) in [
+            ("stamping queries", TrafficClass::Stamps, reading),
+            ("stamping writes", TrafficClass::Leading, writing),
+        ] {
+            // A query or a leader then gets its stamp without waking any other thread of this node.
+            let _its_threads = client.leaders.peers.runtime(traffic_class).enter();
+            supervisor.spawn(name, Batcher::new(&client, traffic_class, 0).run(queue));
         }
-        supervisor
-            .spawn("stamping writes", Batcher::new(&client, TrafficClass::Control, 0).run(writing));
         for (tier, queue) in (1..).zip(proxying) {
             supervisor.spawn(
                 "stamping for others",

@@ -28,6 +28,11 @@ pub(crate) trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// Whether somebody waits for a prompt reply, so that a late one is a reason to look for another leader.
     const IS_AWAITED: bool = true;
 
+    /// The traffic class of this one, if that depends on its fields.
+    fn traffic_class(&self) -> TrafficClass {
+        Self::TRAFFIC_CLASS
+    }
+
     /// Its fields as they travel.
     fn encoded(&self) -> Bytes {
         encode(self)

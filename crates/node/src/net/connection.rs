@@ -39,7 +39,13 @@ pub(crate) enum TrafficClass {
     Control,
     /// The same, when it is the query threads that wait.
     Stamps,
-    /// Large calls: writes and checkpoints.
+    /// The same, when it is a partition's leader that waits, on the thread of writes.
+    Leading,
+    /// Small writes, which that thread serves.
+    Writes,
+    /// The same, when it is the intake thread that waits.
+    Uploads,
+    /// Large calls: large writes and checkpoints.
     Bulk,
     /// The log's small packets, one way.
     Heartbeats,

@@ -182,7 +182,7 @@ impl PeerListener {
             }
             services.peers.heard_from(from.node);
         }
-        let control = Handle::current();
+        let (control, writes) = (Handle::current(), services.peers.runtime(TrafficClass::Leading));
         let (runtime, service): (_, Arc<dyn Service>) = match traffic_class {
             // A machine that has missed an upgrade must still learn that its cluster was replaced.
             _ if may_only_introduce => {
@@ -190,11 +190,11 @@ impl PeerListener {
             }
             TrafficClass::Control
             | TrafficClass::Stamps
+            | TrafficClass::Leading
             | TrafficClass::Bulk
             | TrafficClass::Echoes => (&control, services.calls.clone()),
-            TrafficClass::Heartbeats | TrafficClass::Entries => {
-                (services.packets.0.runtime().unwrap_or(&control), services.packets.clone())
-            }
+            TrafficClass::Writes | TrafficClass::Uploads => (writes, services.calls.clone()),
+            TrafficClass::Heartbeats | TrafficClass::Entries => (writes, services.packets.clone()),
             TrafficClass::Panels => (&services.panel_threads, services.engine.leaf_service()),
             TrafficClass::Analysts => {
                 (services.engine.analysts_runtime(), services.engine.leaf_service())
@@ -209,7 +209,8 @@ impl PeerListener {
             }
         };
         stream.move_to(runtime)?;
-        runtime.clone().spawn(async move {
+        let runtime = runtime.clone();
+        runtime.spawn(async move {
             let end = trefoil_wire::serve(stream.split().into(), service).await;
             tracing::debug!("a peer's connection for {traffic_class:?} has ended: {end}");
             if let Some(ends) = ends.as_ref().filter(|_| end.kind() != io::ErrorKind::TimedOut) {

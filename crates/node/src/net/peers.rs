@@ -87,6 +87,8 @@ pub(crate) struct Peers {
     control: Handle,
     queries: Handle,
     analysts: OnceLock<Handle>,
+    writes: OnceLock<Handle>,
+    intake: OnceLock<Handle>,
     /// Each traffic class has its own, since threads of a low priority may be slow to read theirs.
     inflows: [Inflow; TrafficClass::COUNT],
 }
@@ -104,7 +106,7 @@ impl Peers {
         catalog: watch::Receiver<Arc<Catalog>>,
         queries: Handle,
     ) -> Arc<Self> {
-        let (in_use, moved, own_handlers, analysts) = Default::default();
+        let (in_use, moved, own_handlers, analysts, writes, intake) = Default::default();
         let (first_beat, control) = (Instant::now(), Handle::current());
         let inflow = INFLOW_PER_THREAD * queries.metrics().num_workers().min(64) as u32;
         Arc::new(Self {
@@ -124,6 +126,8 @@ impl Peers {
             control,
             queries,
             analysts,
+            writes,
+            intake,
         })
     }
 
@@ -147,7 +151,12 @@ impl Peers {
         node: NodeId,
         call: &C,
     ) -> Result<C::Reply, NoReply> {
-        self.call_on(C::TRAFFIC_CLASS, node, call).await
+        let is_on_intake = || self.intake.get().is_some_and(|it| it.id() == Handle::current().id());
+        let traffic_class = match call.traffic_class() {
+            TrafficClass::Writes if is_on_intake() => TrafficClass::Uploads,
+            usual => usual,
+        };
+        self.call_on(traffic_class, node, call).await
     }
 
     /// The same, in another traffic class than its usual one.
@@ -265,6 +274,12 @@ impl Peers {
     /// Names the threads that drive the connections of analysts, which exist once the engine does.
     pub fn drive_analysts_on(&self, runtime: &Handle) {
         self.analysts.get_or_init(|| runtime.clone());
+    }
+
+    /// Names the thread of `writes`, which is the log's, and the one that takes in uploads.
+    pub fn drive_writes_on(&self, writes: &Handle, intake: &Handle) {
+        self.writes.get_or_init(|| writes.clone());
+        self.intake.get_or_init(|| intake.clone());
     }
 
     /// Makes a call of a node's query engine, whose replies are a stream.
@@ -470,7 +485,9 @@ impl Peers {
             | TrafficClass::Heartbeats
             | TrafficClass::Entries
             | TrafficClass::Echoes => &self.control,
-            TrafficClass::Stamps | TrafficClass::Panels => &self.queries,
+            TrafficClass::Leading => self.writes.get().unwrap_or(&self.control),
+            TrafficClass::Uploads => self.intake.get().unwrap_or(&self.control),
+            TrafficClass::Stamps | TrafficClass::Writes | TrafficClass::Panels => &self.queries,
             TrafficClass::Analysts | TrafficClass::Stages => {
                 self.analysts.get().unwrap_or(&self.queries)
             }

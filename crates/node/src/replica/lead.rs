@@ -27,6 +27,7 @@ use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit, mpsc, oneshot};
+use tokio_util::task::AbortOnDropHandle;
 use trefoil_catalog::{Phase, Stamped, table_was_dropped, window_has_expired};
 use trefoil_cluster::recency::for_unpinned;
 use trefoil_log::{FORCED_TERMS, Failure};
@@ -48,6 +49,7 @@ use crate::net::call::{Call, Handlers, encode};
 use crate::net::connection::TrafficClass;
 use crate::net::leaders::{LeaderError, leading_term};
 use crate::net::peers::Peers;
+use crate::runtime::threads::{blocking, finish};
 
 const QUEUE: usize = 1024;
 /// The encoded rows that a leader admits ahead of what its own store has applied.
@@ -55,6 +57,8 @@ const UNAPPLIED_BYTES: usize = 8 << 20;
 /// Writes of this size and more have an allowance of their own, and a smaller one. So the small ones
 /// pass those that wait, and have little to wait for once they are in the log.
 pub(crate) const LARGE_WRITE: usize = 256 << 10;
+/// An entry of this size takes the thread of writes about a millisecond to encode and hash.
+const ENCODE_IN_PLACE_BELOW: usize = 2 << 20;
 const UNAPPLIED_LARGE_BYTES: usize = 2 << 20;
 /// A write counts as at least this share of its decoded size, however well it is compressed.
 const DECODED_SHARE: usize = 16;
@@ -92,6 +96,11 @@ pub(crate) fn into_message<C: Call>(call: &mut C) -> Bytes {
     message
 }
 
+/// Large rows keep off the thread of writes until they are checked, and off the connections of small ones.
+pub(super) fn traffic_class_of_rows(are_large: bool) -> TrafficClass {
+    if are_large { TrafficClass::Bulk } else { TrafficClass::Writes }
+}
+
 /// Where a write was logged.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Logged {
@@ -105,8 +114,11 @@ pub(crate) struct Logged {
 impl Call for Save {
     type Reply = Result<Logged, LeaderError>;
     const NAME: &'static str = "save";
-    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Bulk;
     const TIMEOUT: Duration = Duration::from_secs(30);
+
+    fn traffic_class(&self) -> TrafficClass {
+        traffic_class_of_rows(self.message.is_some())
+    }
 
     fn encoded(&self) -> Bytes {
         self.message.clone().unwrap_or_else(|| encode(self))
@@ -308,6 +320,15 @@ impl Payload {
             Self::Delete(delete) => Command::Delete { stamp, delete },
             Self::Install(content) => Command::Install { stamp, content },
             Self::Stage(transaction, parts) => Command::Stage { transaction, parts },
+        }
+    }
+}
+
+impl Command {
+    async fn into_entry(self) -> trefoil_log::Payload {
+        match postcard::experimental::serialized_size(&self) {
+            Ok(..ENCODE_IN_PLACE_BELOW) => self.encode().into(),
+            _ => blocking(move || self.encode().into()).await,
         }
     }
 }
@@ -521,7 +542,20 @@ impl Replica {
         outcome.await.map_err(|failure| LeaderError::of(failure, &self.group))
     }
 
+    /// Takes the requests on the thread of writes, where the log's driver runs too.
     pub(super) async fn keep_leading(
+        self: &Arc<Self>,
+        waiting: mpsc::Receiver<Request>,
+        catalog: &Arc<CatalogClient>,
+        peers: &Arc<Peers>,
+    ) {
+        let (replica, catalog) = (self.clone(), catalog.clone());
+        let leading =
+            async move { replica.take_requests(waiting, &catalog, catalog.peers()).await };
+        finish(AbortOnDropHandle::new(peers.runtime(TrafficClass::Leading).spawn(leading))).await;
+    }
+
+    async fn take_requests(
         &self,
         mut waiting: mpsc::Receiver<Request>,
         catalog: &Arc<CatalogClient>,
@@ -578,7 +612,7 @@ impl Replica {
         let mut taken = 0;
         for (PendingWrite { payload, premise, ticket, .. }, footprint) in zip(writes, footprints) {
             taken += i64::from(payload.stamps());
-            let logged = stamped.clone().and_then(|(term, first, commits)| {
+            let allowed = stamped.clone().and_then(|(term, first, commits)| {
                 payload.check(catalog, first)?;
                 let now = catalog.copy.get();
                 let takes_it = |it: &Arc<_>| !now.is_in_trash(it) || payload.only_deletes();
@@ -590,13 +624,15 @@ impl Replica {
                 }
                 let fits = now.check_footprint(partition.table, &footprint, first);
                 fits.map_err(LeaderError::Refused)?;
-
-                let stamp = Stamp(first.0 + taken - 1);
-                let proposal =
-                    self.group.propose_after(term, payload.stamped(stamp).encode(), commits);
-                Ok(proposal.map_ok(move |index| (index, stamp)).boxed())
+                Ok((term, Stamp(first.0 + taken - 1), commits))
             });
-            let _ = ticket.send(logged);
+            let logged = async {
+                let (term, stamp, commits) = allowed?;
+                let entry = payload.stamped(stamp).into_entry().await;
+                let proposal = self.group.propose_after(term, entry, commits);
+                Ok(proposal.map_ok(move |index| (index, stamp)).boxed())
+            };
+            let _ = ticket.send(logged.await);
         }
     }
 

@@ -21,6 +21,7 @@ use super::Replica;
 use super::local::LocalReplicas;
 use crate::catalog::term_check::{choose, latest_term};
 use crate::net::call::{Call, Handlers};
+use crate::net::connection::TrafficClass;
 use crate::net::leaders::LeaderError;
 use crate::net::peers::Peers;
 
@@ -33,6 +34,7 @@ struct Follows(PartitionId, Term);
 impl Call for Follows {
     type Reply = bool;
     const NAME: &'static str = "follows";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Leading;
 }
 
 pub(super) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {

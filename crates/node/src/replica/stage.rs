@@ -13,7 +13,7 @@ use trefoil_model::{
 };
 
 use super::cardinality::Growth;
-use super::lead::{Payload, Save};
+use super::lead::{Payload, Save, traffic_class_of_rows};
 use super::local::LocalReplicas;
 use crate::net::call::{Call, Handlers, encode};
 use crate::net::connection::TrafficClass;
@@ -43,8 +43,11 @@ pub(crate) struct StagedAt {
 impl Call for Stage {
     type Reply = Result<StagedAt, LeaderError>;
     const NAME: &'static str = "stage";
-    const TRAFFIC_CLASS: TrafficClass = Save::TRAFFIC_CLASS;
     const TIMEOUT: Duration = Save::TIMEOUT;
+
+    fn traffic_class(&self) -> TrafficClass {
+        traffic_class_of_rows(self.message.is_some())
+    }
 
     fn encoded(&self) -> Bytes {
         self.message.clone().unwrap_or_else(|| encode(self))

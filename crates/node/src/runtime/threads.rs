@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Semaphore;
-use tokio::task::JoinHandle;
+use tokio::task::{JoinError, JoinHandle};
 use trefoil_cluster::STACK_BYTES;
 use trefoil_resources::Priority;
 
@@ -148,8 +148,8 @@ fn set_aside<T: Send + 'static>(
 }
 
 /// Waits for a task, and shares its fate.
-pub(crate) async fn finish<T>(task: JoinHandle<T>) -> T {
-    match task.await.map_err(tokio::task::JoinError::try_into_panic) {
+pub(crate) async fn finish<T>(task: impl Future<Output = Result<T, JoinError>>) -> T {
+    match task.await.map_err(JoinError::try_into_panic) {
         Ok(outcome) => outcome,
         Err(Ok(panic)) => std::panic::resume_unwind(panic),
         Err(Err(_shutting_down)) => std::future::pending().await,
