@@ -32,6 +32,8 @@ struct State {
     attached: Option<(Pin<Box<dyn AsyncWrite + Send>>, Waker)>,
     queue: VecDeque<Bytes>,
     queued_bytes: usize,
+    /// Whether a frame has been queued since [`Outlet::take_has_spoken`].
+    has_spoken: bool,
     /// Whether the pipe may hold bytes that it has yet to pass on, as TLS does.
     is_unflushed: bool,
     failure: Option<io::Error>,
@@ -46,6 +48,11 @@ impl Outlet {
         self.state.lock().queued_bytes
     }
 
+    /// Whether a frame has been queued since this was last asked.
+    pub fn take_has_spoken(&self) -> bool {
+        std::mem::take(&mut self.state.lock().has_spoken)
+    }
+
     /// Queues a frame for the next [`Self::flush`]. Its body is `prefix` and then `rest`.
     pub fn push(&self, kind: Kind, call: u64, prefix: &[u8], rest: Bytes) {
         self.push_pieces(kind, call, prefix, &[rest]);
@@ -57,6 +64,7 @@ impl Outlet {
         let head = frame::head(kind, call, prefix, length);
         let mut state = self.state.lock();
         state.queued_bytes += head.len() + length;
+        state.has_spoken = true;
         state.queue.push_back(head);
         state.queue.extend(rest.iter().filter(|piece| !piece.is_empty()).cloned());
     }

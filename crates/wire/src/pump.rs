@@ -33,10 +33,12 @@ const SILENT_TICKS: u32 = 4;
 pub(crate) const LOOKS_PER_TICK: u32 = 8;
 /// A probe is overdue after so many looks.
 const OVERDUE_LOOKS: u32 = 3;
-/// A probe may be stuck behind other frames on a slow link. So a reader shows unasked that it is there, at most
-/// this often, and only after so many bytes.
-const ALIVE_EVERY: Duration = Duration::from_millis(100);
+/// A probe may be stuck behind other frames on a slow link. So a reader shows unasked that it is there, once
+/// bytes have been coming for this long, and so many of them, while it has said nothing.
+const ALIVE_AFTER: Duration = Duration::from_millis(100);
 const ALIVE_AFTER_BYTES: usize = 4 << 10;
+/// The same among notes. They get no replies, and their sender probes only after a whole tick.
+const ALIVE_AFTER_NOTES: Duration = Duration::from_millis(300);
 /// A busy connection lets its thread's other tasks run after reading this much.
 const TURN_BYTES: usize = 1 << 20;
 
@@ -82,18 +84,21 @@ async fn keep_reading(
     mut reader: Pin<Box<dyn AsyncRead + Send>>,
     heard: &AtomicBool,
 ) -> io::Result<std::convert::Infallible> {
-    let mut shown = Instant::now();
+    let (mut unanswered_since, mut patience) = (Instant::now(), ALIVE_AFTER);
     let (mut buffer, mut unanswered_bytes, mut turn_bytes) = (BytesMut::new(), 0, 0);
     loop {
         while let Some(frame) = frame::take(&mut buffer)? {
             match frame.kind {
                 Kind::Probe => show_life(end.outlet()),
                 Kind::Alive => {}
-                _ => end.receive(frame)?,
+                kind => {
+                    patience = if kind == Kind::Note { ALIVE_AFTER_NOTES } else { ALIVE_AFTER };
+                    end.receive(frame)?;
+                }
             }
         }
-        if unanswered_bytes >= ALIVE_AFTER_BYTES && shown.elapsed() >= ALIVE_EVERY {
-            (unanswered_bytes, shown) = (0, Instant::now());
+        if unanswered_bytes >= ALIVE_AFTER_BYTES && unanswered_since.elapsed() >= patience {
+            unanswered_bytes = 0;
             show_life(end.outlet());
         }
         if turn_bytes >= TURN_BYTES {
@@ -103,6 +108,9 @@ async fn keep_reading(
         let bytes = reader.read_buf(&mut buffer).await?;
         if bytes == 0 {
             return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        if end.outlet().take_has_spoken() || unanswered_bytes == 0 {
+            (unanswered_bytes, unanswered_since) = (0, Instant::now());
         }
         (unanswered_bytes, turn_bytes) = (unanswered_bytes + bytes, turn_bytes + bytes);
         heard.store(true, SeqCst);
