@@ -147,6 +147,24 @@ impl Change {
             leaf => vec![leaf],
         }
     }
+
+    /// Whether a write either does not depend on it, or is held against it by its partition's leader.
+    fn is_housekeeping(&self) -> bool {
+        use Change::*;
+        matches!(
+            self,
+            Join(_)
+                | Drain { .. }
+                | Repair(_)
+                | SetCapacity(..)
+                | OpenWindow { .. }
+                | Transitions(_)
+                | Expire
+                | Upkeep(_)
+                | Audit(_)
+                | SkipStamps(_)
+        )
+    }
 }
 
 /// A node that asks to be in the cluster.
@@ -188,11 +206,19 @@ impl Catalog {
             }
             self.restore_unexpired(stamp);
             self.reconcile_aggregates(stamp);
+            if !change.leaves().into_iter().all(Change::is_housekeeping) {
+                self.redefined = stamp;
+            }
         }
         self.condense_declarations(stamp);
         self.forget_commits_to_purged();
         self.begin_version(stamp);
         Ok(())
+    }
+
+    /// Fails if something has been [redefined](Self::redefined) after this stamp.
+    pub fn check_not_redefined_since(&self, stamp: Stamp) -> Result<()> {
+        if self.redefined > stamp { Err(was_redefined()) } else { Ok(()) }
     }
 
     fn make(&mut self, stamp: Stamp, change: &Change) -> Result<()> {
@@ -528,6 +554,11 @@ impl Catalog {
     pub(crate) fn table_mut(&mut self, table: TableId) -> Result<&mut Arc<TableEntry>> {
         self.tables.get_mut(&table).ok_or_else(table_was_dropped)
     }
+}
+
+/// What a write is told that went by a catalog from before a change of tables or users.
+pub fn was_redefined() -> Error {
+    ErrorKind::Conflict.error("tables or users have been changed meanwhile")
 }
 
 /// What a statement is told whose table was dropped while it ran.

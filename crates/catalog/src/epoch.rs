@@ -150,6 +150,8 @@ impl Catalog {
             secrets: _,
             requests: _,
             recovered: _,
+            // No node that has restarted presumes a stamp from before.
+            redefined: _,
             snapshots,
             version,
             tables,

@@ -52,7 +52,7 @@ pub use assignment::{WEIGHED_KEYS, Weight, assign_keys};
 pub use audit::{AuditLog, Event, EventKind};
 pub use balance::balance;
 pub use capacity::{Usage, is_current};
-pub use change::{Applicant, Change, table_was_dropped};
+pub use change::{Applicant, Change, table_was_dropped, was_redefined};
 pub use cluster_id::ClusterId;
 pub use coverage::Coverage;
 pub use encoding::CatalogFields;

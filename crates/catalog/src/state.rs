@@ -73,6 +73,9 @@ pub struct Catalog {
     /// The commits that are yet to be published, and what else it knows of transactions.
     #[serde(default, deserialize_with = "trefoil_model::format::since_18")]
     pub transactions: crate::Transactions,
+    /// The stamp of the last change that may bear on what a name means, what a table takes or who may write it.
+    #[serde(default, deserialize_with = "trefoil_model::format::since_18")]
+    pub redefined: Stamp,
 }
 
 /// A node of the cluster.

@@ -111,6 +111,11 @@ pub trait Cluster: Send + Sync + 'static {
         Box::pin(self.snapshot(None))
     }
 
+    /// A snapshot of a moment ago, if the node has one, for rows that are [presumed](Gathered::is_presumed).
+    fn recent_snapshot(&self) -> Option<Snapshot> {
+        None
+    }
+
     /// Says that a connection allows stale reads.
     fn lease_stale_reads(&self) -> StaleReadLease;
 

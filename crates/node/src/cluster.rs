@@ -85,6 +85,11 @@ impl Cluster for ClusterHandle {
         })
     }
 
+    fn recent_snapshot(&self) -> Option<Snapshot> {
+        let (stamp, catalog) = (self.catalog.recent_stamp()?, self.catalog());
+        (catalog.redefined <= stamp).then_some(Snapshot { stamp, catalog })
+    }
+
     fn lease_stale_reads(&self) -> StaleReadLease {
         self.stale_snapshots.lease()
     }

@@ -151,7 +151,7 @@ impl Session {
         self.engine.cluster().catalog().users.of(&self.client).is_some_and(|it| it.has(Role::Admin))
     }
 
-    fn check_access(&self, access: Access) -> Result<()> {
+    pub(super) fn check_access(&self, access: Access) -> Result<()> {
         let catalog = self.engine.cluster().catalog();
         require(&catalog, &self.client, access.role()).or_else(|refusal| {
             let user = holder(&catalog, &self.client)?;

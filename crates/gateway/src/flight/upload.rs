@@ -6,7 +6,7 @@ use arrow::array::RecordBatch;
 use arrow::compute::cast;
 use futures::{Stream, TryStreamExt};
 use trefoil_model::{ErrorKind, Result};
-use trefoil_session::{Ingest, Session};
+use trefoil_session::Session;
 use trefoil_sql::statement::TableName;
 
 use super::ipc::{Decoded, Decoder};
@@ -20,28 +20,27 @@ pub(super) async fn save(
     table: &TableName,
     messages: impl Stream<Item = Result<Arrival>>,
 ) -> Result<usize> {
-    let (mut messages, mut decoder, mut ingest) = (pin!(messages), Decoder::default(), None);
+    let (mut messages, mut decoder) = (pin!(messages), Decoder::default());
+    let mut upload = loop {
+        let Some(arrival) = unless_silent(messages.try_next()).await?? else { return Ok(0) };
+        if let Arrival::Whole(data) = arrival
+            && let Decoded::Schema(schema) = decoder.decode(data)?
+        {
+            break session.upload(table, schema).await?;
+        }
+    };
     loop {
         let next = unless_silent(messages.try_next());
-        let next = match ingest.as_ref().map(Ingest::memory) {
-            Some(memory) => memory.unless_stalled(crate::LOAD_STALL, next).await?,
-            None => next.await,
-        };
+        let next = upload.memory().unless_stalled(crate::LOAD_STALL, next).await?;
         let Some(arrival) = next?? else { break };
-        if let Some(ingest) = &mut ingest {
-            Ingest::make_room(ingest, decoder.bytes_with_arrival(&arrival)).await?;
-        }
-        let Arrival::Whole(data) = arrival else { continue };
-        match (decoder.decode(data)?, &mut ingest) {
-            (Decoded::Schema(schema), _) => ingest = Some(session.ingest(table, &schema).await?),
-            (Decoded::Batch(batch, bytes), Some(ingest)) => {
-                ingest.append(&as_meant(batch)?, bytes).await?
-            }
-            _ => {}
+        upload.make_room(decoder.bytes_with_arrival(&arrival)).await?;
+        if let Arrival::Whole(data) = arrival
+            && let Decoded::Batch(batch, bytes) = decoder.decode(data)?
+        {
+            upload.append(as_meant(batch)?, bytes).await?;
         }
     }
-    let Some(ingest) = ingest else { return Ok(0) };
-    let rows = ingest.finish().await?;
+    let rows = upload.finish().await?;
     commit(session).await.map(|()| rows)
 }
 

@@ -167,7 +167,7 @@ async fn nothing_is_appended_after_a_prerequisite_that_was_refused() {
     let (_cluster, group, term) = alone(Options { wal_bytes: 1 << 60, ..Options::default() }).await;
     let (earlier, fits) = (Prerequisites::default(), || for_the_reserve(&[1, 2]));
     let taken = group.propose_prerequisite(term, fits(), &earlier);
-    let too_large = group.propose_after(term, vec![1, 2].into(), &earlier);
+    let too_large = group.propose_after(term, vec![1, 2], &earlier);
     assert_eq!(
         (soon(taken).await, soon(too_large).await),
         (Ok(LogIndex(2)), Err(Failure::DiskFull))

@@ -100,6 +100,8 @@ pub struct Gathered {
     pub attempt: Option<Attempt>,
     /// Whether each partition may save its share by itself, as for line protocol. An `attempt` always may.
     pub may_be_partial: bool,
+    /// Whether their snapshot is older than their statement. They are then saved only if nothing has been redefined since.
+    pub is_presumed: bool,
     /// The connection that sends them, unless the cluster does so by itself.
     pub sender: Option<Sender>,
     /// The table's columns that the statement gives values.

@@ -111,6 +111,7 @@ impl Batcher {
                 let mut confirmed = self.client.confirmed.lock();
                 *confirmed = confirmed.max(Some(began));
                 drop(confirmed);
+                *self.client.recent.lock() = Some((began, response.first_read));
                 if has_reads {
                     self.client.watermarks.write().absorb(response.writes);
                     known = response.first_read;

@@ -38,6 +38,8 @@ const FOLLOWING_PAUSE: Duration = Duration::from_millis(2);
 /// An applicant asks again far sooner than this, for as long as it waits.
 const APPLICANT_WAITS_FOR: Duration = Duration::from_secs(15);
 const ANNOUNCE_EVERY: Duration = Duration::from_secs(1);
+/// For so long after it is cut off, a node may send rows whose fate is then unknown, where it would have refused them.
+const RECENT_FOR: Duration = Duration::from_millis(250);
 const MOST_APPLICANTS: usize = 64;
 
 /// What an applicant's machine has besides its new disk.
@@ -77,6 +79,8 @@ pub(crate) struct CatalogClient {
     pub(super) stamp_group: usize,
     /// When it last asked for a stamp that it got. The copy has every change from before that.
     pub confirmed: Mutex<Option<tokio::time::Instant>>,
+    /// The last such stamp, with the time of its request.
+    pub(super) recent: Mutex<Option<(tokio::time::Instant, Stamp)>>,
     /// The highest stamp that this node has been given.
     covered: AtomicI64,
     hurry: Notify,
@@ -114,6 +118,7 @@ impl CatalogClient {
             seat,
             stamp_group,
             confirmed: Mutex::default(),
+            recent: Mutex::default(),
             covered: AtomicI64::default(),
             hurry,
             readers,
@@ -261,6 +266,12 @@ impl CatalogClient {
     pub async fn write_stamps(&self, writes: Option<Stamped>, count: u32) -> Result<Stamp> {
         let wanted = StampsWanted { writes: vec![(writes, count)], ..StampsWanted::default() };
         join_next_batch(&self.writers, wanted).await.map(|(_, write)| self.given(write, count))
+    }
+
+    /// A stamp that this node has asked for a moment ago, if any. The copy has every change below it.
+    pub fn recent_stamp(&self) -> Option<Stamp> {
+        let (asked, stamp) = (*self.recent.lock())?;
+        (asked.elapsed() < RECENT_FOR && self.check_may_ask().is_ok()).then_some(stamp)
     }
 
     fn given(&self, first: Stamp, count: u32) -> Stamp {

@@ -64,6 +64,13 @@ impl Opener {
         Ok((entry, rows))
     }
 
+    /// Whether the rows are few, and need no new window.
+    pub fn is_open_for(&self, table: TableId, rows: &Gathered) -> bool {
+        let (Ok(entry), Some(last)) = (self.table(table), &rows.last) else { return false };
+        let mut times = last.keys.times.chunk_by(i64::eq);
+        rows.earlier.is_empty() && times.all(|time| entry.window_at(time[0]).is_some())
+    }
+
     fn table(&self, table: TableId) -> Result<Arc<TableEntry>> {
         let entry = self.catalog.copy.get().tables.get(&table).cloned();
         entry.ok_or_else(table_was_dropped)

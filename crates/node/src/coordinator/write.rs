@@ -79,7 +79,14 @@ impl Writer {
         mut rows: Gathered,
     ) -> Result<Prepared> {
         let (by_name, columns) = (rows.sender.is_some(), std::mem::take(&mut rows.columns));
+        // Only one plain write has a leader that checks the presumption before anything comes of it.
+        let mut is_presumed = rows.is_presumed;
+        if is_presumed && !self.opener.is_open_for(table, &rows) {
+            Box::pin(self.confirm(stamp)).await?;
+            is_presumed = false;
+        }
         let origin = Origin {
+            is_presumed,
             attempt: rows.attempt,
             sender: rows.sender.take(),
             premise: TablePremise { table, seen: stamp, columns, bucket: rows.bucket, by_name },
@@ -93,7 +100,19 @@ impl Writer {
         let catalog = self.catalog.copy.get();
         origin.premise.check(&catalog, catalog.changed)?;
         let is_unseen = catalog.tables.get(&table).is_some_and(|it| it.restoring.is_some());
-        Ok(Prepared { origin, writes, rows: total, may_be_partial, is_unseen, _room: room })
+        let mut prepared =
+            Prepared { origin, writes, rows: total, may_be_partial, is_unseen, _room: room };
+        if is_presumed && !(prepared.writes.len() == 1 && prepared.is_plain()) {
+            Box::pin(self.confirm(stamp)).await?;
+            prepared.origin.is_presumed = false;
+        }
+        Ok(prepared)
+    }
+
+    /// Fails if anything has been redefined between a stamp and now.
+    async fn confirm(&self, presumed: Stamp) -> Result<()> {
+        self.catalog.write_stamps(None, 1).await?;
+        self.catalog.copy.get().check_not_redefined_since(presumed)
     }
 
     /// Saves each write by itself. Once the statement is `abandoned`, no write is sent, be it again or for the first time.
@@ -316,7 +335,7 @@ impl Writer {
             .map_err(|error| Unconfirmed { maybe_done: false, error })?;
         let deadline = deadlines.next(now, bytes);
         origin.sender.iter().for_each(|it| deadlines.tell(it));
-        Ok(Premise { table: origin.premise.clone(), deadline })
+        Ok(Premise { table: origin.premise.clone(), deadline, is_presumed: origin.is_presumed })
     }
 
     /// Has a partition log a deletion, given the content that its rows had at a stamp.
@@ -413,6 +432,8 @@ pub(super) fn check_is_there(sender: Option<&Sender>) -> Result<()> {
 pub(crate) async fn counted(write: impl Future<Output = Result<Saved>>) -> Result<Saved> {
     let (began, outcome) = (std::time::Instant::now(), write.await);
     let name = match &outcome {
+        // Its door sends it again.
+        Err(error) if *error == trefoil_catalog::was_redefined() => return outcome,
         Ok(Saved { rows: 0, collisions }) if collisions.count > 0 => "refused",
         Ok(saved) => {
             metrics::ROWS_WRITTEN.inc_by(saved.rows as u64);
@@ -460,6 +481,8 @@ struct Origin {
     premise: TablePremise,
     /// When the premise's snapshot was fresh, if that is known.
     seen_at: Option<Instant>,
+    /// As in its [`Premise`].
+    is_presumed: bool,
 }
 
 impl Origin {
@@ -467,7 +490,7 @@ impl Origin {
     fn of(table: TableId, seen: Stamp, sender: Option<Sender>) -> Self {
         let (columns, by_name) = (Vec::new(), sender.is_some());
         let premise = TablePremise { table, seen, columns, bucket: None, by_name };
-        Self { sender, attempt: None, premise, seen_at: None }
+        Self { sender, attempt: None, premise, seen_at: None, is_presumed: false }
     }
 }
 
@@ -491,7 +514,7 @@ impl Prepared {
         premise: TablePremise,
         sender: Option<Sender>,
     ) -> Self {
-        let origin = Origin { sender, attempt: None, premise, seen_at: None };
+        let origin = Origin { sender, attempt: None, premise, seen_at: None, is_presumed: false };
         let writes =
             vec![Write { count, rows, traits, has_values: true, ..Write::empty(partition) }];
         Self { origin, writes, rows: count, may_be_partial: false, is_unseen: false, _room: None }

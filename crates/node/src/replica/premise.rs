@@ -14,6 +14,8 @@ pub(crate) struct Premise {
     pub table: TablePremise,
     /// It is not logged at a later stamp, since its client may have given up, and corrected the rows.
     pub deadline: Stamp,
+    /// Whether the snapshot in which it found its table is older than its statement.
+    pub is_presumed: bool,
 }
 
 pub(crate) fn missed_its_deadline() -> trefoil_model::Error {
@@ -29,6 +31,9 @@ impl Premise {
     pub(super) fn check(&self, catalog: &Catalog, stamp: Stamp) -> Result<()> {
         if stamp > self.deadline {
             return Err(missed_its_deadline());
+        }
+        if self.is_presumed {
+            catalog.check_not_redefined_since(self.table.seen)?;
         }
         self.table.check(catalog, stamp)
     }
@@ -61,7 +66,7 @@ mod tests {
             catalog.apply(seen, &Change::Feed(table, feeds.into())).unwrap();
             let (columns, bucket) = (Vec::new(), Some((buckets[0], 0)));
             let table = TablePremise { table, seen, columns, bucket, by_name: true };
-            Premise { table, deadline: seen }.check(&catalog, seen).is_ok()
+            Premise { table, deadline: seen, is_presumed: false }.check(&catalog, seen).is_ok()
         });
         assert_eq!(holds, [true, false]);
     }

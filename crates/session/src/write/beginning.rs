@@ -3,26 +3,16 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use arrow::datatypes::Schema;
 use trefoil_catalog::Redefinition;
 use trefoil_cluster::Snapshot;
 use trefoil_model::{Privilege, Result, TableKind};
 use trefoil_sql::statement::{Conflict, TableName, Target};
 
 use super::ties::{Ties, time_tags};
-use super::{Destination, Ingest, Load, check_not_materialized, insert};
+use super::{Destination, Load, check_not_materialized, insert};
 use crate::{Access, Session};
 
 impl Session {
-    /// Begins a write of batches with this schema, whose columns are matched to the table's by name.
-    /// The door [commits](Self::commit_implicit) once that has finished.
-    pub async fn ingest(&mut self, table: &TableName, schema: &Schema) -> Result<Ingest> {
-        let names: Vec<String> = schema.fields().iter().map(|field| field.name().clone()).collect();
-        self.enter_to_write().await?;
-        let target = Target { table: table.clone(), columns: Vec::new(), conflict: None };
-        Ingest::new(self.load(&target).await?, &names, names.len())
-    }
-
     /// Begins a write of new rows in the transaction.
     pub(crate) async fn load(&mut self, target: &Target) -> Result<Load> {
         let mut load = self.load_in_transaction(&target.table, Privilege::Insert).await?;

@@ -19,7 +19,7 @@ use super::{BATCH_BYTES, Load, target_columns};
 const ARRAY_BYTES: usize = 256;
 
 /// A write that is waiting for its Arrow batches. Dropping it saves nothing that is not yet saved.
-pub struct Ingest {
+pub(crate) struct Ingest {
     pub(crate) load: Load,
     /// The table's column for each of a batch's.
     pub(super) columns: Vec<usize>,

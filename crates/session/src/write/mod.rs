@@ -33,6 +33,7 @@ mod rounding;
 mod saving;
 mod slices;
 mod ties;
+mod upload;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -43,7 +44,7 @@ pub(crate) use buckets::store_buckets;
 use chrono::DateTime;
 pub use conform::convert;
 pub use copy::CopyIn;
-pub use ingest::Ingest;
+pub(crate) use ingest::Ingest;
 pub use line_protocol::Precision;
 pub use memory::{Budget, Reservation};
 use parking_lot::Mutex;
@@ -63,6 +64,7 @@ use trefoil_model::{
 use trefoil_scalar::TimeStyle;
 use trefoil_sql::off_the_reactor;
 use trefoil_sql::statement::{TableName, Target};
+pub use upload::Upload;
 
 use self::builder::RowsBuilder;
 use self::collisions::Trace;
@@ -116,6 +118,8 @@ pub(super) struct Load {
     /// That snapshot's catalog, without the transaction's changes.
     committed: Arc<Catalog>,
     snapshot_taken: Instant,
+    /// Whether that snapshot is older than the statement, and is only [presumed](upload) to have its definitions.
+    is_presumed: bool,
     finals: buckets::Finals,
     /// The table's name, with its schema.
     name: TableName,
@@ -181,6 +185,7 @@ impl Load {
             committed,
             snapshot,
             snapshot_taken,
+            is_presumed: false,
             finals: Default::default(),
             name: TableName::new(table.schema(), table.own_name()),
             id,
@@ -341,6 +346,10 @@ impl Load {
     async fn refresh(&mut self) -> Result<()> {
         let before = self.snapshot.catalog.tables[&self.id].table_as_of(self.snapshot.stamp);
         let snapshot = self.cluster.snapshot_to_write().await?;
+        if self.is_presumed {
+            snapshot.catalog.check_not_redefined_since(self.snapshot.stamp)?;
+            self.is_presumed = false;
+        }
         self.committed = snapshot.catalog.clone();
         self.snapshot = snapshot.with_uncommitted(&self.uncommitted);
         self.snapshot_taken = Instant::now();
@@ -352,6 +361,11 @@ impl Load {
         let now = self.snapshot.catalog.tables[&self.id].table_as_of(self.snapshot.stamp);
         now.check_takes_rows_of(&before, &self.columns)?;
         self.scopes().map(drop)
+    }
+
+    /// Makes sure of what it has presumed, before it does anything that no leader would check.
+    async fn confirm(&mut self) -> Result<()> {
+        if self.is_presumed { Box::pin(self.refresh()).await } else { Ok(()) }
     }
 
     /// The scopes that each of its rows must lie in, if its user may write at all.

@@ -82,6 +82,9 @@ impl Load {
     }
 
     async fn save_held(&mut self, is_last: bool) -> Result<()> {
+        if !is_last || self.held.rows() == 0 {
+            self.confirm().await?;
+        }
         // It may have passed out of the retention since it was checked.
         if let Some((time, row)) = self.oldest.take() {
             self.keep_fresh().await?;
@@ -103,6 +106,7 @@ impl Load {
         (self.held.attempt, self.held.room) = (self.attempt, Some(self.memory.pin()));
         (self.held.sender, self.held.columns) = (Some(self.sender.clone()), self.columns.clone());
         self.held.may_be_partial = !matches!(self.destination, Destination::Transaction { .. });
+        self.held.is_presumed = self.is_presumed;
         let rows = std::mem::take(&mut self.held);
         if rows.rows() == 0 { Ok(()) } else { self.write(rows, is_last).await }
     }
