@@ -177,6 +177,36 @@ pub fn use_huge_pages(_may: bool) {
     }
 }
 
+/// Asks the kernel to map the program's code in huge pages, which all nodes of a host share. That may take a second.
+///
+/// A small write or a panel runs through megabytes of code once, and each small page of it misses the processor's TLB.
+pub fn put_code_in_huge_pages() {
+    #[cfg(target_os = "linux")]
+    if let Some(code) = std::fs::read_to_string("/proc/self/maps")
+        .ok()
+        .and_then(|maps| mapping_of((put_code_in_huge_pages as fn() as *const ()).addr(), &maps))
+    {
+        // Not every C library names it.
+        const MADV_COLLAPSE: libc::c_int = 25;
+        for advice in [libc::MADV_HUGEPAGE, MADV_COLLAPSE] {
+            // SAFETY: neither advice changes what the memory holds. A kernel that cannot follow it returns an error.
+            unsafe {
+                libc::madvise(std::ptr::without_provenance_mut(code.start), code.len(), advice)
+            };
+        }
+    }
+}
+
+/// The addresses of the mapping that has this one, given the text of `/proc/self/maps`.
+#[cfg(target_os = "linux")]
+fn mapping_of(address: usize, maps: &str) -> Option<std::ops::Range<usize>> {
+    let range = |line: &str| {
+        let (start, end) = line.split(' ').next()?.split_once('-')?;
+        Some(usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?)
+    };
+    maps.lines().filter_map(range).find(|it| it.contains(&address))
+}
+
 /// Sets over how many milliseconds free memory is given back, if it is without a [`purge`].
 pub fn keep_free_memory(milliseconds: Option<isize>) {
     let milliseconds = milliseconds.unwrap_or(-1);

@@ -42,7 +42,7 @@ pub fn start_governor() -> std::io::Result<()> {
     trefoil_resources::before_stepping_aside(allocator::set_apart);
     let (mut governor, mut tended) = (Governor::new(Budget::current()), None::<Instant>);
     let govern = move || {
-        let (mut heap, mut free) = (0, 0);
+        let (mut heap, mut free, mut has_been_whole) = (0, 0, false);
         loop {
             if tended.is_none_or(|it| it.elapsed() > TENDING) {
                 tended = Some(Instant::now());
@@ -64,6 +64,9 @@ pub fn start_governor() -> std::io::Result<()> {
             );
             let is_whole = heap >= LEAST_WHOLE_HEAP && governor.keeps_heap_whole();
             allocator::use_huge_pages(is_whole);
+            if is_whole && !std::mem::replace(&mut has_been_whole, true) {
+                drop(std::thread::Builder::new().spawn(allocator::put_code_in_huge_pages));
+            }
             allocator::keep_free_memory(match governor.is_tight() {
                 true => Some(0),
                 false => (!is_whole).then_some(KEEP_FREE_MS),
