@@ -1,14 +1,12 @@
 //! Reads `COPY`'s binary format: a header, then each row as a count of fields and each field as a
 //! length and its bytes, then a count of -1.
-//!
-//! A row mostly begins as the one above did, with its time and its broader tags. Those bytes are
-//! compared in one go, and their fields are repeated without being read.
 
 use std::ops::Range;
 
 use trefoil_model::Result;
 use trefoil_sql::statement::CopyFormat;
 
+use super::above::Above;
 use super::builder::{Field, RowsBuilder, in_column};
 use super::copy::{Step, malformed};
 
@@ -18,9 +16,7 @@ pub(super) struct BinaryReader {
     past_trailer: bool,
     /// Where the fields of the current row are. None is pushed before all have arrived.
     fields: Vec<Option<Range<usize>>>,
-    /// The bytes of the last row, and where its first fields end, as long as they are of the key.
-    above: Vec<u8>,
-    key_ends: Vec<usize>,
+    above: Above,
 }
 
 impl BinaryReader {
@@ -43,10 +39,11 @@ impl BinaryReader {
         }
 
         self.fields.clear();
-        let same = if builder.is_empty() { 0 } else { common_prefix(&self.above, input) };
-        let repeated = self.key_ends.iter().take_while(|&&end| end <= same).count();
-        self.key_ends.truncate(repeated);
-        let mut at = self.key_ends.last().copied().unwrap_or(2);
+        if builder.is_empty() {
+            self.above.clear();
+        }
+        let (repeated, end) = self.above.keep_those_of(input);
+        let mut at = end.unwrap_or(2);
         for position in repeated..width {
             let Some(length) = int_at(input, at) else { return Ok(Step::Incomplete) };
             if length < -1 {
@@ -61,12 +58,12 @@ impl BinaryReader {
         }
         (0..repeated).for_each(|position| builder.repeat(position));
         for (position, field) in (repeated..).zip(self.fields.drain(..)) {
-            if position == self.key_ends.len() && builder.is_key(position) {
-                self.key_ends.extend(field.as_ref().map(|field| field.end));
+            if let Some(field) = field.as_ref().filter(|_| builder.is_key(position)) {
+                self.above.note(position, field.end);
             }
             builder.push(position, field.map_or(Field::Null, |at| Field::Binary(&input[at])))?;
         }
-        input[..self.key_ends.last().copied().unwrap_or(0)].clone_into(&mut self.above);
+        self.above.finish(input);
         Ok(Step::Row(at))
     }
 
@@ -86,20 +83,6 @@ impl BinaryReader {
         self.past_header = length <= input.len();
         Ok(if self.past_header { Step::Skip(length) } else { Step::Incomplete })
     }
-}
-
-/// How many bytes the two begin with in common.
-fn common_prefix(a: &[u8], b: &[u8]) -> usize {
-    let words = a.as_chunks::<8>().0.iter().zip(b.as_chunks::<8>().0);
-    let mut same = 0;
-    for (&a, &b) in words {
-        let differences = u64::from_le_bytes(a) ^ u64::from_le_bytes(b);
-        if differences != 0 {
-            return same + differences.trailing_zeros() as usize / 8;
-        }
-        same += 8;
-    }
-    same + a[same..].iter().zip(&b[same..]).take_while(|(a, b)| a == b).count()
 }
 
 fn int_at(input: &[u8], at: usize) -> Option<i32> {

@@ -83,10 +83,13 @@ impl<'a> Field<'a> {
         if fits { Ok(value) } else { Err(out_of_range(&value.to_string(), ty.sql_name())) }
     }
 
+    #[inline]
     fn double(self) -> Result<f64> {
         match self {
             Self::Float(value) => Ok(value),
             Self::Integer(value) => Ok(value as f64),
+            Self::Text(text) if let Some(value) = short_decimal(text) => Ok(value),
+            Self::Number(number) if let Some(value) = short_decimal(number.as_bytes()) => Ok(value),
             Self::Text(text) => literal::float(literal::text(text)?),
             Self::Number(number) => literal::float(number),
             Self::Binary(bytes) => Ok(binary(bytes, Type::Float8)?.float()),
@@ -120,6 +123,7 @@ impl<'a> Field<'a> {
     }
 
     /// Passes its bytes as text, not yet checked, to `then`.
+    #[inline(always)]
     fn with_text<T>(self, then: impl FnOnce(&[u8]) -> Result<T>) -> Result<T> {
         match self {
             Self::Text(bytes) | Self::Binary(bytes) => then(bytes),
@@ -129,9 +133,32 @@ impl<'a> Field<'a> {
         }
     }
 
+    #[inline(always)]
     fn unless_null<T>(self, convert: impl FnOnce(Self) -> Result<T>) -> Result<Option<T>> {
         if matches!(self, Self::Null) { Ok(None) } else { convert(self).map(Some) }
     }
+}
+
+/// The value of up to 15 digits, with a minus or a point among them. The digits and the power of ten are both exact as
+/// doubles, so their quotient is correctly rounded.
+#[inline]
+pub(super) fn short_decimal(text: &[u8]) -> Option<f64> {
+    const POWERS: [f64; 15] =
+        [1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14];
+    let digits = text.strip_prefix(b"-").unwrap_or(text);
+    if digits.len() > POWERS.len() || !digits.first()?.is_ascii_digit() {
+        return None;
+    }
+    let (mut whole, mut point) = (0i64, None);
+    for (at, &byte) in digits.iter().enumerate() {
+        match byte {
+            b'0'..=b'9' => whole = 10 * whole + i64::from(byte - b'0'),
+            b'.' if point.is_none() => point = Some(at),
+            _ => return None,
+        }
+    }
+    let value = whole as f64 / POWERS[point.map_or(0, |at| digits.len() - 1 - at)];
+    Some(if digits.len() < text.len() { -value } else { value })
 }
 
 #[inline(always)]
@@ -220,6 +247,7 @@ struct TagBuilder {
 }
 
 impl TagBuilder {
+    #[inline]
     fn push(&mut self, field: Field) -> Result<()> {
         let code = if self.ty == ColumnType::Text {
             field.with_text(|text| self.text_code(text))?
@@ -233,10 +261,12 @@ impl TagBuilder {
 
     fn text_code(&mut self, text: &[u8]) -> Result<u32> {
         let TagColumn { dictionary, codes } = &mut self.column;
-        if let Some(&above) = codes.last()
-            && matches!(&dictionary[above as usize], Tag::Text(tag) if tag.as_bytes() == text)
+        // A source lists its sensors in one order each time, and that is the dictionary's.
+        let is_it = |&code: &u32| matches!(dictionary.get(code as usize), Some(Tag::Text(tag)) if tag.as_bytes() == text);
+        if let Some(code) =
+            codes.last().and_then(|&above| [above + 1, above].into_iter().find(is_it))
         {
-            return Ok(above);
+            return Ok(code);
         }
         if let Some(&code) = self.texts.get(text) {
             return Ok(code);
@@ -342,6 +372,13 @@ impl RowsBuilder {
     #[inline]
     pub fn is_key(&self, position: usize) -> bool {
         !matches!(self.targets[position].1, ColumnRole::Value(_))
+    }
+
+    /// Whether a text there can be [repeated](Self::repeat). That of a tag whose times are rounded must be noted for each row.
+    #[inline]
+    pub fn may_repeat(&self, position: usize) -> bool {
+        let is_rounded = |rules: &Arc<Rules>| rules.rounds_tag(self.targets[position].0);
+        self.is_key(position) && !self.rules.as_ref().is_some_and(is_rounded)
     }
 
     /// Adds the same field of the key as the row above has.
@@ -552,6 +589,15 @@ pub(super) fn in_column(error: Error, name: &str) -> Error {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    proptest::proptest! {
+        #[test]
+        fn a_short_decimal_is_the_double_that_the_full_parser_gives(text in "-?[0-9]{0,16}[.]?[0-9]{0,16}[.e-]?") {
+            if let Some(value) = short_decimal(text.as_bytes()) {
+                assert_eq!(Ok(value.to_bits()), literal::float(&text).map(f64::to_bits));
+            }
+        }
+    }
 
     #[test]
     fn a_column_takes_only_what_it_can_hold() {

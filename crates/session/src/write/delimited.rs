@@ -9,6 +9,7 @@ use trefoil_model::{Error, ErrorKind, Result};
 use trefoil_sql::literal::unescape;
 use trefoil_sql::statement::{Delimited, Quoting};
 
+use super::above::{Above, find};
 use super::builder::{Field, RowsBuilder, in_column};
 use super::copy::{Step, malformed};
 
@@ -21,6 +22,7 @@ pub(super) struct DelimitedReader {
     nullable: Vec<[bool; 2]>,
     in_header: bool,
     past_end_mark: bool,
+    above: Above,
 }
 
 impl DelimitedReader {
@@ -46,6 +48,7 @@ impl DelimitedReader {
             nullable,
             in_header: format.header,
             past_end_mark: false,
+            above: Above::default(),
         })
     }
 
@@ -86,6 +89,9 @@ impl DelimitedReader {
         if self.past_end_mark || std::mem::take(&mut self.in_header) {
             return Ok(Step::Skip(length));
         }
+        if !plain || builder.is_empty() {
+            self.above.clear();
+        }
         let fields = match &self.format.quoting {
             _ if plain => self.plain_fields(line, builder)?,
             Some(quoting) => self.quoted_fields(line, quoting, builder)?,
@@ -117,14 +123,21 @@ impl DelimitedReader {
         }
     }
 
-    fn plain_fields(&self, line: &[u8], builder: &mut RowsBuilder) -> Result<usize> {
-        let (mut start, mut position) = (0, 0);
-        for end in memchr_iter(self.format.delimiter, line).chain([line.len()]) {
-            let text = &line[start..end];
-            self.push(builder, position, text, text, false)?;
+    fn plain_fields(&mut self, line: &[u8], builder: &mut RowsBuilder) -> Result<usize> {
+        let (mut position, end) = self.above.keep_those_of(line);
+        (0..position).for_each(|position| builder.repeat(position));
+        let mut start = end.unwrap_or(0);
+        loop {
+            let end = start + find(&line[start..], [self.format.delimiter]);
+            self.push(builder, position, &line[start..end], &line[start..end], false)?;
+            if end == line.len() {
+                self.above.finish(line);
+                return Ok(position + 1);
+            } else if builder.may_repeat(position) {
+                self.above.note(position, end + 1);
+            }
             (start, position) = (end + 1, position + 1);
         }
-        Ok(position)
     }
 
     fn quoted_fields(

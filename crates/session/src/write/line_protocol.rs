@@ -13,7 +13,8 @@ use std::ops::RangeInclusive;
 use trefoil_model::{Error, ErrorKind, Result};
 use trefoil_sql::literal::{self, excerpt};
 
-use super::builder::Field;
+use super::above::{Above, find};
+use super::builder::{Field, short_decimal};
 
 /// The unit of a request's timestamps.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Deserialize)]
@@ -104,6 +105,11 @@ pub(super) struct Parser<'a> {
     pub last_line: usize,
     /// The lines of the last text that may as well be points. Each of them is refused.
     doubted: RangeInclusive<usize>,
+    /// All the text, if it is valid.
+    text: Option<&'a str>,
+    /// The measurement and the tags of the last point, if [`Self::next_alike`] has read it, and the text of its time.
+    above: Above,
+    time_above: &'a str,
 }
 
 /// What is left of one point's text.
@@ -118,7 +124,55 @@ const MAX_PAIRS: usize = 4096;
 
 impl<'a> Parser<'a> {
     pub fn new(bytes: &'a [u8]) -> Self {
-        Self { rest: bytes, line: 1, last_line: 1, doubted: 0..=0 }
+        let (text, above) = (str::from_utf8(bytes).ok(), Above::default());
+        Self { rest: bytes, line: 1, last_line: 1, doubted: 0..=0, text, above, time_above: "" }
+    }
+
+    /// Reads the next line as [`Self::next`] would, if it has the names of the `point` that has just been read, and no
+    /// escape or quote. Returns how many of its first tags are known to be unchanged. Otherwise `next` must follow.
+    #[inline]
+    pub fn next_alike(&mut self, point: &mut Point<'a>) -> Option<usize> {
+        let all = self.text?;
+        let line = all[all.len() - self.rest.len()..].strip_prefix('\n')?;
+        let bytes = line.as_bytes();
+        // A name that was written with an escape would be read otherwise without it.
+        let after = |at: usize, name: &Cow<str>, mark: u8| {
+            let Cow::Borrowed(name) = name else { return None };
+            let end = at + name.len();
+            (bytes.get(at..end)? == name.as_bytes() && *bytes.get(end)? == mark).then_some(end + 1)
+        };
+        let mark_before = |pair: usize| if pair == point.tags { b' ' } else { b',' };
+
+        let (repeated, end) = self.above.keep_those_of(bytes);
+        let mut at = end.or_else(|| after(0, &point.measurement, mark_before(0)))?;
+        self.above.note(0, at);
+        let same_tags = repeated.saturating_sub(1);
+        for tag in same_tags..point.tags {
+            let start = after(at, &point.pairs[tag].0, b'=')?;
+            at = start + find(&bytes[start..], *b", \n\\\"") + 1;
+            (at > start + 1 && *bytes.get(at - 1)? == mark_before(tag + 1)).then_some(())?;
+            point.pairs[tag].1 = Value::Text(line[start..at - 1].into());
+            self.above.note(tag + 1, at);
+        }
+        let mut rest = Line { rest: "" };
+        for (field, (name, value)) in point.pairs[point.tags..].iter_mut().enumerate() {
+            if field > 0 {
+                at = line.len() - rest.rest.strip_prefix(',')?.len();
+            }
+            rest.rest = &line[after(at, name, b'=')?..];
+            *value = bare_value(rest.word())?;
+        }
+        let word = if rest.skip_spaces() { rest.word() } else { "" };
+        if word.is_empty() || word != self.time_above {
+            point.timestamp = (!word.is_empty()).then(|| timestamp(word)).transpose().ok()?;
+        }
+        rest.eat('\r');
+        matches!(rest.rest.as_bytes(), [] | [b'\n', ..]).then_some(())?;
+
+        self.above.finish(bytes);
+        self.last_line += 1;
+        (self.rest, self.line, self.time_above) = (rest.rest.as_bytes(), self.last_line, word);
+        Some(same_tags)
     }
 
     /// Reads the next point into `point`, or says that there is none. After an error it goes on with the next.
@@ -127,6 +181,8 @@ impl<'a> Parser<'a> {
         point: &mut Point<'a>,
         is_table: &impl Fn(&str) -> bool,
     ) -> Result<bool> {
+        self.above.clear();
+        self.time_above = "";
         self.skip_blanks_and_comments();
         if self.rest.is_empty() {
             return Ok(false);
@@ -322,20 +378,9 @@ impl<'a> Line<'a> {
             };
         }
         let word = self.word();
-        let whole = word.strip_suffix(['i', 'u']).filter(|digits| is_integer(digits));
-        let is_float =
-            || word.bytes().all(|byte| byte.is_ascii_digit() || b"+-.eE".contains(&byte));
-        Ok(match (word, whole) {
-            (_, Some(digits)) => Value::Integer(digits),
-            ("t" | "T" | "true" | "True" | "TRUE", _) => Value::Boolean(true),
-            ("f" | "F" | "false" | "False" | "FALSE", _) => Value::Boolean(false),
-            _ if is_float() && word.parse::<f64>().is_ok() => Value::Number(word),
-            _ => {
-                return Err(malformed(format!(
-                    "\"{}\" is not a number, a boolean or a quoted string",
-                    excerpt(word.as_bytes())
-                )));
-            }
+        bare_value(word).ok_or_else(|| {
+            let word = excerpt(word.as_bytes());
+            malformed(format!("\"{word}\" is not a number, a boolean or a quoted string"))
         })
     }
 
@@ -357,10 +402,9 @@ impl<'a> Line<'a> {
         unescaped.map_or(last.into(), |start| (start + last).into())
     }
 
+    #[inline]
     fn word(&mut self) -> &'a str {
-        self.take(
-            self.rest.bytes().position(|byte| b", \r\n".contains(&byte)).unwrap_or(self.rest.len()),
-        )
+        self.take(find(self.rest.as_bytes(), *b", \r\n"))
     }
 
     /// Says whether there were any.
@@ -383,6 +427,22 @@ impl<'a> Line<'a> {
             "" => format!("expected {what}, but the line ends"),
             rest => format!("expected {what} at \"{}\"", excerpt(rest.as_bytes())),
         })
+    }
+}
+
+/// The value of a field that has no quotes.
+#[inline]
+fn bare_value(word: &str) -> Option<Value<'_>> {
+    if short_decimal(word.as_bytes()).is_some() {
+        return Some(Value::Number(word));
+    }
+    let whole = word.strip_suffix(['i', 'u']).filter(|digits| is_integer(digits));
+    let is_float = || word.bytes().all(|byte| byte.is_ascii_digit() || b"+-.eE".contains(&byte));
+    match (word, whole) {
+        (_, Some(digits)) => Some(Value::Integer(digits)),
+        ("t" | "T" | "true" | "True" | "TRUE", _) => Some(Value::Boolean(true)),
+        ("f" | "F" | "false" | "False" | "FALSE", _) => Some(Value::Boolean(false)),
+        _ => (is_float() && word.parse::<f64>().is_ok()).then_some(Value::Number(word)),
     }
 }
 
@@ -457,6 +517,15 @@ mod tests {
             Point { measurement: "m 1".into(), pairs, tags: 2, timestamp: Some(-7) }
         );
         assert_eq!((second.tags, second.timestamp), (0, None));
+    }
+
+    #[test]
+    fn a_line_with_the_names_of_the_one_above_repeats_its_first_tags() {
+        let mut parser =
+            Parser::new(b"m,a=1,b=1 f=1 7\nm,a=1,b=2 f=2 7\nm,a=1,b=3 f=3 8\nm,a=1 f=4");
+        let mut point = Point::default();
+        parser.next(&mut point, &is_table).unwrap();
+        assert_eq!([(); 3].map(|()| parser.next_alike(&mut point)), [Some(0), Some(1), None]);
     }
 
     #[test]
@@ -551,6 +620,28 @@ mod tests {
             let last = text.matches('\n').count() + 2;
             prop_assert_eq!(found.last(), Some(&Ok(last)));
             prop_assert!(found.iter().flatten().all(|&line| line == 1 || line == last));
+        }
+
+        #[test]
+        fn a_line_that_is_like_the_one_above_is_read_as_it_would_be_alone(
+            text in r#"((m|m|m|m|mm|m\\ |m\\,a=1)(,a=(1|1|1|1|12|é|=|\\,|\\|"|\r|),(b|b|b|b|b|c|b\\=)=[12]| ?) (f=(1|1|-2\.5|3i|t|"x"|"|x|)|f=1,[gggf"]=[1 ])( 7| 7| 8||  7 | x)\r?\n){0,12}"#,
+        ) {
+            let read = |takes_shortcuts: bool| {
+                let (mut parser, mut point) = (Parser::new(text.as_bytes()), Point::default());
+                let (mut all, mut is_good) = (Vec::new(), false);
+                loop {
+                    let before = point.pairs.clone();
+                    match (takes_shortcuts && is_good).then(|| parser.next_alike(&mut point)).flatten() {
+                        Some(same) => assert_eq!(point.pairs[..same], before[..same]),
+                        None => match parser.next(&mut point, &is_table) {
+                            Ok(false) => return all,
+                            outcome => is_good = outcome.is_ok(),
+                        },
+                    }
+                    all.push((parser.line, is_good.then(|| format!("{point:?}"))));
+                }
+            };
+            prop_assert_eq!(read(true), read(false));
         }
 
         #[test]

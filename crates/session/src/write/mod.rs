@@ -4,6 +4,7 @@
 //! types. The rows may take far more memory than their input, so the source hands them over a [part](PART_BYTES) at a
 //! time. The load checks those, keeps them encoded, and [saves](saving) them a batch at a time.
 
+mod above;
 mod batch;
 mod beginning;
 mod binary;

@@ -45,6 +45,7 @@ fn max_row_bytes() -> usize {
 }
 
 /// Where a row came from.
+#[derive(Clone, Copy)]
 struct Origin {
     line: u32,
     /// What was rounded off its time.
@@ -228,19 +229,26 @@ fn worth_resending(error: Error) -> Error {
 impl Request<'_> {
     /// Says whether there may be more.
     fn read_some(&mut self) -> Result<bool> {
-        let (mut point, mut made) = (Point::default(), 0);
+        // The target of the line above, if that was a good one.
+        let (mut point, mut made, mut above) = (Point::default(), 0, None);
         for _ in 0..LINES_AT_ONCE {
             if made > TEXT_AT_ONCE {
                 break;
             }
             let is_table = |name: &str| find_table(&self.snapshot, name).is_ok();
-            let outcome = match self.parser.next(&mut point, &is_table) {
+            let alike = above.take().and_then(|at| Some((at, self.parser.next_alike(&mut point)?)));
+            let read =
+                if alike.is_some() { Ok(true) } else { self.parser.next(&mut point, &is_table) };
+            let outcome = match read {
                 Ok(false) => return Ok(false),
-                Ok(true) => match self.target_of(&point) {
+                Ok(true) => match alike.map_or_else(|| self.target_of(&point), |(at, _)| Ok(at)) {
                     Ok(at) => {
                         let target = &mut self.targets[at];
                         let before = target.rows.made_bytes();
-                        let outcome = target.push(&point, self.precision, self.parser.line);
+                        let same_tags = alike.map(|(_, tags)| tags);
+                        let outcome =
+                            target.push(&point, same_tags, self.precision, self.parser.line);
+                        above = outcome.is_ok().then_some(at);
                         made += target.rows.made_bytes() - before;
                         outcome
                     }
@@ -343,19 +351,29 @@ impl Target {
         }
     }
 
-    fn push(&mut self, point: &Point, precision: Precision, line: usize) -> Result<()> {
+    /// With `same_tags`, the point has the names of the good one above, and so many of its first tags too.
+    fn push(
+        &mut self,
+        point: &Point,
+        same_tags: Option<usize>,
+        precision: Precision,
+        line: usize,
+    ) -> Result<()> {
         let now = || (self.load.snapshot.now(), 0);
         let (time, nanoseconds) = point.timestamp.map_or_else(now, |ticks| precision.split(ticks));
         let (in_key, nanoseconds) = if self.is_ordinary() { (0, 0) } else { (time, nanoseconds) };
-        self.load.first_bad_time(&[in_key]).map_or(Ok(()), |(_, error)| Err(error))?;
+        let above = self.origins.last().filter(|_| same_tags.is_some()).copied();
+        if above.is_none() || self.rows.times().last() != Some(&in_key) {
+            self.load.first_bad_time(&[in_key]).map_or(Ok(()), |(_, error)| Err(error))?;
+        }
         if point.text_bytes() > self.most_text {
             return Err(too_much_text());
         }
-        let names = self.long_names(point)?;
-        let outcome = self.push_fields(point, time, in_key);
-        if outcome.is_ok() {
+        let names = above.is_none().then(|| self.long_names(point)).transpose()?;
+        let outcome = self.push_fields(point, same_tags, time, in_key);
+        if let (Ok(()), Some(names)) = (&outcome, names) {
             self.names.extend(names);
-        } else {
+        } else if outcome.is_err() {
             // A builder takes nothing back, so the row is completed and then left out.
             for column in (0..self.filled.len()).filter(|&column| !self.filled[column]) {
                 let any = if self.rows.is_key(column) { Field::Integer(0) } else { Field::Null };
@@ -363,11 +381,12 @@ impl Target {
             }
         }
         let (line, is_refused) = (line as u32, outcome.is_err());
-        let loose_tags =
-            if is_refused || self.is_ordinary() { 0 } else { self.number_loose_tags(point) };
-        let has_cut_name = !is_refused
-            && self
-                .is_any_cut(point.pairs.iter().map(|it| &*it.0).zip(self.columns.iter().copied()));
+        let has_none =
+            is_refused || self.is_ordinary() || above.is_some_and(|it| it.loose_tags == 0);
+        let loose_tags = if has_none { 0 } else { self.number_loose_tags(point) };
+        let names = point.pairs.iter().map(|it| &*it.0).zip(self.columns.iter().copied());
+        let has_cut_name =
+            !is_refused && above.map_or_else(|| self.is_any_cut(names), |it| it.has_cut_name);
         self.origins.push(Origin { line, nanoseconds, loose_tags, has_cut_name, is_refused });
         outcome
     }
@@ -472,14 +491,23 @@ impl Target {
         Ok((rows, good_rows(&origins).map(|row| origins[row].line).collect()))
     }
 
-    fn push_fields(&mut self, point: &Point, time: i64, in_key: i64) -> Result<()> {
+    fn push_fields(
+        &mut self,
+        point: &Point,
+        same_tags: Option<usize>,
+        time: i64,
+        in_key: i64,
+    ) -> Result<()> {
         let table = &*self.load.table;
         self.filled.fill(false);
-        self.rows.push(table.time, Field::Time(in_key))?;
+        match self.rows.times().last() == Some(&in_key) {
+            true => self.rows.repeat(table.time),
+            false => self.rows.push(table.time, Field::Time(in_key))?,
+        }
         self.filled[table.time] = true;
         self.columns.resize(point.pairs.len(), 0);
-        for ((name, value), column) in point.pairs.iter().zip(&mut self.columns) {
-            if table.columns[*column].name != *name {
+        for (at, ((name, value), column)) in point.pairs.iter().zip(&mut self.columns).enumerate() {
+            if same_tags.is_none() && table.columns[*column].name != *name {
                 *column = table
                     .column(name)
                     .ok_or_else(|| no_such_column(table, &excerpt(name.as_bytes())))?;
@@ -487,7 +515,10 @@ impl Target {
             if self.filled[*column] {
                 return Err(in_column(ErrorKind::BadData.error("the line gives it twice"), name));
             }
-            self.rows.push(*column, value.as_field())?;
+            match Some(at) < same_tags && self.rows.is_key(*column) {
+                true => self.rows.repeat(*column),
+                false => self.rows.push(*column, value.as_field())?,
+            }
             self.filled[*column] = true;
         }
         for (column, filled) in self.filled.iter_mut().enumerate().filter(|(_, filled)| !**filled) {
