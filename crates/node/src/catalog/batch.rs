@@ -118,6 +118,10 @@ impl Batcher {
                 }
                 (response.first_read, response.first_write)
             });
+            let answered = std::mem::take(&mut self.term_check.answered);
+            if self.traffic_class == TrafficClass::Leading {
+                *self.client.answered_for_writes.lock() = answered;
+            }
             for (wanted, reply) in batch.drain(..) {
                 let _ = reply.send(next.clone());
                 next = next.map(|(read, write)| {

@@ -81,6 +81,8 @@ pub(crate) struct CatalogClient {
     pub confirmed: Mutex<Option<tokio::time::Instant>>,
     /// The last such stamp, with the time of its request.
     pub(super) recent: Mutex<Option<(tokio::time::Instant, Stamp)>>,
+    /// The nodes that answered its last request for writes' stamps. The next one most likely asks them again.
+    pub answered_for_writes: Mutex<Vec<NodeId>>,
     /// The highest stamp that this node has been given.
     covered: AtomicI64,
     hurry: Notify,
@@ -119,6 +121,7 @@ impl CatalogClient {
             stamp_group,
             confirmed: Mutex::default(),
             recent: Mutex::default(),
+            answered_for_writes: Mutex::default(),
             covered: AtomicI64::default(),
             hurry,
             readers,

@@ -91,11 +91,19 @@ pub(super) struct TermCheck {
     traffic_class: TrafficClass,
     /// Where among the voters it begins to look. It moves on whenever they have let it down.
     turn: usize,
+    /// The leader and the voters that have borne it out, until this is taken.
+    pub answered: Vec<NodeId>,
 }
 
 impl TermCheck {
     pub fn new(leaders: Arc<Leaders>, seat: Seat, traffic_class: TrafficClass) -> Self {
-        Self { turn: leaders.peers.me.node.0 as usize, leaders, seat, traffic_class }
+        Self {
+            turn: leaders.peers.me.node.0 as usize,
+            leaders,
+            seat,
+            traffic_class,
+            answered: Vec::new(),
+        }
     }
 
     /// Asks once, of the node that is thought to be the `leader`.
@@ -131,10 +139,10 @@ impl TermCheck {
             |it: &Recollection| group.as_ref().is_some_and(|own| own.is_given_away_by(it));
         let terms =
             voters_terms.map(|(said, term)| (!is_damning(&said)).then_some((said.by, term)));
-        let is_confirmed =
-            terms.collect::<Option<Vec<_>>>().is_some_and(|terms| claim.is_borne_out_by(&terms));
-        self.turn += usize::from(!is_confirmed);
-        is_confirmed.then_some((response, update))
+        let terms = terms.collect::<Option<Vec<_>>>().filter(|terms| claim.is_borne_out_by(terms));
+        self.turn += usize::from(terms.is_none());
+        self.answered = terms?.iter().map(|(by, _)| by.node).chain([leader]).collect();
+        Some((response, update))
     }
 }
 

@@ -650,10 +650,10 @@ impl Replica {
         for _ in 0..STAMPINGS {
             self.inbox.note_activity();
             let stamps = client.write_stamps(writes, count).map_err(LeaderError::Refused);
-            let stamped = async { tokio::try_join!(stamps, self.find_majority(term, peers)) };
+            let stamped = self.with_majority(stamps, term, client);
             // A node that cannot call out waits seconds for stamps, and every request would wait with it.
             let mut status = self.group.status();
-            let (first, ()) = tokio::select! {
+            let first = tokio::select! {
                 biased;
                 stamped = stamped => stamped?,
                 () = status.wait_for(|now| !now.leading || now.term != term).map(drop) => {

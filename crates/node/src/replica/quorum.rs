@@ -4,7 +4,8 @@
 //! is left in doubt. If it looks first, those writes can be refused outright. No promise rests on this.
 //!
 //! A fence would do, but asks every voter, through the log's driver at both ends. So the leader first
-//! asks just enough of them itself, and places a fence only if one lets it down.
+//! asks just enough of them itself, and places a fence only if one lets it down. It asks nobody if
+//! enough of them answer its request for stamps, as the catalog's voters.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -15,10 +16,11 @@ use futures::FutureExt;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
-use trefoil_model::{NodeId, PartitionId, Term};
+use trefoil_model::{NodeId, PartitionId, Stamp, Term};
 
 use super::Replica;
 use super::local::LocalReplicas;
+use crate::catalog::client::CatalogClient;
 use crate::catalog::term_check::{choose, latest_term};
 use crate::net::call::{Call, Handlers};
 use crate::net::connection::TrafficClass;
@@ -44,11 +46,32 @@ pub(super) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
 }
 
 impl Replica {
-    pub(super) async fn find_majority(
+    /// Waits for a write's `stamps`, and for a majority that has been there since they were asked for.
+    pub(super) async fn with_majority(
         &self,
+        stamps: impl Future<Output = Result<Stamp, LeaderError>>,
         term: Term,
-        peers: &Arc<Peers>,
-    ) -> Result<(), LeaderError> {
+        client: &CatalogClient,
+    ) -> Result<Stamp, LeaderError> {
+        let peers = client.peers();
+        let have_enough_answered = || {
+            let (answered, status) = (client.answered_for_writes.lock(), self.group.status());
+            let voters = &status.borrow().voters;
+            let present =
+                voters.iter().filter(|it| **it == peers.me || answered.contains(&it.node));
+            present.count() > voters.len() / 2
+        };
+        if !have_enough_answered() {
+            return Ok(tokio::try_join!(stamps, self.find_majority(term, peers))?.0);
+        }
+        let first = stamps.await?;
+        if !have_enough_answered() {
+            self.find_majority(term, peers).await?;
+        }
+        Ok(first)
+    }
+
+    async fn find_majority(&self, term: Term, peers: &Arc<Peers>) -> Result<(), LeaderError> {
         let (me, turn) = (peers.me.node, self.quorum_turn.load(Relaxed));
         let voters: Vec<NodeId> =
             self.group.status().borrow().voters.iter().map(|voter| voter.node).collect();
