@@ -119,7 +119,8 @@ impl Coordinator {
         commit: &Arc<Commit>,
     ) -> Result<bool> {
         let turn = self.turn.lock().await;
-        let checked = self.fresh_stamp().await?;
+        let has_guards = !guarded.is_empty() || !commit.unwritten.is_empty();
+        let checked = if has_guards { self.fresh_stamp().await? } else { transaction.began };
         tokio::try_join!(
             self.check(guarded.to_vec(), checked),
             self.check_unwritten(&commit.unwritten, checked)
