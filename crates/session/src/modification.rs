@@ -45,13 +45,14 @@ impl Session {
         parameters: Vec<ScalarValue>,
     ) -> Result<Outcome> {
         self.check_may_change(&statement.table)?;
-        let snapshot = self.snapshot_in_turn(&statement.table).await?;
-        let snapshot = self.variables.settings.view(snapshot);
+        let fresh = self.snapshot_in_turn(&statement.table).await?;
+        let snapshot = self.variables.settings.view(fresh.clone());
         let entry = self.find_as(&snapshot, &statement.table, None)?;
         let settings =
             &Box::pin(self.settings_to_modify(statement, &parameters, (&snapshot, &entry))).await?;
         if !statement.assignments.is_empty() {
-            let rows = Box::pin(self.modify_rows(statement, &parameters, settings)).await?;
+            let rows =
+                Box::pin(self.modify_rows(statement, &parameters, settings, Some(fresh))).await?;
             return Ok(Outcome::Counted("UPDATE", rows));
         }
 
@@ -66,7 +67,7 @@ impl Session {
         running.finish(in_range.as_ref().err());
         let rows = match in_range? {
             Some(rows) => rows,
-            None => Box::pin(self.modify_rows(statement, &parameters, settings)).await?,
+            None => Box::pin(self.modify_rows(statement, &parameters, settings, None)).await?,
         };
         Ok(match statement.is_truncate {
             true => Outcome::Done("TRUNCATE TABLE"),
@@ -110,17 +111,22 @@ impl Session {
     }
 
     /// Changes rows by their keys. In `READ COMMITTED` it reads them again if one has changed before it had the locks.
+    /// Its first try is at the `fresh` snapshot, if it has one.
     async fn modify_rows(
         &mut self,
         statement: &Modification,
         parameters: &[ScalarValue],
         settings: &Settings,
+        mut fresh: Option<Snapshot>,
     ) -> Result<u64> {
         let (rows, mut tries) = (self.rows()?, if self.is_isolated() { 1 } else { TRIES });
         let before = rows.savepoint();
         loop {
             tries -= 1;
-            match self.try_to_modify_rows(statement, parameters.into(), settings).await {
+            match self
+                .try_to_modify_rows(statement, parameters.into(), settings, fresh.take())
+                .await
+            {
                 Err(error) if error.kind == ErrorKind::Conflict && tries > 0 => {
                     rows.roll_back_to(before)
                 }
@@ -134,8 +140,13 @@ impl Session {
         statement: &Modification,
         parameters: Vec<ScalarValue>,
         settings: &Settings,
+        fresh: Option<Snapshot>,
     ) -> Result<usize> {
-        let load = self.load_in_transaction(&statement.table, privilege_for(statement)).await?;
+        let (name, privilege) = (&statement.table, privilege_for(statement));
+        let load = match fresh {
+            Some(snapshot) => self.load_in_transaction_at(snapshot, name, privilege),
+            None => self.load_in_transaction(name, privilege).await,
+        }?;
         let mut statement = statement.clone();
         for (name, value) in statement.assignments.iter_mut().filter(|it| it.1.is_none()) {
             let column = load.table().declared_at(load.table().declared_named(name)?);

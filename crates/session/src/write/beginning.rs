@@ -40,6 +40,16 @@ impl Session {
     ) -> Result<Load> {
         self.check_may_change(table)?;
         let snapshot = self.snapshot_in_turn(table).await?;
+        self.load_in_transaction_at(snapshot, table, privilege)
+    }
+
+    /// The same, for a statement that has just taken its [snapshot](Self::snapshot_in_turn).
+    pub(crate) fn load_in_transaction_at(
+        &mut self,
+        snapshot: Snapshot,
+        table: &TableName,
+        privilege: Privilege,
+    ) -> Result<Load> {
         let mut load = self.load_at(snapshot, table, privilege)?;
         self.note_time(&load.snapshot);
         let (held, commits) = (self.held_for(load.id), self.commits_by_rows());
