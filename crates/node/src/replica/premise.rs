@@ -41,14 +41,13 @@ impl Premise {
 
 #[cfg(test)]
 mod tests {
-    use trefoil_catalog::{Change, Feed, Feeds};
-    use trefoil_model::{Column, ColumnType, ShardKey, Table, TableDefinition, TableId};
+    use trefoil_catalog::{Change, Feed, Feeds, UserChange};
+    use trefoil_model::{Column, ColumnType, ShardKey, Table, TableDefinition, TableId, format};
 
     use super::*;
 
-    #[test]
-    fn a_rival_bucket_stops_a_write_whose_snapshot_was_renewed_after_it_came() {
-        let (mut catalog, table) = (Catalog::default(), TableId(1));
+    fn with_a_table() -> (Catalog, TableId) {
+        let mut catalog = Catalog { format: format::VERSION, ..Catalog::default() };
         let definition = Table::new(TableDefinition {
             name: "t".into(),
             columns: vec![Column { name: "time".into(), ty: ColumnType::Timestamp }],
@@ -58,6 +57,32 @@ mod tests {
         catalog
             .apply(Stamp(1), &Change::CreateTable { table: definition.unwrap().into(), request: 1 })
             .unwrap();
+        (catalog, TableId(1))
+    }
+
+    #[test]
+    fn a_presumed_write_is_refused_after_a_change_of_users_and_not_after_housekeeping() {
+        let change = UserChange::Create("ada".into(), Vec::new());
+        let of_users = Change::Users { change, request: 2, by: None };
+        for (change, seen, is_presumed, holds) in [
+            (&of_users, 1, true, false),
+            (&of_users, 2, true, true),
+            (&of_users, 1, false, true),
+            (&Change::Expire, 1, true, true),
+            (&Change::Together(vec![Change::Expire, of_users.clone()]), 1, true, false),
+        ] {
+            let ((mut catalog, table), seen) = (with_a_table(), Stamp(seen));
+            catalog.apply(Stamp(2), change).unwrap();
+            let table =
+                TablePremise { table, seen, columns: Vec::new(), bucket: None, by_name: true };
+            let premise = Premise { table, deadline: Stamp(3), is_presumed };
+            assert_eq!(premise.check(&catalog, Stamp(3)).is_ok(), holds, "{change:?} {premise:?}");
+        }
+    }
+
+    #[test]
+    fn a_rival_bucket_stops_a_write_whose_snapshot_was_renewed_after_it_came() {
+        let (mut catalog, table) = with_a_table();
         let buckets = ["north", "south"].map(|it| ShardKey::of([&it.into()]));
         let holds = buckets.map(|bucket| {
             let feeds =
