@@ -341,6 +341,11 @@ impl Driver {
         }
     }
 
+    /// How many ticks it has had.
+    pub fn ticks(&self) -> usize {
+        self.context.ticks
+    }
+
     /// Whether a tick would do anything.
     pub fn needs_ticks(&self) -> bool {
         let Health { writing, full, .. } = self.context.health;

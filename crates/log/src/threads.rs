@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
 use tokio::runtime::{Builder, Handle};
@@ -26,6 +26,7 @@ use trefoil_model::{Error, ErrorKind, MemberId, Result};
 use crate::budget::Permit;
 use crate::disk::Batch;
 use crate::driver::{Driver, Input, Read};
+use crate::election::HEARTBEAT_TICKS;
 use crate::lost_time::raw_millis;
 use crate::mark::boot_id;
 use crate::packet::Packet;
@@ -293,6 +294,18 @@ fn write(
     }
 }
 
+/// How long after tick number `ticks`, which came at this time of the `wall` clock, the next one is due.
+///
+/// Nodes whose clocks agree thus come to send their heartbeats together, and each handles all its peers' in one or two
+/// wake-ups. No tick is stretched or cut by more than a tenth for that, whatever the clock does.
+fn until_next_tick(tick: Duration, ticks: usize, wall: Duration) -> Duration {
+    let (tick, count) = (tick.as_micros() as i64, HEARTBEAT_TICKS as i64);
+    let beat = count * tick;
+    let ahead = (ticks as i64 % count * tick - wall.as_micros() as i64 + beat / 2).rem_euclid(beat)
+        - beat / 2;
+    Duration::from_micros((tick + ahead.clamp(-tick / 10, tick / 10)) as u64)
+}
+
 async fn drive(
     rounds: &Rounds,
     events: &mut UnboundedReceiver<Event>,
@@ -322,14 +335,34 @@ async fn drive(
             let now = Instant::now();
             if now >= next_tick.deadline() {
                 // Missed ticks are not made up for: the silence was this process's, not its peers'.
-                next_tick.as_mut().reset(now + tick);
                 driver.handle(Input::Tick);
+                let wall = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+                next_tick.as_mut().reset(now + until_next_tick(tick, driver.ticks(), wall));
             }
             Ok(())
         })?;
         if is_flooded {
             // The sockets must have their turn.
             tokio::task::yield_now().await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn ticks_drift_to_the_wall_clocks_beat_by_small_steps() {
+        let tick = Duration::from_millis(50);
+        for start in 0..200 {
+            let mut wall = Duration::from_millis(1_800_000_000_000 + start);
+            for ticks in 0..12 {
+                let pause = until_next_tick(tick, ticks, wall);
+                assert!((45..=55).contains(&pause.as_millis()));
+                wall += pause;
+            }
+            assert_eq!(wall.as_millis() % 100, 0);
         }
     }
 }
