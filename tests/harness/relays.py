@@ -38,6 +38,8 @@ class Relays:
         self._cluster, self._arguments = cluster, arguments
         #: Seconds of delay for what a node sends on the connections that it opens, by its number and the callee's.
         self.delays = {}
+        #: Seconds that all else takes to pass too, whichever node has opened its connection.
+        self.one_way_delay = 0
         #: Nodes whose connections stall for good at their first large message, as with a wrong MTU.
         self.choked = set()
         #: The same for one direction of a link, as pairs of the node that sends and the one that would receive.
@@ -137,5 +139,5 @@ class Relays:
                     self.forgotten += 1
                 if not is_stalled:
                     wait = _time_to_resend() if self.lossy.intersection(ends) else 0
-                    line.put((time.monotonic() + self.delays.get((sender, to), 0) + wait, data))
+                    line.put((time.monotonic() + self.delays.get((sender, to), self.one_way_delay) + wait, data))
         line.put(None)
