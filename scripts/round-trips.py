@@ -72,7 +72,7 @@ def measure(root, urls, kind, rate, seconds, background):
 
 
 def describe(used):
-    threads = " ".join(f"{name} {used.get(name, 0):.0f}" for name in ["query", "control", "log"])
+    threads = " ".join(f"{name} {used.get(name, 0):.0f}" for name in ["query", "control", "writes", "log"])
     return f"cpu {used['cpu']:.0f} us ({threads}), {used['switches']:.1f} switches"
 
 

@@ -131,7 +131,7 @@ impl Encoder {
             |cell: Cell| times.and_then(|(times, pick)| times[pick.of(cell)]).unwrap_or_default();
         // Returns the hash of its key, in which the time's nanoseconds do not count.
         let put = |cell: Cell, out: &mut Vec<u8>| {
-            out.extend((writers.len() as u16).to_be_bytes());
+            out.extend_from_slice(&(writers.len() as u16).to_be_bytes());
             let mut tags = out.len()..out.len();
             for (at, writer) in writers.iter().enumerate() {
                 match writer {

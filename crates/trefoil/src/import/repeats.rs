@@ -76,6 +76,12 @@ impl Repeats {
                 file.read_exact_at(piece.as_flattened_mut(), at)?;
             }
             entries.extend(&bucket.entries);
+            // Few keys come twice, so only those that share a slot are sorted.
+            let mut slots = vec![0u8; (8 * entries.len()).next_power_of_two()];
+            let mask = slots.len() - 1;
+            let slot = |entry: &Entry| hash(entry) as usize & mask;
+            entries.iter().map(slot).for_each(|at| slots[at] = slots[at].saturating_add(1));
+            entries.retain(|entry| slots[slot(entry)] > 1);
             entries.sort_by_key(hash);
             for of_key in entries.chunk_by(|a, b| hash(a) == hash(b)).filter(|it| it.len() > 1) {
                 let mut earlier = std::collections::BTreeSet::new();
