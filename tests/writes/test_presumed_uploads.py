@@ -1,6 +1,6 @@
 """A small upload goes by its node's last stamp, and must still see every change that came before it."""
 
-from datetime import datetime, timezone
+from datetime import UTC, datetime
 
 import pyarrow as pa
 import pytest
@@ -10,7 +10,7 @@ from harness.relays import Relays
 from harness.steps.self_healing import until_whole
 
 TABLE = "CREATE TABLE {} (time timestamptz, tag text, value float8, PRIMARY KEY (time, tag)) WITH (shards = 1)"
-TIME = datetime.now(timezone.utc).replace(microsecond=0)
+TIME = datetime.now(UTC).replace(microsecond=0)
 
 
 @pytest.fixture

@@ -1,7 +1,7 @@
 """How many round trips between nodes a write takes, one after another."""
 
 import time
-from datetime import datetime, timezone
+from datetime import UTC, datetime
 
 import pyarrow as pa
 import pytest
@@ -49,7 +49,8 @@ def test_a_write_takes_no_more_round_trips_than_it_is_known_to(far_node, write, 
 
 def test_an_upload_to_a_node_that_has_just_had_a_stamp_takes_one_round_trip_less(far_node):
     def frames(tag):
-        return flight.upload_frames("t", pa.table({"time": [datetime(2026, 1, 1, tzinfo=timezone.utc)], "tag": [tag], "value": [-1.0]}))
+        row = {"time": [datetime(2026, 1, 1, tzinfo=UTC)], "tag": [tag], "value": [-1.0]}
+        return flight.upload_frames("t", pa.table(row))
 
     with far_node.connect() as connection:
         # Some of these partitions are led by other nodes, and take four with a stamp of their own.
