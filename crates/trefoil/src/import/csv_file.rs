@@ -264,22 +264,15 @@ impl Lines {
         let room = |column: &Column| if column.is_read() { self.rows.len() } else { 0 };
         let mut texts =
             Vec::from_iter(columns.iter().map(|it| StringViewBuilder::with_capacity(room(it))));
-        let (mut written, has_any_quote) = (Vec::new(), memchr::memchr(b'"', &self.text).is_some());
+        let mut written = Vec::new();
         for (at, line) in &self.rows {
             let (row, mut start) = (&text[at.clone()], 0);
             written.clear();
-            let mut field_until = |end: usize| &row[std::mem::replace(&mut start, end + 1)..end];
-            let has_quotes = has_any_quote && memchr::memchr(b'"', row.as_bytes()).is_some();
-            if has_quotes {
-                let lengths = fields(row.as_bytes(), options.delimiter()).map(<[u8]>::len);
-                let ends = lengths.scan(0, |next, length| {
-                    Some(std::mem::replace(next, *next + length + 1) + length)
-                });
-                written.extend(ends.map(field_until));
-            } else {
-                let ends = memchr::memchr_iter(options.delimiter(), row.as_bytes());
-                ends.chain([row.len()]).for_each(|end| written.push(field_until(end)));
-            }
+            written.extend(fields(row.as_bytes(), options.delimiter()).map(|field| {
+                start += field.len() + 1;
+                &row[start - 1 - field.len()..start - 1]
+            }));
+            let has_quotes = memchr::memchr(b'"', row.as_bytes()).is_some();
             if let Err(fault) = options.add_row(&written, has_quotes, columns, &mut texts) {
                 bail!("line {line}{fault}");
             }
