@@ -3,26 +3,16 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use arrow::datatypes::Schema;
 use trefoil_catalog::Redefinition;
 use trefoil_cluster::Snapshot;
 use trefoil_model::{Privilege, Result, TableKind};
 use trefoil_sql::statement::{Conflict, TableName, Target};
 
 use super::ties::{Ties, time_tags};
-use super::{Destination, Ingest, Load, check_not_materialized, insert};
+use super::{Destination, Load, check_not_materialized, insert};
 use crate::{Access, Session};
 
 impl Session {
-    /// Begins a write of batches with this schema, whose columns are matched to the table's by name.
-    /// The door [commits](Self::commit_implicit) once that has finished.
-    pub async fn ingest(&mut self, table: &TableName, schema: &Schema) -> Result<Ingest> {
-        let names: Vec<String> = schema.fields().iter().map(|field| field.name().clone()).collect();
-        self.enter_to_write().await?;
-        let target = Target { table: table.clone(), columns: Vec::new(), conflict: None };
-        Ingest::new(self.load(&target).await?, &names, names.len())
-    }
-
     /// Begins a write of new rows in the transaction.
     pub(crate) async fn load(&mut self, target: &Target) -> Result<Load> {
         let mut load = self.load_in_transaction(&target.table, Privilege::Insert).await?;
@@ -50,6 +40,16 @@ impl Session {
     ) -> Result<Load> {
         self.check_may_change(table)?;
         let snapshot = self.snapshot_in_turn(table).await?;
+        self.load_in_transaction_at(snapshot, table, privilege)
+    }
+
+    /// The same, for a statement that has just taken its [snapshot](Self::snapshot_in_turn).
+    pub(crate) fn load_in_transaction_at(
+        &mut self,
+        snapshot: Snapshot,
+        table: &TableName,
+        privilege: Privilege,
+    ) -> Result<Load> {
         let mut load = self.load_at(snapshot, table, privilege)?;
         self.note_time(&load.snapshot);
         let (held, commits) = (self.held_for(load.id), self.commits_by_rows());

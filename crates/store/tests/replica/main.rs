@@ -5,6 +5,7 @@ mod changes;
 mod concurrency;
 mod corrections;
 mod damage;
+mod differences;
 mod edges;
 mod exports;
 mod forgetting;
