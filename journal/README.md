@@ -126,6 +126,7 @@ Why things are as they are, with what was tried and what failed.
 ### Repair and operation
 
 - [Rebuilding](rebuilding.md)
+- [A replica that comes back late](returning-replicas.md)
 - [When can the next node go?](losing-a-node.md)
 - [Failed fsyncs, stuck replicas and forgetful founders](bad-disks.md)
 - [A disk that goes back in time](old-disks.md)

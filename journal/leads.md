@@ -12,14 +12,7 @@ Independent tests saw each of these once, or read it in the code. None was repea
 the second question went to `by_sensor`, and the third to two layouts. The estimates suggest that two replicas of one partition were not yet in their own order.
 The demo now waits until every replica is `ready`. The failure was never reproduced, so that is unconfirmed.
 
-On d153e3d6, with transactions among the clients, five default seeds of the simulations failed.
-
-- In 42 and 43 of `nothing_waits_for_an_operator…`, and 15 and 34 of `each_zone_can_be_lost_in_turn…`, the cluster did not heal in 180 s. Their logs show copies of 40 to 75 kB that took 4 to 15 s each, and then began again.
-  A leader keeps eight tails of its log for a follower that copies. That is 16 entries with the shortest simulated tail, and some 70 came during a copy. The default is half a million entries.
-  The storms that must heal under load now have a tail of at least 32. The bound itself stays: a copy that outlasts eight tails never ends. Why these copies take so long is untraced.
-- With that tail, seed 43 still did not heal, though it does with one of 128. Seed 9 of the zones saved no write to all partitions in 180 s, at 5 s for each attempt, while its nodes suspected one another a thousand times.
-  Such a write is now a transaction, with more than twice the round trips. Neither is traced further. Those two storms now run without the clients that use transactions, as they did before, and their variants keep them.
-- Seed 23 of the main storm met the known [demotion beside an emptied disk](bugs/cluster/demoted-voter-commits-its-demotion.md).
+On d153e3d6, seed 23 of the main storm met the known [demotion beside an emptied disk](bugs/cluster/demoted-voter-commits-its-demotion.md). The other seeds that failed there [have been traced](returning-replicas.md#a-copy-that-never-ended).
 
 At a load of 300 on 24 cores, three process tests failed once each, and passed when run again. The catalog lost its majority in one, and a differential query timed out.
 In `test_large_overwrites_are_held_back_while_most_replicas_are_far_behind` no write was held back for 90 s, which is untraced.

@@ -37,7 +37,7 @@ Two things were not as expected:
 - **Checking, not the network, sets the time to three copies.** At under a byte a row, sending takes 6 ns
   a row, and recomputing the digest 20 to 35. That is why the default rate can be modest.
 - **The source matters.** Between `by_time` and `by_region` a sort takes under 3 s, and to or from
-  `by_sensor` more than twice that. The choice of source does not use this yet.
+  `by_sensor` more than twice that. The choice of source [came to use this](#three-copies-first-and-the-rest-on-idle-cores) later.
 
 ## What gets sorted first
 
@@ -148,3 +148,42 @@ fence that could not be passed. Such a replica now says so at once. With the sam
 and a busy machine, the longest stall of reads went from 4.0 s to 1.8 s.
 
     cargo xtask faults --faults fill-disk
+
+## A second good layout
+
+On the whole fleet, 9 to 11% of the panels were missed while a lost node was rebuilt. Most panels name a sensor, and only `by_sensor` kept a sensor's rows together. In `by_region` they were spread over every block.
+Naming the sensor after `(region, model, time)` cut a panel's blocks in the first 10 s of a loss from 880 and 823 to 140 and 125, and its replicas' time from 8.0 and 8.4 ms to 4.7 and 5.2. That was on six nodes with 2,500 turbines, for 2% more bytes in that layout.
+
+So a layout that a tag leads now breaks its ties by the key's last tag. Putting the other layouts' leading tags there is the more exact rule, and gives the same here. But each order would then depend on the others,
+and changing one layout would sort all three. Only columns after the time move, so the cohorts stay. The catalog stores whole orders, so an upgrade changes no table and sorts nothing.
+
+## Three copies first, and the rest on idle cores
+
+A copy used to count only once all its rows had been decoded and digested, and the sort then did that again. A partition of 0.8 billion rows and 470 MB lost its `by_region` replica, with `copy_rate = 1GiB`, on six cores of a busy host.
+The versions ran in turn. Times leave out the 10 s of `grace`, and CPU includes two new nodes' starts.
+
+| | three copies after, s | CPU by then, ns a row | its own order after, s | CPU in all |
+| --- | --- | --- | --- | --- |
+| every row checked first | 7.8, 10.3, 9.8 | 9.6, 12.2, 11.7 | 21, 26, 25 | 26.7, 31.1, 29.7 |
+| **by checksums** | 3.2, 3.2, 3.3 | 3.7, 3.9, 4.1 | 17, 16, 22 | 22.0, 19.6, 26.3 |
+
+Fetching and checking took 1.6 s of one such run, which is 300 MB/s for one copy. The rest was the second pass over the bytes, and the steward's rounds of half a second.
+So the default `copy_rate` is now the limit: five builders take 5 minutes for 200 GB. Four copies that share it end together, and leave it idle while they are checked, so 6 to 7 minutes is likelier. **That is extrapolated.**
+Each byte is still checked two or three times, which matters once a copy no longer fits the page cache.
+
+**What checksums miss** is a donor whose files are well formed and wrong. That is harmless while another copy exists, so the rule is about ending copies:
+
+| the copy | its rows are checked |
+| --- | --- |
+| follows a lost replica | as they are sorted, or by an audit if it needs no sort |
+| follows a replica that still runs, as in a drain | before the move is finished. If that fails, every replica is audited, or the next attempt would copy the same fault. |
+| replaces a replica in place | before it is installed |
+
+A process test gives a drained replica another table's dictionary, which passes its checksum. Checking also counts as progress now, so a long check cannot have its node taken for stuck.
+
+**The sort** ran at the queries' priority if its partition took writes, because panels were so much dearer without their layout. It took 2 of the fleet's cores just when they were scarcest.
+With a good second layout it can wait, and runs at the lowest priority. A replica's own merges wait for the segment that is being sorted, which on full cores can take twenty times as long as on idle ones.
+Copies take turns by their most wanted segment, so the last hour of each comes before the morning of any. A donor of the same grain is preferred, since that sort took 19 ns a row against 55 to 61.
+
+**Not done.** The sort itself is no cheaper: 16 to 22 ns a row within a grain, and about 80 from `by_sensor` to `by_time`. By the model of the write path, reading runs back and moving them coded would take about 3.
+The whole fleet also built 44 replicas for 32 that it had lost. The planner's own cluster on paper makes 197 moves for 192, so the cause lies in something that it lacks, such as real sizes. That is untraced.
