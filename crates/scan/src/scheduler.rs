@@ -11,16 +11,21 @@
 //! waiting for it. If one takes it, large requests get a thread fewer, and otherwise one more. They thus
 //! fill the cores that are idle, and leave the others within a turn (journal/one-scheduler.md).
 
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::task::Poll;
 use std::thread::Thread;
 use std::time::{Duration, Instant};
 
 use async_task::Runnable;
-use futures::FutureExt;
+use futures::future::FusedFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::runtime::Handle;
-use trefoil_model::{ErrorKind, Result};
+use trefoil_model::{Error, ErrorKind, Result};
 use trefoil_resources::Priority;
 use trefoil_router::{Account, Class, Load, Queue, RequestId, Starvation, Turn};
 use trefoil_sql::failure::contain;
@@ -247,7 +252,11 @@ impl Request {
                 .error("a node has more scans than it can run")
                 .with_hint("Try again in a moment, or ask about fewer rows."));
         }
-        Ok((price.div_duration_f64(PRICE_PER_LANE) as usize).clamp(1, self.scheduler.cores))
+        Ok(self.threads_for(price))
+    }
+
+    fn threads_for(&self, work: Duration) -> usize {
+        (work.div_duration_f64(PRICE_PER_LANE) as usize).clamp(1, self.scheduler.cores)
     }
 
     /// How many threads any request could have.
@@ -255,9 +264,12 @@ impl Request {
         self.scheduler.cores
     }
 
-    /// How many it is likely to get.
-    pub fn likely_threads(&self) -> usize {
-        (2 * self.scheduler.state.lock().threads.most_for_large).min(self.scheduler.cores)
+    /// Among how many threads to divide a `piece` of the `whole` of its work, so that it ends no later than the rest.
+    pub fn threads_for_piece(&self, piece: Duration, whole: Duration) -> usize {
+        let worth @ 2.. = self.threads_for(piece) else { return 1 };
+        let likely = 2 * self.scheduler.state.lock().threads.most_for_large;
+        let share = piece.div_duration_f64(whole.max(piece).max(self.meter.total()));
+        ((share * likely.min(self.scheduler.cores) as f64).round() as usize).clamp(1, worth)
     }
 
     /// Starts a task, which runs until it ends or the future is dropped. Its timers, and any tasks that it spawns
@@ -270,7 +282,7 @@ impl Request {
         scheduler.tasks.fetch_add(1, Relaxed);
         let (alive, runtime) = (Alive(scheduler.tasks.clone()), Handle::current());
         let (own, mut work) = (meter.clone(), (Box::pin(contain(work)), alive));
-        let work = std::future::poll_fn(move |context| {
+        let work = poll_fn(move |context| {
             let (_entered, (work, _alive)) = (runtime.enter(), &mut work);
             own.measure(|| work.as_mut().poll(context))
         });
@@ -282,18 +294,43 @@ impl Request {
         task.fallible().map(|outcome| outcome.unwrap_or_else(pools::stopping))
     }
 
-    /// Runs some pieces of work side by side: the first in the caller's task, and each other in a new one.
-    pub async fn join<T: Send + 'static, E: From<trefoil_model::Error> + Send + 'static>(
+    /// Runs some pieces of work side by side, and gives their outcomes in any order.
+    pub async fn join<T: Send + 'static, E: From<Error> + Send + 'static>(
         &self,
         all: Vec<impl Future<Output = Result<T, E>> + Send + 'static>,
     ) -> Result<Vec<T>, E> {
-        let spawned = |work| self.spawn(FutureExt::map(work, Ok)).map(|it| it?).right_future();
-        let each = |(number, work)| match number {
-            0 => FutureExt::left_future(work),
-            _ => spawned(work),
-        };
-        let all = Vec::from_iter(all.into_iter().enumerate().map(each));
-        futures::future::try_join_all(all).await
+        self.widen(usize::MAX, all).await
+    }
+
+    /// The same for lanes that share one list of work, of which the `first` few begin. Its price may be far too
+    /// low, so the others begin only as it turns out to be worth them. One lane runs in the caller's task.
+    pub async fn widen<T: Send + 'static, E: From<Error> + Send + 'static>(
+        &self,
+        first: usize,
+        lanes: Vec<impl Future<Output = Result<T, E>> + Send + 'static>,
+    ) -> Result<Vec<T>, E> {
+        let (mut lanes, mut others, mut ends) =
+            (lanes.into_iter(), FuturesUnordered::new(), Vec::new());
+        let Some(own) = lanes.next() else { return Ok(ends) };
+        let mut own = pin!(own.fuse());
+        poll_fn(|context| {
+            let worth = first.max(self.threads_for(2 * self.meter.total()));
+            let more = worth.saturating_sub(1 + others.len() + ends.len());
+            if !own.is_terminated() {
+                others.extend(lanes.by_ref().take(more).map(|lane| self.spawn(lane.map(Ok))));
+            }
+            if let Poll::Ready(end) = own.poll_unpin(context) {
+                ends.push(end?);
+            }
+            while let Poll::Ready(Some(end)) = others.poll_next_unpin(context) {
+                ends.push(end??);
+            }
+            match own.is_terminated() && others.is_empty() {
+                true => Poll::Ready(Ok(std::mem::take(&mut ends))),
+                false => Poll::Pending,
+            }
+        })
+        .await
     }
 
     /// Leaves the queue. Says for how long it has wanted a thread there and had none, and whether it was large.

@@ -96,3 +96,23 @@ fn large_requests_leave_the_cores_that_others_take_and_come_back() {
     });
     assert_eq!(most, [5, 4, 4, 5, 6, 7, 8, 8]);
 }
+
+#[tokio::test]
+async fn more_lanes_begin_only_once_a_request_has_outrun_its_price() {
+    let scheduler = Scheduler::new(4);
+    for (is_dear, expected) in [(false, 1), (true, 4)] {
+        let (request, begun) = (Arc::new(request(&scheduler, MS)), Arc::<AtomicUsize>::default());
+        let lane = |begun: Arc<AtomicUsize>| async move {
+            begun.fetch_add(1, Relaxed);
+            while is_dear && begun.load(Relaxed) < 4 {
+                tokio::task::yield_now().await;
+            }
+            Ok::<_, Error>(())
+        };
+        let (own, lanes) =
+            (request.clone(), Vec::from_iter((0..9).map(|_| Box::pin(lane(begun.clone())))));
+        let ends = request.spawn(async move { own.widen(1, lanes).await }).await;
+        assert_eq!(ends.unwrap().len(), expected);
+    }
+    scheduler.stop();
+}

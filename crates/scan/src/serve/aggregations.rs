@@ -87,12 +87,12 @@ pub(crate) struct Job {
 }
 
 impl Job {
-    /// Its totals, and the blocks that it read. It gets a thread for each `part` of its price, or else one.
-    pub async fn finish(mut self, part: Option<Duration>) -> Result<(Totals, u64), Failure> {
+    /// Its totals, and the blocks that it read. Given the price `of_all` the request's jobs, it may take several threads.
+    pub async fn finish(mut self, of_all: Option<Duration>) -> Result<(Totals, u64), Failure> {
         let _turn = self.single_flight.pass(&mut self.aggregation).await;
-        let parts = |part| price(self.aggregation.cost()).div_duration_f64(part).round() as usize;
-        let Some(threads @ 2..) = part.map(parts) else { return self.work().await };
-        let threads = threads.min(self.request.most_threads());
+        let threads =
+            |of_all| self.request.threads_for_piece(price(self.aggregation.cost()), of_all);
+        let Some(threads @ 2..) = of_all.map(threads) else { return self.work().await };
         let (branches, partition) = (self.aggregation.branch(threads), self.partition);
         let run = |branch| run_branch(branch, self.memory.new_empty());
         let branches = self.request.join(Vec::from_iter(branches.into_iter().map(run))).await;

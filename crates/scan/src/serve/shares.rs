@@ -2,8 +2,8 @@
 //!
 //! The first few are planned on the spot, and their price speaks for the rest. Then a few *lanes* each plan and
 //! run one share after another. So a share is planned and read on one processor, only a lane's worth of cells
-//! is held at a time, and a request wakes threads for each lane and not for each share. The lane that ends last
-//! merges the totals. A share that is more than one thread's part of the whole is divided among several.
+//! is held at a time, and a request wakes threads for each lane and not for each share. More lanes join if the
+//! price turns out too low. A share that is more than one thread's part of the whole is divided among several.
 //!
 //! A long window has hundreds of dormant replicas. Those that it takes in whole have their totals remembered. Any
 //! other may have to read files even to be planned, and then holds a dictionary, for which it takes a loan.
@@ -49,12 +49,8 @@ enum Share {
 /// Some totals, and the blocks that were read for them.
 type Done = (Totals, u64);
 
-/// What the lanes of a request have in common.
-struct Progress {
-    waiting: Vec<(PartitionId, Share)>,
-    done: Vec<Done>,
-    lanes: usize,
-}
+/// The shares that no lane has taken yet.
+type Waiting = Mutex<Vec<(PartitionId, Share)>>;
 
 pub(super) fn blame(partition: PartitionId) -> impl Fn(Error) -> Failure {
     move |error| Failure { partitions: vec![partition], ..error.into() }
@@ -98,40 +94,31 @@ impl Question {
         let of_all = price(cost).mul_f64((planned + at_hand) as f64 / planned.max(1) as f64);
         let request = self.request.clone();
         let threads = request.priced_at(of_all + SMALL * put_off as u32)?;
-        let part = (put_off + on_disk == 0 && threads > 1)
-            .then(|| of_all / threads.min(request.likely_threads()) as u32);
-        let question = Arc::new(self);
-        waiting.reverse();
-        let lanes =
+        let first =
             threads.max(on_disk.min(WAITING_AT_ONCE)).max(put_off.min(request.most_threads()));
-        let lanes = lanes.min(waiting.len()).max(1);
-        let progress = Arc::new(Mutex::new(Progress { waiting, done, lanes }));
-        let lane = |_| question.clone().lane(progress.clone(), part);
-        let ends = request.join(Vec::from_iter((0..lanes).map(lane))).await?;
-        Ok(ends.into_iter().flatten().next().expect("some lane ends last"))
+        let lanes = waiting.len().min(first.max(request.most_threads()));
+        waiting.reverse();
+        let (question, waiting) = (Arc::new(self), Arc::new(Mutex::new(waiting)));
+        let of_all = (put_off + on_disk == 0).then_some(of_all);
+        let lanes = (0..lanes).map(|_| question.clone().lane(waiting.clone(), of_all));
+        done.extend(request.widen(first, Vec::from_iter(lanes)).await?.into_iter().flatten());
+        Ok(question.merged(done)?)
     }
 
-    /// Gives the totals of all, if it is the last to end.
     async fn lane(
         self: Arc<Self>,
-        progress: Arc<Mutex<Progress>>,
-        part: Option<Duration>,
-    ) -> Result<Option<Done>, Failure> {
-        let (mut own, mut turn_began) = (Vec::new(), Instant::now());
-        while let Some((partition, share)) = next_share(&progress) {
-            own.push(self.finish(partition, share, part).await?);
-            if turn_began.elapsed() > TURN && !progress.lock().waiting.is_empty() {
+        waiting: Arc<Waiting>,
+        of_all: Option<Duration>,
+    ) -> Result<Vec<Done>, Failure> {
+        let (mut done, mut turn_began) = (Vec::new(), Instant::now());
+        while let Some((partition, share)) = next_share(&waiting) {
+            done.push(self.finish(partition, share, of_all).await?);
+            if turn_began.elapsed() > TURN && !waiting.lock().is_empty() {
                 tokio::task::yield_now().await;
                 turn_began = Instant::now();
             }
         }
-        let all = {
-            let mut progress = progress.lock();
-            progress.done.append(&mut own);
-            progress.lanes -= 1;
-            (progress.lanes == 0).then(|| std::mem::take(&mut progress.done))
-        };
-        Ok(all.map(|all| self.merged(all)).transpose()?)
+        Ok(done)
     }
 
     fn merged(&self, all: Vec<Done>) -> Result<Done> {
@@ -140,16 +127,15 @@ impl Question {
         Ok((totals.compacted(&self.aggregate)?, blocks))
     }
 
-    /// A share gets a thread for each `part` of its price.
     async fn finish(
         &self,
         partition: PartitionId,
         share: Share,
-        part: Option<Duration>,
+        of_all: Option<Duration>,
     ) -> Result<Done, Failure> {
         let (view, whole, _loan) = match share {
             Share::Planned(aggregation) => {
-                return self.job(partition, *aggregation).finish(part).await;
+                return self.job(partition, *aggregation).finish(of_all).await;
             }
             Share::AtHand(view) => (view, None, None),
             Share::PutOff(view, whole) => {
@@ -160,7 +146,7 @@ impl Question {
         let plan = || self.plan(partition, &view, whole.is_some());
         let aggregation = ReadAhead::new(view.has_buffered_rows()).plan(plan).await;
         let (totals, blocks) =
-            self.job(partition, aggregation.map_err(blame(partition))?).finish(part).await?;
+            self.job(partition, aggregation.map_err(blame(partition))?).finish(of_all).await?;
         let Some((cache, whole)) = self.cache.as_ref().zip(whole) else {
             return Ok((totals, blocks));
         };
@@ -196,6 +182,6 @@ impl Question {
     }
 }
 
-fn next_share(progress: &Mutex<Progress>) -> Option<(PartitionId, Share)> {
-    progress.lock().waiting.pop()
+fn next_share(waiting: &Waiting) -> Option<(PartitionId, Share)> {
+    waiting.lock().pop()
 }
