@@ -4,7 +4,7 @@
 //! fraction of a millisecond. A free thread takes a task of the smallest request, and the oldest
 //! among those of about one size. A request's size is its price, or the work that it has really done
 //! if that is far more. So a cheap panel waits for no dear one, a wrong price is soon put right, and
-//! nothing has to be guessed from what a statement cost before. Analysts' requests come after panels'.
+//! nothing has to be guessed from what a statement cost before. An analyst's request counts as sixteen times its size.
 //!
 //! By that order alone, a stream of small requests could keep a larger one waiting for ever. So one turn in
 //! [`FAIR_TURN`] goes round the [accounts](Account), to the oldest request of each.
@@ -21,13 +21,15 @@ use crate::Class;
 pub const SMALL: Duration = Duration::from_millis(2);
 /// From this level on, which begins at 8 ms, a request is *large*.
 const LARGE: usize = 3;
-/// From this one on, which begins at two seconds, a panel's request is among the analysts'.
+/// From this one on, which begins at two seconds, a panel's request is no load for other panels, as no analyst's is.
 const LOW: usize = 11;
+/// So many levels later than a panel's comes an analyst's request of the same size.
+const ANALYSTS_BEHIND: usize = 4;
 /// A request keeps its place until it has done so many times its price. If each fell behind the newcomers
 /// as soon as it passed its price, then under overload all would be begun and none finished.
 const OVERRUN: u32 = 4;
 /// One turn in so many is given out fairly, and not by size.
-const FAIR_TURN: u64 = 8;
+const FAIR_TURN: u64 = 4;
 /// Each gateway bounds only what it sends itself, and a thousand of them may all want one node.
 const MAX_REQUESTS_PER_THREAD: usize = 256;
 /// A panel's request that would wait for longer is refused.
@@ -116,7 +118,12 @@ struct Request<Task> {
 impl<Task> Request<Task> {
     fn level(&self) -> usize {
         let size = if self.done / OVERRUN > self.price { self.done } else { self.price };
-        level_of(size) + if self.account.class == Class::Analyst { LOW } else { 0 }
+        level_of(size) + if self.account.class == Class::Analyst { ANALYSTS_BEHIND } else { 0 }
+    }
+
+    /// The level at which it counts in the [`Load`].
+    fn load_level(&self) -> usize {
+        if self.account.class == Class::Analyst { LOW } else { self.level().min(LOW) }
     }
 
     fn is_large(&self) -> bool {
@@ -152,7 +159,7 @@ impl Index {
             self.by_account.insert((request.account, id));
         }
         self.ready[usize::from(request.is_large())] += request.ready.len();
-        self.work_left[request.level().min(LOW)] += request.work_left();
+        self.work_left[request.load_level()] += request.work_left();
     }
 
     fn remove<Task>(&mut self, id: RequestId, request: &Request<Task>) {
@@ -161,7 +168,7 @@ impl Index {
             self.by_account.remove(&(request.account, id));
         }
         self.ready[usize::from(request.is_large())] -= request.ready.len();
-        self.work_left[request.level().min(LOW)] -= request.work_left();
+        self.work_left[request.load_level()] -= request.work_left();
     }
 }
 
@@ -275,7 +282,7 @@ impl<Task> Queue<Task> {
         self.stalls_noted = Some(now);
         for request in self.requests.values_mut() {
             if request.idle_since.is_some_and(|since| now - since > STALLED_AFTER) {
-                self.index.work_left[request.level().min(LOW)] -= request.work_left();
+                self.index.work_left[request.load_level()] -= request.work_left();
                 request.is_stalled = true;
             }
         }
@@ -361,7 +368,7 @@ mod tests {
         queue.end_turn(liar, MS * 200, now);
         queue.push(liar, task, now);
         for (name, account, price) in [
-            ("study", STUDIES, 1),
+            ("study", STUDIES, 20),
             ("dear", PANELS, 900),
             ("older", PANELS, 40),
             ("newer", PANELS, 35),
@@ -370,7 +377,7 @@ mod tests {
             queue.push(id, name, now);
         }
         let order = std::iter::from_fn(|| queue.pop(now)).map(|turn| turn.task);
-        assert_eq!(Vec::from_iter(order), ["older", "newer", "liar", "dear", "study"]);
+        assert_eq!(Vec::from_iter(order), ["older", "newer", "liar", "study", "dear"]);
         assert_eq!(
             [1, 50, 1_000].map(|ms| queue.load().wait_for(MS * ms).as_millis()),
             [0, 75, 1_172]
@@ -393,7 +400,7 @@ mod tests {
             queue.end_turn(request, Duration::ZERO, now);
             queue.push(request, task, now);
         }
-        assert_eq!(turns, [10, 0, 10, 10, 210]);
+        assert_eq!(turns, [20, 0, 20, 20, 180]);
     }
 
     #[test]

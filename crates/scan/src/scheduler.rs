@@ -37,8 +37,8 @@ use crate::pools::{self, spawn_detached};
 pub(crate) const TURN: Duration = Duration::from_micros(500);
 /// A scan gets a thread for each so much of its price.
 const PRICE_PER_LANE: Duration = Duration::from_millis(4);
-/// Large requests of each class keep so many threads, which are their claim to cores that other programs want too.
-const FEWEST_FOR_LARGE: [usize; 2] = [4, 1];
+/// Large requests keep so many threads, which are their claim to cores that other programs want too.
+const FEWEST_FOR_LARGE: usize = 4;
 
 pub(crate) struct Scheduler {
     cores: usize,
@@ -82,12 +82,12 @@ impl Threads {
         small + large.min(left.saturating_sub(self.busy[1]))
     }
 
-    fn note_offer(&mut self, class: Class, was_taken: bool) {
+    fn note_offer(&mut self, was_taken: bool) {
         let most = match was_taken {
             true => self.most_for_large.min(self.busy[1]) - 1,
             false => self.most_for_large + 1,
         };
-        self.most_for_large = most.max(FEWEST_FOR_LARGE[class as usize]).min(self.cores);
+        self.most_for_large = most.max(FEWEST_FOR_LARGE).min(self.cores);
     }
 }
 
@@ -220,7 +220,7 @@ impl Scheduler {
         if is_large && small == 0 && state.threads.wanted(ready) > 0 {
             state.threads.busy[1] += 1;
             MutexGuard::unlocked(&mut state, std::thread::yield_now);
-            state.threads.note_offer(class, now.elapsed() > TURN / 2);
+            state.threads.note_offer(now.elapsed() > TURN / 2);
             state.threads.busy[1] -= 1;
         }
         state

@@ -91,7 +91,7 @@ fn large_requests_get_the_threads_that_small_ones_leave() {
 fn large_requests_leave_the_cores_that_others_take_and_come_back() {
     let mut threads = Threads { cores: 8, busy: [0, 6], coming: 0, most_for_large: 8 };
     let most = [true, true, true, false, false, false, false, false].map(|was_taken| {
-        threads.note_offer(Class::Panel, was_taken);
+        threads.note_offer(was_taken);
         threads.most_for_large
     });
     assert_eq!(most, [5, 4, 4, 5, 6, 7, 8, 8]);
