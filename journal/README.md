@@ -96,6 +96,7 @@ Why things are as they are, with what was tried and what failed.
 
 - [Ingest](ingest.md)
 - [What a small write costs, and what did not help](cheap-writes.md)
+- [Fewer threads and fewer stamps for each write](one-thread-for-writes.md)
 - [The doors: PostgreSQL, Flight SQL, and one way to write](client-protocols.md)
 - [Prepared statements by Flight SQL, and writes and SQL by HTTP](flight-and-http.md)
 - [Drivers' batches, and large answers](batches-and-large-answers.md)

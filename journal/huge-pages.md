@@ -44,4 +44,4 @@ Page faults and `madvise` took 0.64 cores before. They took 0.11 in the first ru
 `defer` in `/sys/kernel/mm/transparent_hugepage/defrag` should spare a node that, but was not tried.
 
 What a purge has broken up stays so for a long time, and a node whose caches are full is close to purging. No run was long enough to show how much of the gain lasts.
-The program's code is still in small pages.
+The program's code [went into huge pages later](one-thread-for-writes.md).
