@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use futures::future::join_all;
+use futures::future::{join_all, ready};
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, timeout};
 use trefoil_catalog::Partition;
@@ -59,13 +59,16 @@ impl Coordinator {
         let ask = |&node| {
             let reply = peers.call(node, &call);
             async move {
-                if let Err(error) = reply.await.unwrap_or_else(|failure| Err(failure.into())) {
+                let outcome = reply.await.unwrap_or_else(|failure| Err(failure.into()));
+                if let Err(error) = &outcome {
                     tracing::debug!("node {node} has not prepared a commit: {error}");
                 }
+                outcome.is_ok()
             }
         };
         let mut replies = FuturesUnordered::from_iter(nodes.iter().map(ask));
-        replies.by_ref().take(nodes.len() / 2 + 1).count().await;
+        // A node that is down fails at once, which says nothing of how long the work takes.
+        replies.by_ref().filter(|&is_done| ready(is_done)).take(nodes.len() / 2 + 1).count().await;
         let _ = timeout(began.elapsed(), replies.count()).await;
     }
 }
