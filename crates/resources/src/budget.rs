@@ -13,6 +13,8 @@ const GIB: u64 = 1 << 30;
 /// many refreshes. So tiles first get a quarter of what it has beyond a small one, up to a limit.
 const SMALL_NODE: u64 = 4 * GIB;
 const MOST_FOR_TILES: u64 = GIB;
+/// Buffers get a sixth of that too, up to a limit. A row that can stay in them for some minutes is written only once.
+const MOST_FOR_BUFFERS: u64 = GIB;
 /// Most shares are seldom full. While the process has room, tiles may borrow so many eighths more of what it has beyond
 /// a small node, up to a limit.
 const LENT_EIGHTHS: u64 = 3;
@@ -100,13 +102,15 @@ impl Budget {
     /// Divides `total` bytes by the table.
     pub fn new(total: u64) -> Self {
         let for_tiles = (total.saturating_sub(SMALL_NODE) / 4).min(MOST_FOR_TILES);
-        let (whole, total) = (total, total - for_tiles);
+        let for_buffers = (total.saturating_sub(SMALL_NODE) / 6).min(MOST_FOR_BUFFERS);
+        let (whole, total) = (total, total - for_tiles - for_buffers);
         let capped = |row: &Row| Some((total / 100 * row.percent).min(row.ceiling?));
         let left = total - TABLE.iter().filter_map(capped).sum::<u64>();
         let open: u64 = TABLE.iter().filter(|it| it.ceiling.is_none()).map(|it| it.percent).sum();
         let share = |at: usize| capped(&TABLE[at]).unwrap_or(left / open * TABLE[at].percent);
         let mut shares = std::array::from_fn(share);
         shares[Share::Tiles as usize] += for_tiles;
+        shares[Share::Buffers as usize] += for_buffers;
         Self { total: whole, shares }
     }
 

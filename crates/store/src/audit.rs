@@ -45,10 +45,14 @@ fn audit_since(version: &Version, horizon: Stamp) -> Result<Audit> {
     }
     version.rollups.iter().try_for_each(check_rollup)?;
     version.flushed_transactions.check()?;
+    version.check_packs()?;
     for chunk in &version.memtable {
-        chunk.read_stored(&Predicate::ALL, &mut rows)?;
-        tally.add(&rows, &version.dictionary);
-        rows.clear();
+        let dictionary = version.dictionary.filled(&version.table)?;
+        for part in chunk.data.parts(&Predicate::ALL) {
+            chunk.read_stored_part((&Predicate::ALL, part), &mut rows)?;
+            tally.add(&rows, &dictionary);
+            rows.clear();
+        }
     }
 
     let kept = version.applied;
@@ -67,6 +71,7 @@ pub fn check_all_bytes(version: &Version) -> Result<()> {
     check_manifest(version)?;
     version.series_file.iter().try_for_each(|series| series.read(&version.table).map(drop))?;
     version.flushed_transactions.check()?;
+    version.check_packs()?;
     version.indexed_files().try_for_each(|it| check_bytes(&it.file.path, it.index_extent))
 }
 
@@ -104,6 +109,7 @@ impl Scrub {
             self.left = Some(version.indexed_files().map(|it| it.file.number).collect());
             check_manifest(version)?;
             version.flushed_transactions.check()?;
+            version.check_packs()?;
             let mut series = version.series_file.iter();
             return series.try_for_each(|series| series.read(&version.table).map(drop));
         };

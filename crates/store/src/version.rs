@@ -13,7 +13,7 @@ use crate::alarm::Alarm;
 use crate::changes::Changes;
 use crate::compaction::rollup::{Plan, Rollup};
 use crate::files::directory::StoredFile;
-use crate::memtable::Chunk;
+use crate::memtable::{Chunk, Unread, check_pack};
 use crate::midway::Midway;
 use crate::replacements::{Replacements, WithReplacements};
 use crate::rowset::Visibility;
@@ -75,16 +75,19 @@ pub struct Version {
     pub window: Option<TimeRange>,
     /// Not to be used before the version is [awake](Self::awake).
     pub dictionary: Handle,
-    /// Covers every series in `segments`.
+    /// Covers every series in `segments` and in the packed chunks.
     pub series_file: Option<Arc<SeriesFile>>,
     pub segments: Arc<Vec<WithReplacements<Segment>>>,
     /// Of some of `segments`, the highest level first.
     pub rollups: Arc<Vec<Rollup>>,
-    /// Oldest first.
+    /// Oldest first, and so those that are [packed](Self::packed) before the others.
     pub memtable: Vec<WithReplacements<Chunk>>,
+    /// The packed chunks that it should have, and lacks.
+    pub unread: Vec<Unread>,
+    /// The memory of the chunks that are not packed.
     pub buffer_bytes: usize,
     pub applied: Progress,
-    /// What the files cover: every row of `segments`, and the replacements up to its stamp.
+    /// What the files cover: every row of `segments` and of the packed chunks, and the replacements up to its stamp.
     pub flushed: Progress,
     /// The horizon of the peers that it was [salvaged](crate::files::salvage) from, which may be ahead of
     /// its own until it has caught up. After a write has been taken back, the stamp before that write.
@@ -116,6 +119,7 @@ impl Version {
             segments: Arc::default(),
             rollups: Arc::default(),
             memtable: Vec::new(),
+            unread: Vec::new(),
             buffer_bytes: 0,
             applied: Progress::default(),
             flushed: Progress::default(),
@@ -150,7 +154,40 @@ impl Version {
     /// The same version without what only the next flush needs, for work that should not keep that in memory.
     pub fn flushed_part(&self) -> Self {
         let transactions = Arc::clone(&self.flushed_transactions);
-        Self { memtable: Vec::new(), transactions, ..self.clone() }
+        Self { memtable: self.packed().to_vec(), transactions, ..self.clone() }
+    }
+
+    /// The chunks that are in a pack.
+    pub fn packed(&self) -> &[WithReplacements<Chunk>] {
+        &self.memtable[..self.memtable.partition_point(|chunk| chunk.data.home.is_some())]
+    }
+
+    /// The files of those, and of the unread ones.
+    pub fn packs(&self) -> impl Iterator<Item = &StoredFile> {
+        let homes = self.packed().iter().filter_map(|chunk| chunk.data.home.as_ref());
+        let (homes, mut last) = (homes.chain(self.unread.iter().map(|it| &it.home)), None);
+        homes
+            .map(|home| &*home.file)
+            .filter(move |file| last.replace(file.number) != Some(file.number))
+    }
+
+    /// Fails if it lacks a packed chunk.
+    pub fn check_unread(&self) -> Result<()> {
+        self.unread.first().map_or(Ok(()), |unread| Err(unread.why.clone()))
+    }
+
+    /// The same, and holds every pack against its checksum.
+    pub fn check_packs(&self) -> Result<()> {
+        self.check_unread()?;
+        self.packs().try_for_each(|file| check_pack(&file.path))
+    }
+
+    /// The time that its durable rows have moved on to. History is loaded long after its time, and one source's clock may
+    /// be ahead of the stamps.
+    pub fn front(&self) -> i64 {
+        let bodies = self.segments.iter().filter(|it| !it.data.index.stray).map(|it| it.time.last);
+        let last = bodies.chain(self.packed().iter().map(|chunk| chunk.time.last)).max();
+        last.unwrap_or(i64::MIN).min(self.time_of(self.flushed.stamp))
     }
 
     /// The same content, with another handle on its dictionary.
@@ -236,7 +273,7 @@ impl Version {
     pub fn files(&self) -> impl Iterator<Item = &StoredFile> {
         let series = self.series_file.iter().map(|series| &series.file);
         let indexed = self.indexed_files().map(|segment| &segment.file);
-        series.chain(indexed).chain(self.flushed_transactions.files())
+        series.chain(indexed).chain(self.packs()).chain(self.flushed_transactions.files())
     }
 
     /// Notes that the staged parts of some position are now all in files.
@@ -268,11 +305,22 @@ impl Version {
         outputs: &[Arc<Segment>],
         stamp: Stamp,
     ) {
+        self.replace_holders((inputs, &[]), outputs, stamp);
+    }
+
+    /// The same, if they were also made from chunks that it no longer has, and that had these replacements.
+    pub fn replace_holders(
+        &mut self,
+        (inputs, of_chunks): (&[&WithReplacements<Segment>], &[Replacements]),
+        outputs: &[Arc<Segment>],
+        stamp: Stamp,
+    ) {
         let is_input = |segment: &mut WithReplacements<Segment>| {
             inputs.iter().any(|input| Arc::ptr_eq(&input.data, &segment.data))
         };
         let replaced: Vec<_> = Arc::make_mut(&mut self.segments).extract_if(.., is_input).collect();
-        self.add_segments(outputs, stamp, replaced.iter().map(|segment| &segment.replacements));
+        let replacements = replaced.iter().map(|segment| &segment.replacements);
+        self.add_segments(outputs, stamp, replacements.chain(of_chunks));
         let is_whole = |it: &Rollup| !inputs.iter().any(|input| it.has(input.data.file.number));
         Arc::make_mut(&mut self.rollups).retain(is_whole);
     }

@@ -652,6 +652,7 @@ impl LocalReplicas {
             let outcome = tokio::try_join!(
                 failing_on_panic(replica.keep_applying(&self.context)),
                 failing_on_panic(replica.keep_flushing(&self.context)),
+                failing_on_panic(replica.keep_settling(&self.context)),
                 failing_on_panic(replica.keep_merging(&self.context)),
             );
             let Err(error) = outcome else { return };

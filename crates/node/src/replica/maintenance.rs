@@ -1,6 +1,7 @@
-//! Flushing and merging, behind the writes.
+//! Packing, flushing and merging, behind the writes.
 
 use std::cmp::Reverse;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -10,22 +11,28 @@ use futures::{StreamExt, TryStreamExt};
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
-use trefoil_model::{ErrorKind, Fence, PartitionId, Result};
+use trefoil_model::{ErrorKind, Fence, LogPosition, PartitionId, Result};
 
 use super::Replica;
 use super::compaction_throttle::{LONGEST_WAIT, SortOrder};
 use super::local::{LocalReplicas, ReplicaContext};
+use super::memtables::Crowding;
 use super::retry::Backoff;
 use crate::net::call::{Call, Handlers};
 use crate::runtime::threads::{Pool, blocking};
 
-/// A memtable that is not full is flushed once writes have paused for this long...
+/// A memtable that is not full is made durable once writes have paused for this long...
 const FLUSH_WHEN_QUIET_FOR: Duration = Duration::from_secs(3);
 /// ...and otherwise this often. Until then, no layout helps to find its rows.
 const FLUSH_EVERY: Duration = Duration::from_secs(30);
 /// A memtable that took this long to fill has room for as long again, so its flush can give way to queries.
 const UNHURRIED_FROM: Duration = Duration::from_secs(2);
-/// After so long without a flush, merging stops waiting for late rows, and the store goes dormant.
+/// A packed spell waits for its late rows for about this long. Each replica picks a time of its own, since the spells
+/// of all end together.
+const SETTLE_AFTER: Range<Duration> = Duration::from_secs(240)..Duration::from_secs(360);
+/// While the node's packed chunks take much memory, it waits only for batches that are a little late.
+const SETTLE_SOON_AFTER: Duration = Duration::from_secs(30);
+/// After so long without a flush, packed chunks are flushed, merging stops waiting for late rows, and the store goes dormant.
 const AT_REST_AFTER: Duration = Duration::from_secs(60);
 /// The backlog of merges, in segments, from which a replica is overdue: that of two spells.
 const HURRY_FROM: u64 = 16;
@@ -95,8 +102,69 @@ impl Replica {
                 || self.awaits_flush.load(Ordering::Relaxed)
                 || self.group.status().borrow().wants_release;
             let pool = if is_hurried { &context.flushes } else { &context.unhurried_flushes };
-            self.cope(self.flush(pool).await, &mut backoff).await?;
+            self.cope(self.pack(pool, context).await, &mut backoff).await?;
         }
+    }
+
+    /// Makes the memtable durable, once there is room for more packed chunks.
+    async fn pack(self: &Arc<Self>, pool: &Pool, context: &ReplicaContext) -> Result<()> {
+        loop {
+            let patience = match context.memtables.crowding(&self.store) {
+                Crowding::Overfull => None,
+                Crowding::Full => Some(Duration::ZERO),
+                Crowding::Roomy | Crowding::Tight => break,
+            };
+            if !self.settle(patience, &context.flushes, context).await? {
+                break;
+            }
+        }
+        self.save_with(pool, trefoil_store::Replica::pack).await?;
+        context.memtables.note_packed(self.id, self.store.packed_bytes());
+        Ok(())
+    }
+
+    /// Writes each packed spell to a segment when its time has come, and all of them once rows have stopped coming.
+    pub(super) async fn keep_settling(self: &Arc<Self>, context: &ReplicaContext) -> Result<()> {
+        let (mut flushes, mut backoff) = (self.flushes.subscribe(), Backoff::default());
+        let (usual, _counted) =
+            (rand::random_range(SETTLE_AFTER), context.memtables.count_packed(self.id));
+        let mut is_at_rest = false;
+        loop {
+            self.until_sound().await;
+            context.memtables.note_packed(self.id, self.store.packed_bytes());
+            let patience = match context.memtables.crowding(&self.store) {
+                Crowding::Roomy => usual,
+                _ => SETTLE_SOON_AFTER,
+            };
+            let patience = (!is_at_rest).then_some(patience);
+            let outcome = self.settle(patience, &context.merges, context).await;
+            if let Ok(false) = outcome {
+                let rest = tokio::time::sleep(AT_REST_AFTER);
+                is_at_rest = tokio::select! {
+                    _ = flushes.changed() => false,
+                    () = rest, if self.store.packed_bytes() > 0 => true,
+                };
+            }
+            is_at_rest &= self.store.buffer_bytes() == 0;
+            self.cope(outcome.map(drop), &mut backoff).await?;
+        }
+    }
+
+    /// Says whether any spell was due.
+    async fn settle(
+        self: &Arc<Self>,
+        patience: Option<Duration>,
+        pool: &Pool,
+        context: &ReplicaContext,
+    ) -> Result<bool> {
+        if !self.store.wants_settling(patience) {
+            return Ok(false);
+        }
+        let replica = self.clone();
+        let settled = pool.run(move || replica.writing(|store| store.settle(patience))).await?;
+        context.memtables.note_packed(self.id, self.store.packed_bytes());
+        self.flushes.send_replace(());
+        Ok(settled)
     }
 
     pub(super) async fn keep_merging(self: &Arc<Self>, context: &ReplicaContext) -> Result<()> {
@@ -129,23 +197,37 @@ impl Replica {
     }
 
     pub(super) async fn flush(self: &Arc<Self>, pool: &Pool) -> Result<()> {
+        self.save_with(pool, trefoil_store::Replica::flush).await
+    }
+
+    /// Makes all that has been applied durable in one way or the other, and lets the log go up to there.
+    async fn save_with(
+        self: &Arc<Self>,
+        pool: &Pool,
+        save: fn(&trefoil_store::Replica) -> Result<LogPosition>,
+    ) -> Result<()> {
         let replica = self.clone();
-        let flush = move || {
-            let flushed = replica.activity.during(|| replica.store.flush());
-            let lacks_room = flushed.as_ref().is_err_and(|error| error.kind == ErrorKind::DiskFull);
-            replica.lacks_room.store(lacks_room, Ordering::Relaxed);
-            replica.group.release(flushed?.index);
+        let save = move || {
+            replica.group.release(replica.writing(save)?.index);
             replica.flushes.send_replace(());
             Ok(())
         };
-        pool.run(flush).await
+        pool.run(save).await
+    }
+
+    /// Runs work that writers may be waiting for, and notes whether the disk had room for it.
+    fn writing<T>(&self, work: impl FnOnce(&trefoil_store::Replica) -> Result<T>) -> Result<T> {
+        let outcome = self.activity.during(|| work(&self.store));
+        let lacks_room = outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::DiskFull);
+        self.lacks_room.store(lacks_room, Ordering::Relaxed);
+        outcome
     }
 
     /// Merges until nothing is due, giving other replicas their turn between pieces.
     ///
     /// It is [throttled](super::compaction_throttle), unless somebody waits for it, it is cheap,
     /// or it is overdue. Overdue merges do not give way to queries either, since each segment that they
-    /// leave makes those dearer. One that pays for itself is overdue at once.
+    /// leave makes those dearer.
     pub(super) async fn merge(
         self: &Arc<Self>,
         context: &ReplicaContext,
@@ -156,7 +238,6 @@ impl Replica {
             let is_copy =
                 || !self.store.defers_sorting() && self.store.stats().foreign_segments > 0;
             let is_overdue = || match self.store.merge_backlog() {
-                _ if self.store.merge_pays() => true,
                 0 => false,
                 backlog => backlog >= HURRY_FROM || Instant::now() >= deadline && !is_copy(),
             };

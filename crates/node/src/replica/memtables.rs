@@ -4,15 +4,21 @@
 //! is flushed, and at twice its share it applies nothing more until that is done. One write may be
 //! far larger than a share, so only a few replicas at a time apply a large one or wait to flush it.
 //!
+//! Packed chunks may take three quarters of the budget, and spells are settled sooner as they near that. Half of what
+//! they take comes off the shares, since the other chunks fill half of theirs on average.
+//!
 //! Writers are held back while all of a partition's memtables are full, but some writes are under way by then.
 //! A flush may hang, so a replica applies those too if a query waits for them, on the node's *overdraft*.
 //! And one that waits for its flush gives its turn to such a replica, if the overdraft can take its own rows.
 
+use std::collections::HashMap;
 use std::pin::pin;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
+use trefoil_model::PartitionId;
 use trefoil_resources::{Budget, Share, is_short};
 
 /// While the node is short of memory, the memtables make do with this fraction of their share.
@@ -27,6 +33,9 @@ const LARGEST_OVERDRAFT: u64 = 256 << 20;
 pub(super) struct Memtables {
     in_use: AtomicUsize,
     overdrawn: AtomicUsize,
+    /// The memory of each replica's packed chunks, and of them all.
+    packed: Mutex<HashMap<PartitionId, usize>>,
+    all_packed: AtomicUsize,
     turns: Semaphore,
     /// The replicas that wait for a turn while a query waits for them.
     awaited: watch::Sender<usize>,
@@ -37,13 +46,41 @@ pub(super) struct Memtables {
 impl Default for Memtables {
     fn default() -> Self {
         let turns = (Budget::current().total() / BUDGET_FOR_A_TURN).max(1) as usize;
-        let (in_use, overdrawn, awaited, given) = Default::default();
-        Self { in_use, overdrawn, awaited, given, turns: Semaphore::new(turns) }
+        let (in_use, overdrawn, packed, all_packed, awaited, given) = Default::default();
+        Self { in_use, overdrawn, packed, all_packed, awaited, given, turns: Semaphore::new(turns) }
     }
 }
 
 /// Counts one memtable as in use, until it is dropped.
 pub(super) struct InUse<'a>(&'a Memtables);
+
+/// Counts one replica's packed chunks, until it is dropped.
+pub(super) struct CountedPacked<'a>(&'a Memtables, PartitionId);
+
+/// How soon a replica should settle its packed spells.
+#[derive(Debug, PartialEq)]
+pub(super) enum Crowding {
+    /// When their late rows have come.
+    Roomy,
+    /// As soon as they are over, in the background.
+    Tight,
+    /// The same, before it packs any more.
+    Full,
+    /// Even if they are not over, before it packs any more.
+    Overfull,
+}
+
+impl Crowding {
+    /// Given what the packed chunks of one of so many replicas take, what those of all take, and what they may.
+    fn of(own: usize, replicas: usize, all: usize, limit: usize) -> Self {
+        match all * 8 / limit.max(1) {
+            10.. if own >= limit / replicas.max(1) => Self::Overfull,
+            8.. => Self::Full,
+            7 => Self::Tight,
+            _ => Self::Roomy,
+        }
+    }
+}
 
 /// Counts one replica as awaited, until it is dropped.
 struct Awaited<'a>(&'a Memtables);
@@ -136,8 +173,36 @@ impl Memtables {
         store.is_full() || store.buffer_bytes() / 2 >= self.share()
     }
 
+    pub fn count_packed(&self, id: PartitionId) -> CountedPacked<'_> {
+        CountedPacked(self, id)
+    }
+
+    pub fn note_packed(&self, id: PartitionId, bytes: usize) {
+        let mut packed = self.packed.lock();
+        let before = if bytes > 0 { packed.insert(id, bytes) } else { packed.remove(&id) };
+        self.all_packed.fetch_add(bytes.wrapping_sub(before.unwrap_or(0)), Ordering::Relaxed);
+    }
+
+    pub fn crowding(&self, store: &trefoil_store::Replica) -> Crowding {
+        if store.has_packed_enough() {
+            return Crowding::Overfull;
+        }
+        let limit =
+            Share::Buffers.bytes() as usize / 4 * 3 / if is_short() { WHEN_SHORT } else { 1 };
+        let (replicas, all) = (self.packed.lock().len(), self.all_packed.load(Ordering::Relaxed));
+        Crowding::of(store.packed_bytes(), replicas, all, limit)
+    }
+
     fn share(&self) -> usize {
-        Share::Buffers.bytes() as usize / self.in_use.load(Ordering::Relaxed).max(1)
+        let budget = Share::Buffers.bytes() as usize;
+        let left = budget - self.all_packed.load(Ordering::Relaxed).min(budget) / 2;
+        left / self.in_use.load(Ordering::Relaxed).max(1)
+    }
+}
+
+impl Drop for CountedPacked<'_> {
+    fn drop(&mut self) {
+        self.0.note_packed(self.1, 0);
     }
 }
 
@@ -156,6 +221,14 @@ impl Drop for InUse<'_> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_a_replica_with_more_than_its_share_settles_a_spell_that_is_not_over() {
+        use Crowding::{Full, Overfull, Roomy, Tight};
+        let all = [(500, 600), (10, 750), (500, 900), (10, 2000), (500, 1000)];
+        let found = all.map(|(own, all)| Crowding::of(own, 8, all, 800));
+        assert_eq!(found, [Roomy, Tight, Full, Full, Overfull]);
+    }
 
     #[test]
     fn full_buffers_share_one_overdraft_and_give_it_back() {

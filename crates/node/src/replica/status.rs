@@ -44,7 +44,8 @@ impl LocalReplicas {
             status.leaders += u64::from(report.leader);
             status.leaderless += u64::from(is_adrift && is_counted);
             status.stored_bytes += report.stats.bytes;
-            status.buffer_bytes += replica.store.buffer_bytes() as u64;
+            status.buffer_bytes +=
+                (replica.store.buffer_bytes() + replica.store.packed_bytes()) as u64;
             status.replica_bytes += REPLICA_BYTES;
             status.merge_debt = status.merge_debt.max(report.stats.merge_backlog);
             // One that is being rebuilt answers no query, so its lag harms none.

@@ -72,7 +72,7 @@ pub fn measure(arguments: &Arguments, seconds: i64) -> Result<()> {
             let end = START + arguments.seconds;
             if !history.exists() {
                 std::fs::create_dir_all(&history)?;
-                open(&history)?.run(sites.clone(), START..end - seconds, false)?.replica.flush()?;
+                open(&history)?.run(sites.clone(), START..end - seconds, false)?.replica.pack()?;
             }
             for file in std::fs::read_dir(&history)? {
                 let name = file?.file_name();
@@ -107,7 +107,8 @@ impl Live<'_> {
             }
             // Flushes keep no step with the clock.
             if (now + 13 * SECOND) % (self.arguments.flush_seconds as i64 * SECOND) == 0 {
-                timed(&mut writing, || self.replica.flush())?;
+                timed(&mut writing, || self.replica.pack())?;
+                while timed(&mut writing, || self.replica.settle(Some(crate::PATIENCE)))? {}
                 while self.replica.merge()? {}
             }
             if let Some([_, _, time, _]) = self.costs.get("all").filter(|_| now == start + REFRESH)

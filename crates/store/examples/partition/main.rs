@@ -31,6 +31,8 @@ use crate::workload::{Query, Workload};
 const RESENT_WRITES: usize = 24;
 const REFRESH: i64 = 10_000_000;
 const REFRESHES: i64 = 30;
+/// For how long a spell's late rows are awaited.
+const PATIENCE: Duration = Duration::from_secs(300);
 const CACHE_BYTES: u64 = 64 << 20;
 
 #[global_allocator]
@@ -181,7 +183,7 @@ fn load(
     comes_to_rest: bool,
 ) -> Result<()> {
     let [mut encoding, mut decoding, mut applying, mut flushing, mut merging] = [Duration::ZERO; 5];
-    let mut flushed = writes[0].stamp;
+    let (mut flushed, mut packing, mut most_packed) = (writes[0].stamp, Duration::ZERO, 0);
     for (index, write) in (replica.applied().index.0 + 1..).zip(writes) {
         let position = LogPosition { index: LogIndex(index), term: Term(1) };
         let encoded = timed(&mut encoding, || write.rows.encode())?;
@@ -189,7 +191,9 @@ fn load(
         timed(&mut applying, || replica.apply(position, Some(&decoded)))?;
         if replica.wants_flush() || write.stamp >= flushed.plus(age) {
             flushed = write.stamp;
-            timed(&mut flushing, || replica.flush())?;
+            timed(&mut packing, || replica.pack())?;
+            most_packed = most_packed.max(replica.packed_bytes());
+            while timed(&mut flushing, || replica.settle(Some(PATIENCE)))? {}
             while timed(&mut merging, || replica.merge())? {}
         }
     }
@@ -206,10 +210,11 @@ fn load(
         "{}: {rows} rows, {series} series, {segments} segments, {bytes:.3} bytes a row",
         layout.name
     );
-    let [encoding, decoding, applying, flushing, merging] =
-        [encoding, decoding, applying, flushing, merging].map(each);
+    let [encoding, decoding, applying, packing, flushing, merging] =
+        [encoding, decoding, applying, packing, flushing, merging].map(each);
     print!("  ns a row: encode {encoding:.1}, decode {decoding:.1}, apply {applying:.1}, ");
-    println!("flush {flushing:.1}, merge {merging:.1}");
+    println!("pack {packing:.1}, flush {flushing:.1}, merge {merging:.1}");
+    println!("  packed at most: {:.1} MB", most_packed as f64 / 1e6);
     Ok(())
 }
 

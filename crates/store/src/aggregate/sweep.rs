@@ -479,10 +479,7 @@ impl Sweep {
         match work {
             Work::Chunks(chunks) => {
                 for at in chunks {
-                    self.read_chunk(at);
-                    if self.rows.bytes() >= BATCH_BYTES {
-                        self.add_rows(false)?;
-                    }
+                    self.read_chunk(at)?;
                 }
                 self.blocks_read += 1;
             }
@@ -643,7 +640,7 @@ impl Sweep {
         Ok(())
     }
 
-    fn read_chunk(&mut self, at: usize) {
+    fn read_chunk(&mut self, at: usize) -> Result<()> {
         let Self { question, resolved, predicate, narrower, partial, .. } = self;
         let predicate = narrower.as_ref().unwrap_or(predicate);
         let chunk = &question.version.memtable[at];
@@ -657,9 +654,17 @@ impl Sweep {
             let cell = interval * partial.groups + resolved.groups.of(id) as usize;
             summariser.add(partial, cell, (id, rows, passed), |_| unreachable!("no value is read"));
         };
-        if !(self.shortcuts.stems && chunk.count_by_stem(predicate, add)) {
-            chunk.read(predicate, &mut self.rows);
+        if self.shortcuts.stems && chunk.count_by_stem(predicate, add) {
+            return Ok(());
         }
+        for part in chunk.data.parts(predicate) {
+            let predicate = self.narrower.as_ref().unwrap_or(&self.predicate);
+            self.question.version.memtable[at].read((predicate, part), &mut self.rows);
+            if self.rows.bytes() >= BATCH_BYTES {
+                self.add_rows(false)?;
+            }
+        }
+        Ok(())
     }
 
     /// Drops the doubts that do not matter, and reads the rows of one period for the others there.

@@ -2,21 +2,18 @@
 //!
 //! Time is divided into *slices* of an hour or so, which no segment crosses, and those into *spells*
 //! of five minutes. A spell or a slice is *settled* once rows have moved on a spell's length beyond
-//! its end, by when most late rows and corrections have come. It is then merged into one segment, if
-//! that is not too large, which takes in its strays and replacements too. So a busy partition writes a row
-//! twice, and ends with a segment for each spell. A quieter one ends with one for each slice.
+//! its end, by when most late rows and corrections have come. Until about then a spell's frames stay in the memtable,
+//! packed, so a busy partition writes a row once, and ends with a segment for each spell. Rows that were flushed sooner
+//! are then merged into one segment, if that is not too large. A quieter partition ends with one for each slice.
 //!
 //! If a layout has many groups, as one that begins with the sensor does, each has only a sliver of a spell's
 //! file, and a long query pays a read for each. So once a slice is over, such segments are *gathered* into one
-//! that may be far larger than any other. That writes their rows a third time, but decodes few of their runs.
+//! that may be far larger than any other. That writes their rows once more, but decodes few of their runs.
 //!
 //! Until a spell is settled, only what is cheap is merged, so that a trickle does not leave a file for each flush.
-//! But a row costs its readers several times as much in the short runs of a flush. So a spell that is *well read* is
-//! merged as soon as it is over, and then once more when it is settled.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::time::Duration;
 
 use trefoil_model::{Table, TimeRange};
@@ -32,12 +29,6 @@ const SPELL: i64 = 300_000_000;
 const GROWTH: (u64, u64) = (5, 2);
 /// The same for a small slice that is settled: that is cheap, and likely to be its last merge.
 const LAST_GROWTH: (u64, u64) = (9, 8);
-/// Segments are well read once aggregates have read so many times their blocks, which takes about as long as merging them.
-const WELL_READ: u64 = 4;
-/// A merge that is due anyway is not put off once they have read so many times those.
-const IN_DEMAND: u64 = 2;
-/// A spell is over when rows have moved on so far beyond it. After the second of these it is no longer merged for its readers.
-const RECENT: Range<i64> = SPELL / 10..2 * SPELL;
 const MAX_INPUTS: usize = 128;
 /// A merge of up to this share of the largest segment is cheap enough to need no other reason.
 pub const CHEAP_SHARE: u64 = 64;
@@ -91,6 +82,32 @@ pub fn is_settled(time: TimeRange, front: i64) -> bool {
     time.last.saturating_add(SPELL) <= front
 }
 
+/// What the policy knows of the packed chunks of one spell.
+pub struct PackedSpell {
+    pub time: TimeRange,
+    /// The microseconds of stamps from the last time that frames were packed into it, to the last flush of any rows.
+    pub idle: i64,
+    pub rows: u64,
+    pub replacements: u64,
+}
+
+/// The packed spell to write to a segment now that rows have moved on to `front`. Its late rows are awaited for as long
+/// as `patience`, if any is given.
+pub fn spell_to_settle(
+    spells: &[PackedSpell],
+    front: i64,
+    patience: Option<Duration>,
+) -> Option<TimeRange> {
+    let is_due = |spell: &&PackedSpell| {
+        let Some(patience) = patience.map(|it| it.as_micros() as i64) else { return true };
+        spell.idle > 0 && spell.time.last.saturating_add(patience) <= front
+            || spell.idle >= SPELL + patience
+            || spell.replacements * MARKED_SHARE > spell.rows
+            || spell.replacements > MAX_REPLACEMENTS
+    };
+    spells.iter().filter(is_due).map(|spell| spell.time).min_by_key(|time| time.first)
+}
+
 /// Whether a segment of so many `rows` is rewritten just to drop some that no snapshot sees.
 pub fn is_worth_dropping(expired_rows: u64, rows: u64) -> bool {
     expired_rows.saturating_mul(EXPIRED_SHARE) > rows
@@ -113,10 +130,6 @@ pub struct Candidate {
     pub foreign: bool,
     /// How many queries have wanted it.
     pub demand: u64,
-    /// How many times over aggregates have read its blocks.
-    pub readings: u64,
-    /// The longest that its runs could be, in microseconds.
-    pub grain: i64,
     /// The replacements that a rewrite would take in.
     pub replacements: u64,
     /// The replaced rows that a rewrite would drop.
@@ -170,40 +183,7 @@ impl Situation {
                     marked.min_by_key(|&at| segments[at].rows / segments[at].replacements);
                 worn.max_by_key(|&at| segments[at].time.last).or(most_marked).map(|at| vec![at])
             })
-            .or_else(|| self.for_readers())
             .or_else(|| self.gathering())
-    }
-
-    /// The latest merge of a recent spell that is well read. It is no part of the backlog, since nothing piles up without it.
-    fn for_readers(&self) -> Option<Vec<usize>> {
-        let (segments, mut due) = (&self.segments, Vec::new());
-        let spell = |at: usize| spell_of(segments[at].time.first, self.slice);
-        let is_recent = |&at: &usize| {
-            RECENT.contains(&self.front.saturating_sub(spell(at).last))
-                && spell(at).contains(segments[at].time.last)
-        };
-        for mut family in grouped((0..segments.len()).filter(is_recent), |at| spell(at).first) {
-            let growth = if is_settled(spell(family[0]), self.front) { (1, 1) } else { GROWTH };
-            self.take_merges(&mut family, self.max_bytes, growth, &mut due);
-        }
-        due.into_iter().rfind(|inputs| inputs.len() > 1 && self.readings(inputs) >= WELL_READ)
-    }
-
-    /// How many times over aggregates have read some segments.
-    fn readings(&self, inputs: &[usize]) -> u64 {
-        let read = |&at: &usize| self.segments[at].bytes.saturating_mul(self.segments[at].readings);
-        inputs.iter().map(read).fold(0, u64::saturating_add) / self.bytes(inputs).max(1)
-    }
-
-    /// Whether putting off a merge would cost its readers more than it costs, since it makes long runs of one spell's short ones.
-    pub fn pays_for_itself(&self, inputs: &[usize]) -> bool {
-        let own = || inputs.iter().map(|&at| &self.segments[at]);
-        let Some(largest) = own().max_by_key(|it| it.bytes) else { return false };
-        let spell = spell_of(largest.time.first, self.slice);
-        own().all(|it| !it.foreign && spell.intersect(it.time) == it.time)
-            && largest.grain >= SPELL
-            && self.bytes(inputs) * GROWTH.1 >= largest.bytes * GROWTH.0
-            && self.readings(inputs) >= IN_DEMAND
     }
 
     /// The latest merge that gathers slivers. None is in any hurry, so they are no part of the backlog.
@@ -363,23 +343,25 @@ mod tests {
     }
 
     #[test]
-    fn a_merge_pays_for_itself_only_if_it_lengthens_runs_that_are_read() {
-        for (case, sizes, seconds, readings, grain, expected) in [
-            ("the flushes of a spell", &[2000; 10][..], 30, 2, 300, true),
-            ("that are hardly read", &[2000; 10], 30, 1, 300, false),
-            ("whose runs would stay short", &[2000; 10], 30, 9, 30, false),
-            ("corrections for a merged spell", &[20_000, 10], 30, 9, 300, false),
-            ("several spells", &[2000; 10], 300, 9, 300, false),
+    fn a_packed_spell_is_written_when_its_late_rows_have_come_or_memory_is_short() {
+        let minutes = |minutes: u64| Some(Duration::from_secs(60 * minutes));
+        for (case, idle, replacements, front, patience, expected) in [
+            ("corrections are still to come", 200, 0, 500, minutes(5), None),
+            ("most have come", 300, 0, 600, minutes(5), Some(0)),
+            ("history is still being loaded into it", 0, 0, 9_000, minutes(5), None),
+            ("its source has stopped", 600, 0, 310, minutes(5), Some(0)),
+            ("much of it has been corrected", 0, 40, 310, minutes(5), Some(0)),
+            ("memory is short", 0, 0, 310, None, Some(0)),
         ] {
-            let mut situation = in_a_row(sizes, seconds, 9_000);
-            for segment in &mut situation.segments {
-                (segment.readings, segment.grain) = (readings, grain * SECOND);
-            }
-            assert_eq!(
-                situation.pays_for_itself(&Vec::from_iter(0..sizes.len())),
-                expected,
-                "{case}"
-            );
+            let spell = |first: i64, idle: i64, replacements| PackedSpell {
+                time: spell_of(first * SECOND, 3600 * SECOND),
+                idle: idle * SECOND,
+                rows: 1000,
+                replacements,
+            };
+            let spells = [spell(300, 0, 0), spell(0, idle, replacements)];
+            let chosen = spell_to_settle(&spells, front * SECOND, patience);
+            assert_eq!(chosen.map(|it| it.first), expected, "{case}");
         }
     }
 
@@ -399,27 +381,6 @@ mod tests {
             ("nothing crosses slices", &[20, 20, 20], 3600, 99_999, 0..0),
         ] {
             assert_eq!(next(&in_a_row(sizes, seconds, front)), Vec::from_iter(expected), "{case}");
-        }
-    }
-
-    #[test]
-    fn a_spell_that_is_well_read_is_merged_when_it_is_over_and_again_when_it_is_settled() {
-        for (case, sizes, readings, front, expected) in [
-            ("not over", &[2000; 5][..], 9, 320, 0..0),
-            ("over", &[2000; 6], 9, 360, 0..5),
-            ("seldom read", &[2000; 6], 3, 360, 0..0),
-            ("corrections wait", &[10_000, 20], 9, 590, 0..0),
-            ("until it is settled", &[10_000, 20], 9, 600, 0..2),
-            ("and that is the end", &[10_000], 9, 600, 0..0),
-            ("late ones rewrite nothing", &[10_000, 20], 9, 900, 0..0),
-        ] {
-            let mut situation = in_a_row(sizes, 60, front);
-            situation.segments.iter_mut().for_each(|it| it.readings = readings);
-            assert_eq!(
-                (next(&situation), situation.backlog()),
-                (Vec::from_iter(expected), 0),
-                "{case}"
-            );
         }
     }
 

@@ -62,6 +62,8 @@ struct Inputs<'a> {
     segments: &'a [&'a WithReplacements<Segment>],
     /// Where the rows are read instead, if some of `segments` are damaged.
     salvage: Option<&'a Sources>,
+    /// Whether those rows may be of series that none of `segments` has.
+    has_any_series: bool,
     /// How many rows lie in each of some ranges of time, which may overlap.
     spread: Vec<(TimeRange, u64)>,
     /// What a row takes in memory, on average.
@@ -102,12 +104,14 @@ impl Rewriter<'_> {
         self.write_all([Inputs::of(&segments)], digest)
     }
 
-    /// Writes again all the segments that lie in `time`, from `sources`. Those may have forgotten other
+    /// Writes again all the segments and packed chunks that lie in `time`, from `sources`. Those may have forgotten other
     /// replaced rows than the segments have, so it is left to the caller to check the result.
     pub fn salvage(&self, time: TimeRange, sources: &Sources) -> Result<Vec<Arc<Segment>>> {
         let segments: Vec<_> =
             self.version.segments.iter().filter(|it| it.time.overlaps(time)).collect();
-        let bytes: u64 = segments.iter().map(|input| input.data.index.row_bytes).sum();
+        let packed: u64 = self.packed_in(time).map(|(_, rows)| rows).sum();
+        let bytes = RowSet::new(&self.version.table).fixed_bytes(packed as usize) as u64
+            + segments.iter().map(|input| input.data.index.row_bytes).sum::<u64>();
         let parts = bytes.div_ceil(self.options.segment_bytes as u64);
         let step = (time.last.abs_diff(time.first) + 1).div_ceil(parts);
         let mut outputs = Vec::new();
@@ -116,6 +120,13 @@ impl Rewriter<'_> {
             outputs.extend(self.write_part(&segments, part, Some(sources))?);
         }
         Ok(outputs)
+    }
+
+    /// The time and the rows of each packed chunk, read or not, that has some of `time`.
+    fn packed_in(&self, time: TimeRange) -> impl Iterator<Item = (TimeRange, u64)> {
+        let read = self.version.packed().iter().map(|it| (it.time, it.data.len() as u64));
+        let all = read.chain(self.version.unread.iter().map(|it| (it.time, it.rows)));
+        all.filter(move |it| it.0.overlaps(time))
     }
 
     /// Writes one segment of the rows that the segments have in `time`, if they have any. Nothing checks it.
@@ -135,6 +146,11 @@ impl Rewriter<'_> {
     ) -> Result<Option<Arc<Segment>>> {
         let mut inputs = Inputs { salvage, ..Inputs::of(segments) };
         inputs.spread.retain(|(time, _)| time.overlaps(part));
+        if salvage.is_some() {
+            let segments = inputs.spread.len();
+            inputs.spread.extend(self.packed_in(part));
+            inputs.has_any_series = inputs.spread.len() > segments;
+        }
         for (time, rows) in &mut inputs.spread {
             *rows = (*rows as f64 * share(part, *time)).ceil() as u64;
             *time = time.intersect(part);
@@ -224,8 +240,8 @@ impl<'a> Inputs<'a> {
         Self {
             segments,
             spread: indexes().map(|index| (index.time, index.rows)).collect(),
-            row_bytes: (bytes / rows) as usize,
-            stray: indexes().all(|index| index.stray),
+            row_bytes: (bytes / rows.max(1)) as usize,
+            stray: rows > 0 && indexes().all(|index| index.stray),
             ..Self::default()
         }
     }
@@ -240,7 +256,7 @@ impl<'a> Inputs<'a> {
 
     /// The series that they have in `time`.
     fn ranks(&self, ranking: &Ranking, time: TimeRange) -> Result<Ranks> {
-        let mut present = vec![false; ranking.len()];
+        let mut present = vec![self.has_any_series; ranking.len()];
         memtable::for_each_series(&self.chunks, time, |some| present[some].fill(true));
         let mut note = |id: u32| {
             if let Some(id) = self.salvage.map_or(Some(id), |sources| sources.id_of_own(id)) {

@@ -33,6 +33,8 @@ pub enum Kind {
     Segment,
     Rollup,
     Series,
+    /// Chunks of the memtable.
+    Pack,
     /// Parts of transactions that have yet to be published.
     Staged,
     /// A copy of the manifest, for a peer to fetch.
@@ -45,6 +47,7 @@ impl Kind {
             Self::Segment => "segment",
             Self::Rollup => "rollup",
             Self::Series => "series",
+            Self::Pack => "pack",
             Self::Staged => "staged",
             Self::Checkpoint => "checkpoint",
         };
@@ -54,7 +57,8 @@ impl Kind {
     /// The number in `name`, if it is the name of a file of any kind.
     pub fn number_in(name: &str) -> Option<u64> {
         let number = name.split_once('.')?.0.parse().ok()?;
-        let kinds = [Self::Segment, Self::Rollup, Self::Series, Self::Staged, Self::Checkpoint];
+        let kinds =
+            [Self::Segment, Self::Rollup, Self::Series, Self::Pack, Self::Staged, Self::Checkpoint];
         kinds.iter().any(|kind| kind.name(number) == name).then_some(number)
     }
 }

@@ -1,8 +1,8 @@
 //! Exports: a replica as it was at one stamp, as a folder of files that a backup copies.
 //!
 //! Nearly all of a replica's segments were written before the stamp, and go into the folder as hard
-//! links, which cost no space and outlive merges, restarts and the replica itself. The memtable, and any
-//! segment that has later changes in it, are read at the stamp and written again. The folder has a
+//! links, which cost no space and outlive merges, restarts and the replica itself. Packed chunks are flushed into it. The
+//! rest of the memtable, and any segment that has later changes in it, are read at the stamp and written again. The folder has a
 //! manifest, so it is a [checkpoint](super::checkpoint) like any other, of a replica that has no log.
 
 use std::fs;
@@ -109,7 +109,10 @@ impl Rewriter<'_> {
         let version = self.version;
         let (mut segments, others): (Vec<_>, Vec<_>) =
             version.segments.iter().cloned().partition(|segment| keeps(&segment.data));
-        let last_write = if segments.is_empty() {
+        let is_kept = |chunk: &WithReplacements<Chunk>| chunk.data.is_written_by(self.stamp);
+        let (packed, later): (Vec<_>, Vec<_>) = version.packed().iter().cloned().partition(is_kept);
+        let flushed = if packed.is_empty() { Vec::new() } else { self.flush(&packed)? };
+        let last_write = if segments.is_empty() && flushed.is_empty() {
             Visibility::ALWAYS
         } else {
             self.stamp.min(version.applied.stamp)
@@ -119,8 +122,9 @@ impl Rewriter<'_> {
             keeps(&rollup.data) && !others.iter().any(|it| rollup.has(it.data.file.number))
         });
 
-        let memtable = version.memtable.iter().map(Holder::Chunk);
-        let written = self.write_live_rows(others.iter().map(Holder::Segment).chain(memtable))?;
+        let memtable = later.iter().chain(&version.memtable[version.packed().len()..]);
+        let holders = others.iter().map(Holder::Segment).chain(memtable.map(Holder::Chunk));
+        let written = [flushed, self.write_live_rows(holders)?].concat();
         let mut series_file = version.series_file.clone();
         // The tombstones of a segment that stays may name series that have no row left.
         let is_empty = written.is_empty() && segments.is_empty();

@@ -2,7 +2,7 @@
 //!
 //! Replacing it is the only step that changes a replica on disk. The position, the memory of
 //! retries and the list of files are all in it, so a crash cannot separate them. It also has all
-//! that a replica keeps in memory of each file, so opening one need read nothing else.
+//! that a replica keeps in memory of each file, so opening one need read nothing else but its packs.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -13,10 +13,12 @@ use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use trefoil_model::format::since_18;
 use trefoil_model::{Column, LogPosition, Part, Result, Stamp, Table, TableId, TransactionId};
+use trefoil_model::{ErrorKind, TimeRange};
 
 use super::directory::{Kind, MANIFEST, StoredFile, corrupt, failed, unseal};
 use crate::Owner;
 use crate::compaction::rollup::Rollup;
+use crate::memtable::{Home, PackReader, Unread};
 use crate::replacements::{Replacements, WithReplacements};
 use crate::segment::{Extent, Index, Segment};
 use crate::series::Handle;
@@ -39,7 +41,7 @@ pub struct Manifest {
     /// Its number, its series, its length, and the memory that they take.
     series_file: Option<(u64, usize, u64, u64)>,
     segments: Vec<(Entry, Replacements)>,
-    /// Each with the positions of the segments that have it.
+    /// Each with the positions of the segments that have it, which the packed chunks follow.
     tombstones: Vec<(Arc<Tombstone>, Vec<usize>)>,
     /// Each with its level and the numbers of its segments.
     rollups: Vec<(Entry, usize, Arc<[u64]>)>,
@@ -47,6 +49,17 @@ pub struct Manifest {
     transactions: Listing,
     #[serde(default, deserialize_with = "since_18")]
     repeats: Option<Record>,
+    /// Those of one file are together.
+    #[serde(default, deserialize_with = "since_18")]
+    packed: Vec<(PackedEntry, Replacements)>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct PackedEntry {
+    /// Its file, its position there, and the stamp at which that was written.
+    home: (u64, usize, Stamp),
+    time: TimeRange,
+    rows: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -130,13 +143,24 @@ impl Manifest {
         };
         let rollup = |it: &Rollup| (Entry::of(&it.data), it.level, Arc::clone(&it.segments));
         let mut tombstones = BTreeMap::new();
-        for (at, segment) in version.segments.iter().enumerate() {
-            for it in segment.replacements.tombstones.as_of(version.flushed.stamp) {
+        let read =
+            version.packed().iter().filter_map(|WithReplacements { data, replacements, time }| {
+                Some((data.home.as_ref()?, *time, data.len() as u64, replacements))
+            });
+        let unread = version.unread.iter().map(|it| (&it.home, it.time, it.rows, &it.replacements));
+        let packed = Vec::from_iter(read.chain(unread));
+        let of_segments = version.segments.iter().map(|segment| &segment.replacements);
+        for (at, replacements) in of_segments.chain(packed.iter().map(|it| it.3)).enumerate() {
+            for it in replacements.tombstones.as_of(version.flushed.stamp) {
                 tombstones.entry(it.until).or_insert((Arc::clone(it), Vec::new())).1.push(at);
             }
         }
         let (flushed, horizon) = (version.flushed.stamp, version.flushed.stamp.horizon());
         let midway = version.midway.iter().filter(|it| it.start <= flushed && it.end > horizon);
+        let chunk = |(home, time, rows, replacements): (&Home, _, _, &Replacements)| {
+            let home = (home.file.number, home.position, home.stamp);
+            (PackedEntry { home, time, rows }, replacements.as_of(flushed))
+        };
         Self {
             midway: midway.cloned().collect(),
             tombstones: tombstones.into_values().collect(),
@@ -153,6 +177,7 @@ impl Manifest {
             rollups: version.rollups.iter().map(rollup).collect(),
             transactions: version.flushed_transactions.listing(),
             repeats: Some(version.repeats.until(flushed)),
+            packed: packed.into_iter().map(chunk).collect(),
         }
     }
 
@@ -182,10 +207,68 @@ impl Manifest {
         let rollups = self.rollups.iter().map(|(entry, ..)| (Kind::Rollup, entry));
         let named = |(kind, it): (Kind, &Entry)| (kind.name(it.number), Some(it.index_extent));
         let staged = self.transactions.files().map(|number| (Kind::Staged.name(number), None));
-        series.into_iter().chain(segments.chain(rollups).map(named)).chain(staged)
+        let packs = self.packs().map(|own| (Kind::Pack.name(own[0].0.home.0), None));
+        series.into_iter().chain(segments.chain(rollups).map(named)).chain(packs).chain(staged)
     }
 
-    /// The dormant version of its files, which `find` supplies by kind and number. None is read.
+    /// The packed chunks of each file.
+    fn packs(&self) -> impl Iterator<Item = &[(PackedEntry, Replacements)]> {
+        self.packed.chunk_by(|a, b| a.0.home.0 == b.0.home.0)
+    }
+
+    /// Some replacements, with the tombstones of the segment or the packed chunk at a position.
+    fn with_tombstones(&self, at: usize, replacements: &Replacements) -> Replacements {
+        let own = self.tombstones.iter().filter(|(_, places)| places.binary_search(&at).is_ok());
+        replacements.clone().with(own.map(|(it, _)| Arc::clone(it)).collect())
+    }
+
+    /// Gives a version its packed chunks. Those of a file that is damaged or missing are left [unread](Version::unread).
+    fn load_packed(
+        &self,
+        version: &mut Version,
+        find: impl Fn(Kind, u64) -> Result<StoredFile>,
+    ) -> Result<()> {
+        let dictionary = version.dictionary.filled(&self.table);
+        let series = dictionary.as_ref().map(|it| it.read()).map_err(Clone::clone);
+        let mut reader = series.as_ref().map(|series| PackReader::new(&self.table, series));
+        let mut places = self.segments.len()..;
+        for own in self.packs() {
+            let file = Arc::new(find(Kind::Pack, own[0].0.home.0)?);
+            let home = |(PackedEntry { home, .. }, _): &_| Home {
+                file: Arc::clone(&file),
+                position: home.1,
+                stamp: home.2,
+            };
+            let homes = Vec::from_iter(own.iter().map(home));
+            let marks = own.iter().zip(&mut places).map(|(it, at)| self.with_tombstones(at, &it.1));
+            match reader.as_mut().map_err(|error| (*error).clone()).and_then(|it| it.read(&homes)) {
+                Ok(chunks) => version.memtable.extend(chunks.into_iter().zip(marks).map(
+                    |(chunk, replacements)| WithReplacements {
+                        replacements,
+                        ..WithReplacements::new(chunk)
+                    },
+                )),
+                Err(why) if why.kind == ErrorKind::Corrupt => {
+                    for ((&(PackedEntry { time, rows, .. }, _), home), replacements) in
+                        own.iter().zip(homes).zip(marks)
+                    {
+                        version.unread.push(Unread {
+                            home,
+                            time,
+                            rows,
+                            replacements,
+                            why: why.clone(),
+                        });
+                    }
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    /// The dormant version of its files, which `find` supplies by kind and number. Only packs are read, and
+    /// whoever needs all the rows must [check](Version::check_unread) that they could be.
     pub fn load(&self, find: impl Fn(Kind, u64) -> Result<StoredFile>) -> Result<Version> {
         let mut version = Version::empty(Arc::clone(&self.table));
         (version.applied, version.flushed) = (self.progress, self.progress);
@@ -218,11 +301,7 @@ impl Manifest {
         for (at, (entry, replacements)) in self.segments.iter().enumerate() {
             let data = open(Kind::Segment, entry)?;
             numbers.insert(entry.number, data.file.number);
-            let own =
-                self.tombstones.iter().filter(|(_, places)| places.binary_search(&at).is_ok());
-            let replacements =
-                replacements.clone().with(own.map(|(it, _)| Arc::clone(it)).collect());
-            segments.push(WithReplacements::with(data, replacements));
+            segments.push(WithReplacements::with(data, self.with_tombstones(at, replacements)));
         }
         let mut rollups = Vec::new();
         for (entry, level, own) in &self.rollups {
@@ -231,6 +310,9 @@ impl Manifest {
             let mut own = own.ok_or_else(|| corrupt(&data.file.path, "has lost a segment"))?;
             own.sort_unstable();
             rollups.push(Rollup { data, level: *level, segments: own.into() });
+        }
+        if !self.packed.is_empty() {
+            self.load_packed(&mut version, &find)?;
         }
         Ok(Version { segments: segments.into(), rollups: rollups.into(), ..version })
     }

@@ -19,18 +19,18 @@ use trefoil_model::{ErrorKind, Result, Stamp, TimeRange};
 use super::directory::{MANIFEST, StoredFile};
 use super::manifest::Manifest;
 use crate::audit::{check_rollup, check_segment};
+use crate::memtable::{Home, check_pack};
 use crate::predicate::Predicate;
-use crate::replacements::WithReplacements;
 use crate::rowset::{RowSet, Visibility};
-use crate::segment::{Runs, Segment};
+use crate::segment::Runs;
 use crate::series::{Dictionary, Renumbering, Selection};
 use crate::transaction::staged::{PartId, StagedPart, Transactions};
 use crate::version::Version;
 
-/// What is wrong with a replica's segments, rollups and staged parts.
+/// What is wrong with a replica's segments, packs, rollups and staged parts.
 #[derive(Debug)]
 pub struct Damage {
-    /// The times whose segments must be written again. No segment lies partly in one.
+    /// The times whose segments and packed chunks must be written again. None of those lies partly in one.
     pub(crate) times: Vec<TimeRange>,
     /// The numbers of the damaged rollups, which are simply made again.
     pub(crate) rollups: Vec<u64>,
@@ -39,12 +39,20 @@ pub struct Damage {
 }
 
 impl Damage {
-    /// Reads every segment, rollup and staged part of a version that is awake.
+    /// Reads every segment, pack, rollup and staged part of a version that is awake.
     pub(crate) fn of(version: &Version) -> Result<Self> {
         let mut segments = Vec::new();
         for segment in version.segments.iter() {
             segments.push((segment.time, is_corrupt(check_segment(version, segment))?));
         }
+        for pack in version.packs() {
+            let is_damaged = is_corrupt(check_pack(&pack.path))?;
+            let is_own = |home: &Home| home.file.number == pack.number;
+            let own =
+                version.packed().iter().filter(|it| it.data.home.as_ref().is_some_and(is_own));
+            segments.extend(own.map(|chunk| (chunk.time, is_damaged)));
+        }
+        segments.extend(version.unread.iter().map(|it| (it.time, true)));
         let mut rollups = Vec::new();
         for rollup in version.rollups.iter() {
             rollups.extend(is_corrupt(check_rollup(rollup))?.then_some(rollup.data.file.number));
@@ -56,7 +64,7 @@ impl Damage {
         Ok(Self { times: damaged_times(segments), rollups, parts })
     }
 
-    /// Whether every segment, rollup and staged part is sound.
+    /// Whether every segment, pack, rollup and staged part is sound.
     pub fn is_empty(&self) -> bool {
         self.times.is_empty() && self.rollups.is_empty() && self.parts.is_empty()
     }
@@ -64,11 +72,14 @@ impl Damage {
     /// Given a donor's manifest in `staging`, names the other files of it that are needed.
     pub fn files_needed(&self, staging: &Path) -> Result<Vec<String>> {
         let donor = load(staging)?;
-        let segments = donor.segments.iter().filter(|segment| self.touches(segment));
+        let segments = donor.segments.iter().filter(|segment| self.touches(segment.time));
+        let read = donor.packed().iter().filter_map(|it| Some((it.time, it.data.home.as_ref()?)));
+        let packs = read.chain(donor.unread.iter().map(|it| (it.time, &it.home)));
+        let packs = packs.filter(|it| self.touches(it.0)).map(|it| &*it.1.file);
         let series = donor.series_file.iter().map(|series| &series.file);
         let parts = self.parts.iter().filter_map(|&id| donor.transactions.get(id)?.file());
         let files = series.chain(segments.map(|it| &it.data.file)).chain(parts.map(|it| &**it));
-        Ok(BTreeSet::from_iter(files.map(StoredFile::name)).into_iter().collect())
+        Ok(BTreeSet::from_iter(files.chain(packs).map(StoredFile::name)).into_iter().collect())
     }
 
     /// A version's flushed parts, with the damaged ones read from donors into memory. A donor that is behind may
@@ -93,8 +104,8 @@ impl Damage {
         Ok(mended)
     }
 
-    pub(crate) fn touches(&self, segment: &WithReplacements<Segment>) -> bool {
-        self.times.iter().any(|time| time.overlaps(segment.time))
+    pub(crate) fn touches(&self, time: TimeRange) -> bool {
+        self.times.iter().any(|damaged| damaged.overlaps(time))
     }
 }
 
@@ -238,6 +249,18 @@ fn read_stored(
 ) -> Result<bool> {
     let mut pruner = predicate.pruner(version);
     rows.clear();
+    if let Some(unread) = version.unread.iter().find(|it| it.time.overlaps(predicate.time)) {
+        return Err(unread.why.clone());
+    }
+    for chunk in version.packed().iter().filter(|it| it.may_match(predicate)) {
+        for part in chunk.data.parts(predicate) {
+            chunk.read_stored_part((predicate, part), rows)?;
+            if !take(rows)? {
+                return Ok(false);
+            }
+            rows.clear();
+        }
+    }
     for segment in version.segments.iter() {
         let blocks = pruner.blocks_of(&segment.data);
         if !blocks.is_empty() {

@@ -3,11 +3,15 @@
 //! A *line* has series that share their times: the sensors of one machine. A *column* has those with one value of
 //! the last tag: one sensor of all the machines. A series' *slot* is `column * lines + line`, so a column lies
 //! together, and that is what most panels read. Series that make no such matrix are one column.
+//!
+//! The slots are cut into *strips* of at most 16, for vectors. A strip ends with its column, unless columns are short.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use trefoil_kernels::bitset::BitSet;
+use trefoil_kernels::lanes::LANES;
 
 use super::stretches::{Stretch, add_stretches, are_all_wanted, for_each_member};
 use crate::series::{Selection, Series, Tags};
@@ -16,11 +20,17 @@ use crate::series::{Selection, Series, Tags};
 pub const VACANT: u32 = u32::MAX;
 /// A slot is numbered in 16 bits.
 pub const MAX_SLOTS: usize = 1 << 16;
+/// It is quicker to find the slots of up to so many series than to go through all.
+const FEW: usize = 32;
 
 pub struct Roster {
     /// No other roster of this process has had the same.
     pub id: u64,
     pub lines: usize,
+    /// The slots after which a strip must end, the strips that those make, and all its strips.
+    band: u32,
+    strips_of_a_band: u32,
+    strips: usize,
     /// That of each slot. No series has two.
     pub series: Box<[u32]>,
     /// The code of each tag that is the same in all of them.
@@ -59,7 +69,11 @@ impl Roster {
             Some(ids) if last_codes.is_some() => all.differences(&ids, all.tag_count() - 1),
             _ => vec![Tags::MAX; lines].into(),
         };
+        let band = if lines >= LANES / 2 { lines } else { series.len() };
         Self {
+            band: band as u32,
+            strips_of_a_band: band.div_ceil(LANES) as u32,
+            strips: series.len() / band * band.div_ceil(LANES),
             last_codes,
             differences,
             id: NEXT_ID.fetch_add(1, Relaxed),
@@ -90,6 +104,10 @@ impl Roster {
 
     /// The slots of the series that are wanted, or nothing if all are.
     pub fn select(&self, wanted: Option<&Selection>) -> Option<BitSet> {
+        if let Some(few) = wanted.filter(|it| it.len() <= FEW) {
+            let slots = Vec::from_iter(few.sorted().iter().filter_map(|&id| self.slot_of(id)));
+            return Some(BitSet::of(self.series.len(), slots));
+        }
         let wanted = wanted.filter(|wanted| !are_all_wanted(&self.stretches, wanted))?;
         let mut words = vec![0; self.series.len().div_ceil(64)];
         for_each_member(0, &self.stretches, Some(wanted), |at, _| {
@@ -115,6 +133,42 @@ impl Roster {
         } else {
             out.extend(self.series.iter().zip(0..).filter(|it| *it.0 != VACANT).map(|it| it.1));
         }
+    }
+
+    #[inline]
+    pub fn strips(&self) -> usize {
+        self.strips
+    }
+
+    /// The slots of a strip.
+    #[inline]
+    pub fn slots_of(&self, strip: usize) -> Range<usize> {
+        let (band, within) =
+            (strip as u32 / self.strips_of_a_band, strip as u32 % self.strips_of_a_band);
+        let start = (band * self.band) as usize + within as usize * LANES;
+        start..(start + LANES).min(((band + 1) * self.band) as usize)
+    }
+
+    #[inline]
+    pub fn strip_of(&self, slot: usize) -> usize {
+        let (band, within) = (slot as u32 / self.band, slot as u32 % self.band);
+        (band * self.strips_of_a_band) as usize + within as usize / LANES
+    }
+
+    /// The strips, ascending, that have wanted series, each with the lanes of those.
+    pub fn strips_with(&self, wanted: Option<&Selection>) -> Vec<(usize, u16)> {
+        let (mut slots, mut strips) = (Vec::new(), Vec::new());
+        self.list(wanted, &mut slots);
+        let mut rest = &slots[..];
+        while let Some(&first) = rest.first() {
+            let strip = self.strip_of(first as usize);
+            let (Range { start, end }, mut lanes) = (self.slots_of(strip), 0);
+            while let Some(&slot) = rest.first().filter(|&&slot| (slot as usize) < end) {
+                (lanes, rest) = (lanes | 1 << (slot as usize - start), &rest[1..]);
+            }
+            strips.push((strip, lanes));
+        }
+        strips
     }
 
     /// How many slots from this one on are in its column, and agree with it in the `telling` tags.

@@ -1,241 +1,280 @@
 //! The memtable as a flush takes it: each series' cells in successive frames of a roster are a run.
 
-use trefoil_kernels::bitset::{BitSet, ones};
-use trefoil_kernels::scale::to_integers;
-use trefoil_model::{ColumnType, Result};
+use std::ops::Range;
 
-use super::{Chunk, Frame, Times};
+use trefoil_kernels::lanes::{Isa, LANES, Row, lanes_in};
+use trefoil_kernels::scale::to_integers;
+use trefoil_model::{Result, TimeRange};
+
+use super::packed::{copy_lanes, ticks_in};
+use super::{Chunk, Ended, Keys, Roster, Tick, Times};
+use crate::compaction::policy::slice_of;
 use crate::predicate::Predicate;
 use crate::replacements::WithReplacements;
 use crate::rowset::{RowSet, Visibility};
 use crate::segment::{Clock, Runs};
 use crate::value_column::is_odd;
 
-/// The frames of a reel are the bits of a mask.
-const MAX_FRAMES: usize = u64::BITS as usize;
+/// A reel has about so many frames at most, and fewer down to the second number if they have many values.
+const MAX_FRAMES: [usize; 2] = [1024, 64];
+const MAX_ROWS_OF_CELLS: usize = 8192;
 /// Runs that are shorter on average cost more than their rows would, one by one.
 const MIN_FRAMES: usize = 3;
-/// A frame may continue any of the last so many reels. Corrections have the same times as the rows that they replace.
-const OPEN_REELS: usize = 4;
 
 type Held<'a> = &'a WithReplacements<Chunk>;
 
 /// Adds the rows that have the predicate's times and series, as they were known at its stamp. It gives up, and says so,
-/// once `out` takes more than so many bytes. Runs end with the periods of the `grain`, where whole frames allow that.
+/// once `out` takes more than so many bytes. Runs end with the periods of the `grain`.
 pub fn read_runs(
     chunks: &[Held],
     (predicate, grain): (&Predicate, i64),
     out: &mut Runs,
     most_bytes: usize,
 ) -> Result<bool> {
-    let (mut frames, mut loose) = (Vec::new(), Vec::new());
+    let (mut framed, mut loose, width) = (Vec::new(), Vec::new(), out.rows.values.len());
     for &chunk in chunks.iter().filter(|chunk| chunk.may_match(predicate)) {
-        let values = &chunk.data.values;
-        let are_numbers = values.len() == out.rows.values.len()
-            && values.iter().all(|cells| cells.ty != ColumnType::Text && !cells.has_nulls());
-        match chunk.data.frame().filter(|_| are_numbers) {
-            Some(frame) => frames.push((chunk, frame)),
+        let are_numbers = chunk.data.values.len() == width && chunk.data.has_only_numbers();
+        match chunk.data.ticks().filter(|_| are_numbers) {
+            Some((roster, ticks)) => framed.push((chunk, roster, ticks)),
             None => loose.push(chunk),
         }
     }
-    frames.sort_by_key(|(chunk, frame)| (frame.roster.id, chunk.time.first));
-    for alike in frames.chunk_by(|(_, a), (_, b)| a.roster.id == b.roster.id) {
-        let period = |(chunk, _): &(Held, &Frame)| chunk.time.first.div_euclid(grain);
-        let reels = Vec::from_iter(alike.chunk_by(|a, b| period(a) == period(b)).flat_map(reels));
-        if alike.len() < MIN_FRAMES * reels.len() {
-            loose.extend(alike.iter().map(|&(chunk, _)| chunk));
-            continue;
-        }
-        let wanted = alike[0].1.roster.select(predicate.series.as_ref());
-        for reel in reels {
-            if !reel.read(predicate, wanted.as_ref(), out, most_bytes)? {
+    let most_frames = (MAX_ROWS_OF_CELLS / width.max(1)).clamp(MAX_FRAMES[1], MAX_FRAMES[0]);
+    framed.sort_by_key(|(chunk, roster, _)| (roster.id, chunk.time.first));
+    for mut alike in framed.chunk_by(|a, b| a.1.id == b.1.id) {
+        let (roster, strips) = (alike[0].1, alike[0].1.strips_with(predicate.series.as_ref()));
+        while !alike.is_empty() && !strips.is_empty() {
+            let (time, chunks, ticks) = (predicate.time, Vec::new(), Vec::new());
+            let mut reel = Reel { roster, time, grain, chunks, ticks };
+            while reel.ticks.len() < most_frames
+                && let Some(&(chunk, _, ticks)) = alike.split_off_first()
+            {
+                let rows = ticks_in(ticks, time);
+                reel.ticks.extend(&ticks[rows.clone()]);
+                reel.chunks.extend((!rows.is_empty()).then_some((chunk, rows)));
+            }
+            let runs = reel.runs(|tick| Some(tick.time.first.max(time.first)));
+            if reel.ticks.len() < MIN_FRAMES * runs.len() {
+                loose.extend(reel.chunks.iter().map(|it| it.0));
+            } else if !reel.read(predicate, &strips, out, most_bytes)? {
                 return Ok(false);
             }
         }
     }
     loose.sort_by_key(|chunk| chunk.time.first);
     for chunk in loose {
-        chunk.read_stored(predicate, &mut out.rows)?;
-        if out.bytes() > most_bytes {
-            return Ok(false);
+        for part in chunk.data.parts(predicate) {
+            chunk.read_stored_part((predicate, part), &mut out.rows)?;
+            if out.bytes() > most_bytes {
+                return Ok(false);
+            }
         }
     }
     Ok(true)
 }
 
-/// Frames of one roster in which each line's times rise.
+/// Frames of one roster, packed or not, that are read together. Each is a *row*.
 struct Reel<'a> {
-    frames: Vec<(Held<'a>, &'a Frame)>,
-    /// Of each line.
-    last_times: Vec<Option<i64>>,
+    roster: &'a Roster,
+    /// No other times are wanted.
+    time: TimeRange,
+    grain: i64,
+    /// Each with those of its frames that are rows.
+    chunks: Vec<(Held<'a>, Range<usize>)>,
+    ticks: Vec<&'a Tick>,
 }
 
-/// The time that a line has on its clock. One that lacks rows keeps in step with the others, if those are.
-#[inline]
-fn tick(frame: &Frame, line: usize) -> Option<i64> {
-    match &frame.times {
-        Times::Same(time) => Some(*time),
-        Times::OfLines(times) => (frame.rows_of_lines[line] > 0).then(|| times[line]),
-    }
+/// One strip of all a reel's rows.
+struct Tile {
+    first_slot: usize,
+    masks: Vec<u16>,
+    /// Those of the first value, then those of the next.
+    cells: Vec<Row>,
 }
 
-/// For frames of one roster, in order of time.
-fn reels<'a>(frames: &[(Held<'a>, &'a Frame)]) -> Vec<Reel<'a>> {
-    let mut reels: Vec<Reel> = Vec::new();
-    for &(chunk, frame) in frames {
-        let continues = |&at: &usize| {
-            let mut lines = reels[at].last_times.iter().enumerate();
-            reels[at].frames.len() < MAX_FRAMES
-                && lines.all(|(line, &last)| tick(frame, line).is_none_or(|it| last < Some(it)))
-        };
-        let found = (reels.len().saturating_sub(OPEN_REELS)..reels.len()).find(continues);
-        let reel = match found {
-            Some(at) => &mut reels[at],
-            None => reels
-                .push_mut(Reel { frames: Vec::new(), last_times: vec![None; frame.roster.lines] }),
-        };
-        reel.frames.push((chunk, frame));
-        for (line, last) in reel.last_times.iter_mut().enumerate() {
-            *last = tick(frame, line).or(*last);
-        }
-    }
-    reels
-}
+/// A line's rows in one period, and the clock of their times.
+type Span = (Clock, Vec<u16>);
 
 impl Reel<'_> {
+    /// Deals the rows that have a wanted time to lists in which the times rise, and lie in one period. Where several
+    /// rows have one time, as when a whole frame was corrected, each goes to another list.
+    fn runs(&self, time_of: impl Fn(&Tick) -> Option<i64>) -> Vec<Vec<(i64, u16)>> {
+        let timed = (0..).zip(&self.ticks).filter_map(|(row, tick)| Some((0, time_of(tick)?, row)));
+        let mut all: Vec<(u16, i64, u16)> = timed.filter(|it| self.time.contains(it.1)).collect();
+        if !all.is_sorted_by(|a, b| a.1 < b.1) {
+            all.sort();
+            for at in 1..all.len() {
+                all[at].0 = if all[at - 1].1 == all[at].1 { all[at - 1].0 + 1 } else { 0 };
+            }
+            all.sort();
+        }
+        let (mut runs, mut rest) = (Vec::new(), &all[..]);
+        while let Some(&(layer, first, _)) = rest.first() {
+            let last = slice_of(first, self.grain).last;
+            let (own, later) =
+                rest.split_at(rest.partition_point(|it| (it.0, it.1) <= (layer, last)));
+            runs.push(own.iter().map(|&(_, time, row)| (time, row)).collect());
+            rest = later;
+        }
+        runs
+    }
+
+    /// A line that lacks rows in a frame keeps in step with the others, if those are.
+    fn spans(&self, line: usize, out: &mut Runs) -> Vec<Span> {
+        let time_of = |tick: &Tick| match tick.times {
+            Times::Same(time) => Some(time),
+            Times::OfLines(_) => tick.of_line(line),
+        };
+        let span = |run: Vec<(i64, u16)>| {
+            let (times, rows): (Vec<_>, Vec<_>) = run.into_iter().unzip();
+            let stamps =
+                Vec::from_iter(rows.iter().map(|&row| self.ticks[usize::from(row)].stamp.0));
+            (out.add_clock(&times, &stamps), rows)
+        };
+        self.runs(time_of).into_iter().map(span).collect()
+    }
+
     fn read(
         &self,
         predicate: &Predicate,
-        wanted: Option<&BitSet>,
+        strips: &[(usize, u16)],
         out: &mut Runs,
         most_bytes: usize,
     ) -> Result<bool> {
-        let (roster, frames) = (&*self.frames[0].1.roster, self.frames.len());
-        let live = self.frames.iter().map(|&it| take_ended(it, predicate, &mut out.rows));
-        let live: Vec<Option<BitSet>> = live.collect::<Result<_>>()?;
-        let live =
-            live.iter().zip(&self.frames).map(|(own, it)| own.as_ref().unwrap_or(&it.1.present));
-        let live = Vec::from_iter(live);
-        let types = Vec::from_iter(out.rows.values.iter().map(|cells| cells.ty));
-        let column = |at: usize| self.frames.iter().map(move |it| &it.0.data.values[at].bits[..]);
-        let columns: Vec<&[u64]> = (0..types.len()).flat_map(column).collect();
-
-        let mut clocks = Clocks::new(self, predicate);
-        let (mut scales, mut integers) = (vec![0; types.len()], vec![Vec::new(); types.len()]);
-        let mut cells = [0; MAX_FRAMES + 1];
-        // The slots of each frame whose series has a number that no scale stands for.
-        let mut odd = vec![Vec::new(); frames];
-        for first in (0..roster.series.len() as u32).step_by(64) {
-            let any = live.iter().fold(0, |any, live| any | live.window(first));
-            let some = any & wanted.map_or(u64::MAX, |wanted| wanted.window(first));
-            let mut lacking = [0u64; 64];
-            for (frame, live) in live.iter().enumerate().filter(|_| some != 0) {
-                ones(some & !live.window(first)).for_each(|at| lacking[at as usize] |= 1 << frame);
+        let (roster, len, width) = (self.roster, self.ticks.len(), out.rows.values.len());
+        let ended = self.ended(predicate)?;
+        let are_even = self.ticks.iter().all(|tick| matches!(tick.times, Times::Same(_)));
+        let mut spans: Vec<Option<Vec<Span>>> = vec![None; if are_even { 1 } else { roster.lines }];
+        let mut tile =
+            Tile { first_slot: 0, masks: vec![0; len], cells: vec![Row::default(); width * len] };
+        let (mut rest, mut scratch) = (&ended[..], Scratch::new(len, width));
+        for &(strip, lanes) in strips {
+            self.fill(strip, &mut tile);
+            let end = roster.slots_of(strip).end as u32;
+            while let Some(&Ended { slot, row, until }) = rest.first().filter(|it| it.slot < end) {
+                let (row, lane) = (row as usize, slot as usize - tile.first_slot);
+                let visibility = Visibility { from: self.ticks[row].stamp, until };
+                self.add_loose(&tile, (row, lane), visibility, &mut out.rows);
+                tile.masks[row] &= !(1 << lane);
+                rest = &rest[1..];
             }
-            for at in ones(some) {
-                let slot = first + at;
-                let (clock, ticks) = clocks.of(slot as usize % roster.lines, out);
-                let has = ticks & !lacking[at as usize];
-                let mut scale = |value: usize| {
-                    let cells = gather(&columns[value * frames..][..frames], slot, has, &mut cells);
-                    let is_plain =
-                        !cells.iter().fold(false, |any, &it| any | is_odd(types[value], it));
-                    if is_plain {
-                        scales[value] =
-                            to_integers(types[value], cells, &mut integers[value]) as u8;
-                    }
-                    is_plain
-                };
-                if has != 0 && (0..types.len()).all(&mut scale) {
-                    let place = |frame: u32| (ticks & !(u64::MAX << frame)).count_ones();
-                    let columns = scales.iter().copied().zip(integers.iter().map(Vec::as_slice));
-                    out.push(
-                        roster.series[slot as usize],
-                        clock,
-                        ones(ticks & !has).map(place),
-                        columns,
-                    );
-                } else {
-                    ones(has).for_each(|frame| odd[frame as usize].push(slot));
+            for lane in lanes_in(lanes & tile.masks.iter().fold(0, |any, mask| any | mask)) {
+                let line = if are_even { 0 } else { (tile.first_slot + lane) % roster.lines };
+                for span in spans[line].get_or_insert_with(|| self.spans(line, out)) {
+                    self.add_run(&tile, (span, lane), &mut scratch, out);
                 }
             }
             if out.bytes() > most_bytes {
                 return Ok(false);
             }
         }
-        for (&(chunk, frame), slots) in self.frames.iter().zip(odd).filter(|it| !it.1.is_empty()) {
-            frame.copy(&slots, &chunk.data.values, &mut out.rows);
-            out.rows.give_visibility(Visibility::starting(frame.stamp));
+        Ok(true)
+    }
+
+    /// Those of all its chunks, by slot, with their rows among the reel's.
+    fn ended(&self, predicate: &Predicate) -> Result<Vec<Ended>> {
+        let (mut all, mut start) = (Vec::new(), 0);
+        for (chunk, rows) in &self.chunks {
+            let moved = |it: Ended| Ended { row: start + it.row - rows.start as u32, ..it };
+            all.extend(chunk.ended(predicate)?.into_iter().map(moved));
+            start += rows.len() as u32;
         }
-        Ok(out.bytes() <= most_bytes)
-    }
-}
-
-/// The clock of each line of a reel, made when it is first needed.
-struct Clocks<'a> {
-    reel: &'a Reel<'a>,
-    predicate: &'a Predicate,
-    /// With a bit for each frame that it has the time of. There is only one if all the lines keep in step.
-    made: Vec<Option<(Clock, u64)>>,
-}
-
-impl<'a> Clocks<'a> {
-    fn new(reel: &'a Reel<'a>, predicate: &'a Predicate) -> Self {
-        let are_even = reel.frames.iter().all(|(_, frame)| matches!(frame.times, Times::Same(_)));
-        Self { reel, predicate, made: vec![None; if are_even { 1 } else { reel.last_times.len() }] }
+        all.sort_unstable();
+        Ok(all)
     }
 
-    #[inline]
-    fn of(&mut self, line: usize, out: &mut Runs) -> (Clock, u64) {
-        let line = line.min(self.made.len() - 1);
-        *self.made[line].get_or_insert_with(|| {
-            let (mut times, mut stamps, mut ticks) = ([0; MAX_FRAMES], [0; MAX_FRAMES], 0u64);
-            let mut len = 0;
-            for (at, (_, frame)) in self.reel.frames.iter().enumerate() {
-                if let Some(time) = tick(frame, line).filter(|&it| self.predicate.time.contains(it))
-                {
-                    (times[len], stamps[len]) = (time, frame.stamp.0);
-                    (ticks, len) = (ticks | 1 << at, len + 1);
+    fn fill(&self, strip: usize, tile: &mut Tile) {
+        let (slots, len, mut start) = (self.roster.slots_of(strip), self.ticks.len(), 0);
+        tile.first_slot = slots.start;
+        for (chunk, rows) in &self.chunks {
+            let values = chunk.data.values.iter().zip(tile.cells.chunks_mut(len));
+            match &chunk.data.keys {
+                Keys::Frame(frame) => {
+                    tile.masks[start] = frame.mask_of(slots.clone());
+                    values
+                        .for_each(|(own, out)| copy_lanes(&own.bits, slots.start, &mut out[start]));
                 }
+                Keys::Packed(packed) => {
+                    packed.page(0, strip).masks(rows.clone(), &mut tile.masks[start..], 1);
+                    for (at, (own, out)) in values.enumerate() {
+                        let page = packed.page(at, strip);
+                        Isa::chosen().unpack_cells(&page, own.ty, rows.clone(), &mut out[start..]);
+                    }
+                }
+                Keys::List(_) => unreachable!("a reel has only frames"),
             }
-            (out.add_clock(&times[..len], &stamps[..len]), ticks)
-        })
+            start += rows.len();
+        }
+    }
+
+    /// Adds the rows that a lane has in a span, as a piece unless one has a number that no scale stands for.
+    #[inline]
+    fn add_run(
+        &self,
+        tile: &Tile,
+        ((clock, rows), lane): (&Span, usize),
+        Scratch { picks, absent, cells, scales, integers }: &mut Scratch,
+        out: &mut Runs,
+    ) {
+        let (mut kept, lane) = (0, lane % LANES);
+        for (position, &row) in rows.iter().enumerate() {
+            (picks[kept], absent[position - kept]) = (row, position as u32);
+            kept += usize::from(tile.masks[usize::from(row)] >> lane & 1);
+        }
+        let (picks, absent) = (&picks[..kept], &absent[..rows.len() - kept]);
+        let mut are_plain = kept > 0;
+        for (value, own) in tile.cells.chunks(self.ticks.len()).enumerate() {
+            let ty = out.rows.values[value].ty;
+            cells.clear();
+            cells.extend(picks.iter().map(|&row| own[usize::from(row)].0[lane]));
+            are_plain &= !cells.iter().fold(false, |any, &it| any | is_odd(ty, it));
+            if !are_plain {
+                break;
+            }
+            scales[value] = to_integers(ty, cells, &mut integers[value]) as u8;
+        }
+        if are_plain {
+            let columns = scales.iter().copied().zip(integers.iter().map(Vec::as_slice));
+            let series = self.roster.series[tile.first_slot + lane];
+            return out.push(series, *clock, absent.iter().copied(), columns);
+        }
+        for row in picks.iter().map(|&row| usize::from(row)) {
+            let visibility = Visibility::starting(self.ticks[row].stamp);
+            self.add_loose(tile, (row, lane), visibility, &mut out.rows);
+        }
+    }
+
+    fn add_loose(
+        &self,
+        tile: &Tile,
+        (row, lane): (usize, usize),
+        visibility: Visibility,
+        out: &mut RowSet,
+    ) {
+        let slot = tile.first_slot + lane;
+        out.series.push(self.roster.series[slot]);
+        out.times.push(self.ticks[row].times.of(slot % self.roster.lines));
+        out.give_visibility(visibility);
+        for (cells, own) in out.values.iter_mut().zip(tile.cells.chunks(self.ticks.len())) {
+            cells.bits.push(own[row].0[lane]);
+        }
     }
 }
 
-/// Appends those of a frame's rows that the predicate would pass if they had not been replaced or deleted. If there are
-/// any, it returns the slots of all the others.
-fn take_ended(
-    (chunk, frame): (Held, &Frame),
-    predicate: &Predicate,
-    out: &mut RowSet,
-) -> Result<Option<BitSet>> {
-    let ended = frame.ended(&chunk.replacements, predicate)?;
-    if ended.is_empty() {
-        return Ok(None);
-    }
-    let mut live = frame.present.clone();
-    frame.copy(&Vec::from_iter(ended.iter().map(|it| it.0)), &chunk.data.values, out);
-    for (slot, until) in ended {
-        live.remove(slot);
-        let visibility = out.add_visibility(Visibility { from: frame.stamp, until });
-        out.visibility.push(visibility);
-    }
-    Ok(Some(live))
+/// The memory in which one run after another is made.
+struct Scratch {
+    /// The rows that it has, and its clock's positions that it lacks.
+    picks: Vec<u16>,
+    absent: Vec<u32>,
+    cells: Vec<u64>,
+    /// For each value.
+    scales: Vec<u8>,
+    integers: Vec<Vec<i64>>,
 }
 
-/// The cells in a slot of those of some frames that have a bit in `has`.
-#[inline]
-fn gather<'a>(
-    frames: &[&[u64]],
-    slot: u32,
-    mut has: u64,
-    out: &'a mut [u64; MAX_FRAMES + 1],
-) -> &'a [u64] {
-    let mut len = 0;
-    for cells in frames {
-        out[len] = cells[slot as usize];
-        (len, has) = (len + (has & 1) as usize, has >> 1);
+impl Scratch {
+    fn new(rows: usize, values: usize) -> Self {
+        let (scales, integers) = (vec![0; values], vec![Vec::new(); values]);
+        Self { picks: vec![0; rows], absent: vec![0; rows], cells: Vec::new(), scales, integers }
     }
-    &out[..len]
 }

@@ -4,6 +4,7 @@ use trefoil_kernels::lanes::{LANES, number};
 use trefoil_kernels::prefetch::prefetch;
 use trefoil_model::{ColumnType, Result, TimeRange};
 
+use super::packed::PageReader;
 use super::{Chunk, Frame};
 use crate::predicate::Predicate;
 use crate::replacements::WithReplacements;
@@ -19,12 +20,21 @@ const READINGS: usize = 16 << 10;
 type Memtable = [WithReplacements<Chunk>];
 
 /// Takes the frames out of some positions in a memtable. Returns those that a predicate may want, in
-/// lists that can be read together: of one roster, and each later than the one before.
+/// lists that can be read together: of one roster, and each later than the one before. A packed chunk is
+/// a list by itself.
 pub fn take_frames(all: &Memtable, chunks: &mut Vec<usize>, wanted: &Predicate) -> Vec<Vec<usize>> {
-    let mut frames = Vec::with_capacity(chunks.len());
+    let (mut frames, mut packed) = (Vec::with_capacity(chunks.len()), Vec::new());
     chunks.retain(|&at| {
+        if all[at].data.packed().is_some() {
+            packed.extend(all[at].may_match(wanted).then(|| vec![at]));
+            return false;
+        }
         let Some(frame) = all[at].data.frame() else { return true };
-        frames.extend((frame.stamp <= wanted.stamp).then_some((frame.roster.id, all[at].time, at)));
+        frames.extend((frame.tick.stamp <= wanted.stamp).then_some((
+            frame.roster.id,
+            all[at].time,
+            at,
+        )));
         false
     });
     frames.sort_unstable_by_key(|&(roster, time, _)| (roster, time.first));
@@ -36,7 +46,8 @@ pub fn take_frames(all: &Memtable, chunks: &mut Vec<usize>, wanted: &Predicate) 
             series.admits(&roster.shared_codes) && series.any_in(roster.ends())
         })
     };
-    lists.filter(has_wanted).map(|list| list.iter().map(|it| it.2).collect()).collect()
+    packed.extend(lists.filter(has_wanted).map(|list| list.iter().map(|it| it.2).collect()));
+    packed
 }
 
 fn frame_at(all: &Memtable, at: usize) -> &Frame {
@@ -53,6 +64,7 @@ pub struct FrameReader {
     /// The slot and the row of each reading that has been replaced or deleted, in order.
     hidden: Vec<(u32, usize)>,
     telling: Tags,
+    pages: PageReader,
     strip: Strip,
 }
 
@@ -66,22 +78,28 @@ impl FrameReader {
         (wanted, telling): (&Predicate, Tags),
         like: &[ValueColumn],
     ) {
-        let roster = &frame_at(all, frames[0]).roster;
+        self.strip.set_values(like);
+        (self.frames, self.done, self.telling) = (frames, 0, telling);
+        let first = &all[self.frames[0]];
+        if let Some(packed) = first.data.packed() {
+            return self.pages.open(first, packed, wanted);
+        }
         self.slots.clear();
-        roster.list(wanted.series.as_ref(), &mut self.slots);
+        frame_at(all, self.frames[0]).roster.list(wanted.series.as_ref(), &mut self.slots);
         self.hidden.clear();
-        for (row, &at) in frames.iter().enumerate() {
+        for (row, &at) in self.frames.iter().enumerate() {
             let hidden = all[at].hidden_slots(frame_at(all, at), wanted);
             self.hidden.extend(hidden.into_iter().map(|slot| (slot, row)));
         }
         self.hidden.sort_unstable();
-        self.strip.set_values(like);
-        (self.frames, self.done, self.telling) = (frames, 0, telling);
     }
 
     /// Gives `visit` some more strips, and says whether any are left after those.
     pub fn read(&mut self, all: &Memtable, visit: Visit) -> Result<bool> {
-        let Self { frames, slots, done, hidden, telling, strip } = self;
+        let Self { frames, slots, done, hidden, telling, pages, strip } = self;
+        if let Some(packed) = all[frames[0]].data.packed() {
+            return pages.read((&all[frames[0]].data, packed), (strip, *telling), visit);
+        }
         let rows = Vec::from_iter(frames.iter().map(|&at| (frame_at(all, at), all[at].time)));
         let of_value = |value| frames.iter().map(move |&at| all[at].data.column(value));
         let mut columns = Vec::with_capacity(strip.columns.len() * rows.len());
@@ -116,7 +134,7 @@ impl FrameReader {
             visit(strip, &|row, lane| {
                 let slot =
                     blocks[(row as u32 % width) as usize].get(lane).map_or(0, |slot| slot % lines);
-                rows[(row as u32 / width) as usize].0.times.of(slot as usize)
+                rows[(row as u32 / width) as usize].0.tick.times.of(slot as usize)
             })?;
         }
         Ok(*done < slots.len())

@@ -34,7 +34,12 @@ impl Holder<'_> {
             _ => visit(std::mem::replace(rows, rows.emptied())),
         };
         match self {
-            Self::Chunk(chunk) if chunk.may_match(predicate) => chunk.read(predicate, &mut rows),
+            Self::Chunk(chunk) if chunk.may_match(predicate) => {
+                for part in chunk.data.parts(predicate) {
+                    chunk.read((predicate, part), &mut rows);
+                    hand_over(&mut rows)?;
+                }
+            }
             Self::Chunk(_) => {}
             Self::Segment(segment) => {
                 let blocks = predicate.pruner(version).blocks_of(&segment.data);
@@ -52,15 +57,24 @@ impl Holder<'_> {
     }
 
     fn content(self, version: &Version, predicate: &Predicate) -> Result<Content> {
-        if let Self::Segment(WithReplacements { data, replacements, time }) = self
+        let (time, replacements, whole) = match self {
+            Self::Segment(WithReplacements { data, replacements, time }) => {
+                let is_whole =
+                    data.is_summarised_at(predicate.stamp) && data.index.replaced_rows == 0;
+                (time, replacements, is_whole.then_some((data.index.rows, data.index.digest)))
+            }
+            Self::Chunk(WithReplacements { data, replacements, time }) => {
+                let is_whole = data.is_written_by(predicate.stamp);
+                (time, replacements, is_whole.then_some((data.len() as u64, data.digest)))
+            }
+        };
+        if let Some((rows, digest)) = whole
             && predicate.series.is_none()
             && predicate.time.intersect(*time) == *time
-            && data.is_summarised_at(predicate.stamp)
-            && data.index.replaced_rows == 0
             && replacements.iter().next().is_none()
             && replacements.tombstones.is_empty()
         {
-            return Ok(Content { rows: data.index.rows, digest: data.index.digest.0 });
+            return Ok(Content { rows, digest: digest.0 });
         }
         let mut sum = Content::default();
         self.read(version, predicate, |rows| {
@@ -91,6 +105,11 @@ impl Holder<'_> {
         let replacements = match self {
             Self::Segment(WithReplacements { data, replacements, .. })
                 if data.is_summarised_at(stamp) && !is_deleted_later(replacements) =>
+            {
+                replacements
+            }
+            Self::Chunk(WithReplacements { data, replacements, .. })
+                if data.is_written_by(stamp) && !is_deleted_later(replacements) =>
             {
                 replacements
             }
@@ -138,11 +157,18 @@ impl Version {
         let earlier = predicate.stamp;
         predicate.stamp = later;
         for chunk in self.memtable.iter().filter(|it| it.may_match(&predicate)) {
-            let mut rows = RowSet::new(&self.table);
-            chunk.read_stored(&predicate, &mut rows)?;
-            let mut each = (0..rows.len()).map(|row| rows.visibility_of(row));
-            if each.any(|it| it.covers(earlier) && !it.covers(later)) {
-                return Ok(true);
+            let Some(changed) = Holder::Chunk(chunk).changed_after(earlier, self, &predicate)
+            else {
+                continue;
+            };
+            let changed = Predicate { stamp: later, ..changed };
+            for part in chunk.data.parts(&changed) {
+                let mut rows = RowSet::new(&self.table);
+                chunk.read_stored_part((&changed, part), &mut rows)?;
+                let mut each = (0..rows.len()).map(|row| rows.visibility_of(row));
+                if each.any(|it| it.covers(earlier) && !it.covers(later)) {
+                    return Ok(true);
+                }
             }
         }
         for segment in self.segments.iter() {

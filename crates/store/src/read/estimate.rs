@@ -124,9 +124,9 @@ impl<'a> Survey<'a> {
         }
         for chunk in &version.memtable {
             buffered += chunk.data.len() as f64 * chunk.time.share_in(time);
-            estimate.total_blocks += 1;
+            estimate.total_blocks += chunk.data.parts(&Predicate::ALL).len() as u64;
             if chunk.may_match(predicate) {
-                estimate.blocks += 1;
+                estimate.blocks += chunk.data.parts(predicate).len() as u64;
                 estimate.rows += chunk.data.len() as u64;
                 estimate.in_buffer += cost_of_chunk(chunk, share, time);
             }

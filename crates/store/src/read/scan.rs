@@ -16,6 +16,7 @@ use trefoil_model::{
 
 use super::estimate::{SCAN_OPERATIONS, cost_of_chunk, share_of_series};
 use crate::audit::{audit, check_manifest};
+use crate::memtable::Part;
 use crate::predicate::Predicate;
 use crate::rowset::{RowSet, range_of};
 use crate::segment::ahead::{self, Fetch};
@@ -80,8 +81,8 @@ impl Pruner<'_> {
 enum Piece {
     /// Some blocks of the segment at this position.
     Segment(usize, Vec<u32>),
-    /// The chunk at this position of the memtable.
-    Chunk(usize),
+    /// A part of the chunk at this position of the memtable.
+    Chunk(usize, Part),
 }
 
 /// A replica at one log position.
@@ -192,7 +193,7 @@ impl View {
         };
         for piece in self.pieces(&scan.predicate) {
             match piece {
-                Piece::Chunk(_) => add(piece, 1),
+                Piece::Chunk(..) => add(piece, 1),
                 Piece::Segment(at, blocks) => {
                     for blocks in blocks.chunks(MORSEL_BLOCKS) {
                         add(Piece::Segment(at, blocks.to_vec()), blocks.len());
@@ -221,7 +222,9 @@ impl View {
         });
         let chunks =
             self.0.memtable.iter().enumerate().filter(|(_, chunk)| chunk.may_match(predicate));
-        segments.chain(chunks.map(|(at, _)| Piece::Chunk(at)))
+        segments.chain(chunks.flat_map(|(at, chunk)| {
+            chunk.data.parts(predicate).map(move |part| Piece::Chunk(at, part))
+        }))
     }
 }
 
@@ -307,7 +310,9 @@ impl Morsel {
         let Scan { version, predicate, share, .. } = &*self.scan;
         let (share, time) = (*share, predicate.time);
         let cost = |piece: &Piece| match piece {
-            Piece::Chunk(at) => cost_of_chunk(&version.memtable[*at], share, time),
+            Piece::Chunk(at, part) => {
+                cost_of_chunk(&version.memtable[*at], share * part.share(), time)
+            }
             Piece::Segment(at, blocks) => {
                 version.segments[*at].data.cost_of_blocks(blocks.len() as u64, share, time)
             }
@@ -333,7 +338,7 @@ impl Morsel {
                 Piece::Segment(at, blocks) => {
                     Some(version.segments[*at].data.fetch_of_blocks(blocks, &blank.values))
                 }
-                Piece::Chunk(_) => None,
+                Piece::Chunk(..) => None,
             })
         }))
     }
@@ -431,7 +436,7 @@ impl Morsel {
             }
             self.reading = None;
             match self.pieces.pop_front() {
-                Some(Piece::Chunk(at)) => version.memtable[at].read(predicate, rows),
+                Some(Piece::Chunk(at, part)) => version.memtable[at].read((predicate, part), rows),
                 Some(Piece::Segment(at, mut blocks)) => {
                     let segment = &*version.segments[at].data;
                     let narrower = match predicate.value_ranges.is_empty() {

@@ -9,6 +9,7 @@
 //!
 //! Locks are taken in the order in which the fields are declared.
 
+mod flushing;
 mod transactions;
 
 use std::fs;
@@ -35,6 +36,7 @@ use crate::files::directory::{Directory, Kind, MANIFEST, StoredFile, corrupt, fa
 use crate::files::export;
 use crate::files::manifest::Manifest;
 use crate::files::salvage::{Damage, Sources};
+use crate::memtable::Chunk;
 use crate::replacements::{Gauge, WithReplacements};
 use crate::segment::Segment;
 use crate::transaction::prepared::Prepared;
@@ -70,6 +72,8 @@ pub struct Replica {
     /// The numbers of those segments.
     sorting: Mutex<HashSet<u64>>,
     flushing: Mutex<()>,
+    /// Held by whoever takes packed chunks out of the memtable.
+    settling: Mutex<()>,
     /// Held for a commit: whoever has it knows that the current version's files are the manifest's.
     saved: Mutex<Saved>,
     /// Held by whoever changes the current version.
@@ -86,7 +90,6 @@ pub struct Replica {
     has_read_all: AtomicBool,
     wants_merge: AtomicBool,
     wants_cheap_merge: AtomicBool,
-    merge_pays: AtomicBool,
     merge_backlog: AtomicU64,
     commit_backlog: Mutex<transactions::CommitBacklog>,
     /// Changed only by whoever holds the applier.
@@ -120,7 +123,7 @@ impl Replica {
         Self::open_checking(dir, table, layout, options, Check::Ends)
     }
 
-    /// The same, but reads only the manifest. The other files need only be there: damage to them
+    /// The same, but reads only the manifest and any packs. The other files need only be there: damage to them
     /// is left for a reader or a [`Scrub`](crate::Scrub) to find.
     pub fn open_on_trust(
         dir: &Path,
@@ -170,6 +173,9 @@ impl Replica {
                 return Err(corrupt(&file.path, "is missing"));
             }
             directory.retire_number(file.number);
+        }
+        if check != Check::Nothing {
+            version.check_unread()?;
         }
         match check {
             Check::Ends => version.check_files()?,
@@ -255,13 +261,13 @@ impl Replica {
             merging: RwLock::default(),
             sorting: Mutex::default(),
             flushing: Mutex::default(),
+            settling: Mutex::default(),
             applier: Mutex::new(Applier::new(saved.writers.clone())),
             saved: Mutex::new(saved),
             current: RwLock::new(Arc::new(version)),
             is_at_rest: AtomicBool::default(),
             wants_merge: AtomicBool::default(),
             wants_cheap_merge: AtomicBool::default(),
-            merge_pays: AtomicBool::default(),
             merge_backlog: AtomicU64::default(),
             commit_backlog: Mutex::default(),
             replacement_bytes: Gauge::default(),
@@ -322,7 +328,8 @@ impl Replica {
     /// Lets writing go on after a failed fsync, once all that was under way then has been given up.
     /// The next commit names only files that were synced without an error, in a manifest written anew.
     pub fn start_over(&self) {
-        let _idle = (self.merging.write(), self.flushing.lock(), self.saved.lock());
+        let _idle =
+            (self.merging.write(), self.flushing.lock(), self.settling.lock(), self.saved.lock());
         self.directory.forget_poison();
     }
 
@@ -679,7 +686,7 @@ impl Replica {
         }
     }
 
-    /// The memory that the memtable takes, with the staged parts that are in no file yet.
+    /// The memory that the memtable takes, without its packed chunks but with the staged parts that are in no file yet.
     pub fn buffer_bytes(&self) -> usize {
         let version = self.current.read();
         version.buffer_bytes + version.transactions.memory_bytes()
@@ -708,56 +715,6 @@ impl Replica {
     /// The size from which its memtable [is full](Self::is_full).
     pub fn full_bytes(&self) -> usize {
         self.options.buffer_bytes.saturating_mul(2)
-    }
-
-    /// Makes everything applied so far durable, and returns the position that it covers.
-    /// Applying and scanning go on meanwhile.
-    pub fn flush(&self) -> Result<LogPosition> {
-        self.directory.check_healthy()?;
-        let _flushing = self.flushing.lock();
-        self.flush_alone()
-    }
-
-    /// For whoever holds `flushing`.
-    fn flush_alone(&self) -> Result<LogPosition> {
-        let (frozen, writers) = {
-            let mut applier = self.applier.lock();
-            let version = self.version();
-            applier.frozen = version.memtable.len();
-            (version, applier.writers.clone())
-        };
-        let outcome = self.flush_frozen(&frozen, writers);
-        self.applier.lock().frozen = 0;
-        outcome.map(|()| frozen.applied.position)
-    }
-
-    fn flush_frozen(&self, frozen: &Version, writers: Writers) -> Result<()> {
-        if frozen.applied == frozen.flushed {
-            return Ok(());
-        }
-        let (mut segments, mut series_file) = (Vec::new(), frozen.series_file.clone());
-        if !frozen.memtable.is_empty() {
-            self.is_at_rest.store(false, Ordering::Relaxed);
-            self.prepare_folder()?;
-            segments = self.rewriter(frozen, frozen.applied.stamp).flush(&frozen.memtable)?;
-            series_file = self.save_series(frozen)?;
-        }
-        if frozen.transactions.memory_bytes() > 0 {
-            self.prepare_folder()?;
-        }
-        let transactions = frozen.transactions.saved(&self.directory)?;
-        self.commit(Some(writers), |version, applier| {
-            let flushed: Vec<_> = version.memtable.drain(..frozen.memtable.len()).collect();
-            let replacements = flushed.iter().map(|chunk| &chunk.replacements);
-            version.add_segments(&segments, frozen.applied.stamp, replacements);
-            version.buffer_bytes -= flushed.iter().map(|it| it.data.bytes()).sum::<usize>();
-            version.series_file.clone_from(&series_file);
-            version.flushed = frozen.applied;
-            version.note_saved(&transactions);
-            if let Some(applier) = applier {
-                applier.frozen = 0;
-            }
-        })
     }
 
     /// A file with all of a version's series: its own, or else a new one.
@@ -790,7 +747,7 @@ impl Replica {
             version.changes.forget();
             version.repeats.doze();
             applier.doze();
-            *self.current.write() = Arc::new(Version { memtable: Vec::new(), ..version });
+            *self.current.write() = Arc::new(version);
         }
     }
 
@@ -802,11 +759,6 @@ impl Replica {
     /// Whether the next thing that it would do takes next to no time.
     pub fn wants_cheap_merge(&self) -> bool {
         self.wants_cheap_merge.load(Ordering::Relaxed)
-    }
-
-    /// Whether queries are losing more for want of that than it would cost.
-    pub fn merge_pays(&self) -> bool {
-        self.merge_pays.load(Ordering::Relaxed)
     }
 
     /// How many fewer segments there would be if merging were not behind. Cheap.
@@ -923,12 +875,13 @@ impl Replica {
     pub fn salvage(&self, damage: &Damage, donors: &[PathBuf]) -> Result<()> {
         self.directory.check_healthy()?;
         let (_merging, _flushing) = (self.merging.write(), self.flushing.lock());
+        let _settling = self.settling.lock();
         if self.saved.lock().is_wreck {
             return Err(corrupt(&self.dir().join(MANIFEST), "could not be read"));
         }
         let before = self.version().awake()?;
         let (sources, stamp) = (Sources::new(&before, donors), before.flushed.stamp);
-        let inputs: Vec<_> = before.segments.iter().filter(|it| damage.touches(it)).collect();
+        let inputs: Vec<_> = before.segments.iter().filter(|it| damage.touches(it.time)).collect();
         let mut outputs = Vec::new();
         for &time in &damage.times {
             outputs.extend(self.rewriter(&before, stamp).salvage(time, &sources)?);
@@ -938,7 +891,13 @@ impl Replica {
         // Readers of the old files say nothing about the new ones.
         let alarm = Arc::default();
         let edit = |version: &mut Version| {
-            version.replace_segments(&inputs, &outputs, stamp);
+            let is_gone = |it: &mut WithReplacements<Chunk>| {
+                it.data.home.is_some() && damage.touches(it.time)
+            };
+            let gone = Vec::from_iter(version.memtable.extract_if(.., is_gone));
+            let gone = Vec::from_iter(gone.into_iter().map(|chunk| chunk.replacements));
+            version.unread.retain(|it| !damage.touches(it.time));
+            version.replace_holders((&inputs, &gone), &outputs, stamp);
             version.note_saved(&transactions);
             let is_sound = |it: &Rollup| !damage.rollups.contains(&it.data.file.number);
             Arc::make_mut(&mut version.rollups).retain(is_sound);
@@ -989,6 +948,7 @@ impl Replica {
             checkpoint::adopt(&self.directory, staging, self.options.owner, &self.version().table)?;
 
         let (_merging, _flushing) = (self.merging.write(), self.flushing.lock());
+        let _settling = self.settling.lock();
         let old_alarm = Arc::clone(&self.version().alarm);
         self.commit(Some(writers.clone()), |version, applier| {
             let (order, time_offset) = (version.order.clone(), version.time_offset.clone());
@@ -1145,8 +1105,6 @@ impl Replica {
         let version = self.version();
         let situation = self.situation(&version);
         let next = situation.next_merge();
-        let pays = next.as_ref().is_some_and(|inputs| situation.pays_for_itself(inputs));
-        self.merge_pays.store(pays, Ordering::Relaxed);
         let wants_merge = next.is_some()
             || self.next_rollup(&version, &situation).is_some()
             || forget::is_due(&version, &self.options);
@@ -1177,8 +1135,6 @@ impl Replica {
                 summaries: index.cohort_summaries(),
                 foreign: sorting && self.is_foreign(&segment.data),
                 demand: segment.data.demand.load(Ordering::Relaxed),
-                readings: segment.data.readings(),
-                grain: index.grain,
                 replacements,
                 expired_rows: if all_expired { index.replaced_rows } else { 0 },
                 has_due_tombstones: policy::are_tombstones_due(
@@ -1188,16 +1144,11 @@ impl Replica {
             }
         };
         let segments: Vec<Candidate> = version.segments.iter().map(candidate).collect();
-        // History is loaded long after its time, and one source's clock may be ahead of the stamps.
-        let bodies = segments.iter().filter(|segment| !segment.stray);
-        let front = match self.is_at_rest.load(Ordering::Relaxed) {
-            true => i64::MAX,
-            false => bodies
-                .map(|segment| segment.time.last)
-                .max()
-                .unwrap_or(i64::MIN)
-                .min(version.time_of(stamp)),
-        };
+        let front =
+            if self.is_at_rest.load(Ordering::Relaxed) { i64::MAX } else { version.front() };
+        // No spell counts as settled while it, or an earlier one, has packed chunks.
+        let packed = version.packed().iter().map(|it| policy::spell_of(it.time.first, slice).last);
+        let front = packed.fold(front, i64::min);
         Situation {
             segments,
             slice,

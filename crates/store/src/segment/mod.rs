@@ -257,26 +257,12 @@ pub struct Segment {
     /// The scans that have wanted some of it since it was opened, and the estimates too: the router
     /// sends few scans to a segment in the wrong order.
     pub demand: AtomicU64,
-    /// Those that have been read as strips in that time.
-    blocks_read: AtomicU64,
     opened: opened::Opened,
 }
 
 impl Segment {
     pub fn new(file: StoredFile, index_extent: Extent, index: Arc<Index>) -> Self {
-        Self {
-            file,
-            index_extent,
-            index,
-            demand: 0.into(),
-            blocks_read: 0.into(),
-            opened: Default::default(),
-        }
-    }
-
-    /// How many times over its blocks have been read as strips.
-    pub fn readings(&self) -> u64 {
-        self.blocks_read.load(Ordering::Relaxed) / self.index.blocks.len().max(1) as u64
+        Self { file, index_extent, index, demand: 0.into(), opened: Default::default() }
     }
 
     pub fn note_demand(&self) {

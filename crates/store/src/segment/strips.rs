@@ -5,7 +5,6 @@
 //! with nulls, or with integers that are too far apart, is decoded [by itself](super::column) instead.
 
 use std::ops::Range;
-use std::sync::atomic::Ordering;
 
 use trefoil_kernels::lanes::{
     Heads, Isa, LANES, Places, Sequences, Small, SmallIntegers, Take, lanes_in, number,
@@ -93,7 +92,6 @@ impl StripReader {
         blocks: Vec<u32>,
         like: &[ValueColumn],
     ) -> Result<()> {
-        segment.blocks_read.fetch_add(blocks.len() as u64, Ordering::Relaxed);
         let file = (segment.opened.get(&segment.file.path)?, &*segment.file.path);
         self.source = Some(Source::open(&segment.index, file, blocks, like)?);
         let mut old = std::mem::take(&mut self.columns).into_iter();

@@ -123,9 +123,12 @@ fn has_changed_row(
         rows.clear();
         match holder {
             Holder::Chunk(chunk) if chunk.may_match(&part) => {
-                chunk.read_stored(&part, &mut rows)?;
-                if has_one(&rows) {
-                    return Ok(true);
+                for some in chunk.data.parts(&part) {
+                    chunk.read_stored_part((&part, some), &mut rows)?;
+                    if has_one(&rows) {
+                        return Ok(true);
+                    }
+                    rows.clear();
                 }
             }
             Holder::Chunk(_) => {}

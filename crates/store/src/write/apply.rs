@@ -22,7 +22,7 @@ use super::slices::SLICE_TEXT_BYTES;
 use super::writers::{Verdict, Writers};
 use crate::View;
 use crate::changes::Touches;
-use crate::memtable::{Chunk, Seating};
+use crate::memtable::{Chunk, Seating, for_each_series};
 use crate::replacements::WithReplacements;
 use crate::rowset::{RowSet, Visibility, range_of, runs};
 use crate::value_column::ValueColumn;
@@ -113,7 +113,7 @@ impl Applier {
         self.seating = Seating::default();
     }
 
-    /// Makes ready for a write to a replica that was dormant, and so has nothing in its memtable.
+    /// Makes ready for a write to a replica that was dormant, and so has only packed chunks in its memtable.
     pub fn wake(&mut self, version: &Version) {
         // The last time of each series is not saved. Any later time is as safe, and costs only
         // some lookups until the series has passed it. But one clock may be an hour ahead, so a
@@ -127,6 +127,10 @@ impl Applier {
             {
                 of_all = of_all.max(last);
             }
+        }
+        for chunk in version.packed() {
+            let raise = |last: &mut i64| *last = chunk.time.last.max(*last);
+            for_each_series(&[chunk], chunk.time, |ids| last_times[ids].iter_mut().for_each(raise));
         }
         last_times.iter_mut().for_each(|last| *last = of_all.max(*last));
         self.seating = Seating::new(last_times);
@@ -339,6 +343,7 @@ impl Applier {
     /// Joins a small list to the small list before it, so that a trickle makes few chunks.
     fn join_small(&self, version: &Version, change: &mut Change, block_rows: usize) -> Result<()> {
         if let ([chunk], [.., last]) = (&mut change.chunks[..], &version.memtable[self.frozen..])
+            && last.data.home.is_none()
             && last.data.frame().or(chunk.data.frame()).is_none()
             && last.data.len() + chunk.data.len() <= block_rows / 4
             && last.data.text_bytes() + chunk.data.text_bytes() <= MAX_JOINED_TEXT

@@ -229,9 +229,11 @@ impl Lookup<'_> {
             if !chunk.may_match(predicate) {
                 continue;
             }
-            chunk.read(predicate, &mut found);
             let mut replacements = Batch::default();
-            self.compare(&mut found, &mut replacements);
+            for part in chunk.data.parts(predicate) {
+                chunk.read((predicate, part), &mut found);
+                self.compare(&mut found, &mut replacements);
+            }
             self.findings
                 .chunk_replacements
                 .extend((replacements.len() > 0).then_some((at, replacements)));

@@ -13,6 +13,7 @@ mod histories;
 mod kept_text;
 mod layouts;
 mod model;
+mod packing;
 mod parts;
 mod plates;
 mod random;

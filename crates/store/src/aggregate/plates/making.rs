@@ -80,7 +80,7 @@ pub fn make(
         while frames.read(all, &mut |strip, time_of| drafts.add_strip(strip, time_of))? {}
     }
     for at in chunks {
-        all[at].read(predicate, &mut rows);
+        all[at].read((predicate, crate::memtable::Part::WHOLE), &mut rows);
         drafts.take_rows(&mut rows);
     }
     let are_doubles = rows.values.iter().any(|it| is_float(it.ty));

@@ -86,7 +86,7 @@ impl Hall {
 
     /// The chunk of one of its frames.
     pub fn chunk(&self, frame: Frame, values: Vec<ValueColumn>) -> Chunk {
-        let digest = self.hashes.digest(frame.times.all(), &frame.present, &values);
+        let digest = self.hashes.digest(frame.tick.times.all(), &frame.present, &values);
         Chunk::of_frame(frame, values, digest, self.uses == 0)
     }
 }

@@ -23,7 +23,7 @@ use trefoil_kernels::bitset::BitSet;
 use trefoil_model::Stamp;
 
 use super::roster::MAX_SLOTS;
-use super::{Chunk, Frame, Times, VACANT};
+use super::{Chunk, Frame, Tick, VACANT};
 use crate::rowset::RowSet;
 use crate::series::Dictionary;
 use crate::value_column::ValueColumn;
@@ -234,10 +234,12 @@ impl Seating {
             }
             let frame = Frame {
                 roster: Arc::clone(roster),
-                stamp,
-                times: Times::new(draft.lines.iter().map(|line| line.time).collect()),
+                tick: Tick::new(
+                    stamp,
+                    draft.lines.iter().map(|it| it.time).collect(),
+                    rows_of_lines,
+                ),
                 present: BitSet::of_words(present),
-                rows_of_lines,
             };
             chunks.push(hall.chunk(frame, values.iter().map(scatter).collect()));
             hall.uses += usize::from(!used.contains(draft.hall));

@@ -4,7 +4,7 @@ use trefoil_exact::Digest;
 use trefoil_model::{Column, ColumnType, Keys, Rows, Table, TableDefinition, Tag, TagColumn};
 
 use super::*;
-use crate::memtable::Roster;
+use crate::memtable::{Part, Roster};
 use crate::predicate::Predicate;
 use crate::replacements::WithReplacements;
 
@@ -79,9 +79,9 @@ impl Source {
             chunks.iter().filter_map(|it| Some(Arc::clone(&it.frame()?.roster))).collect();
         let listed = chunks.iter().filter(|it| it.frame().is_none()).map(Chunk::len).sum();
         let mut back = rows.emptied();
-        chunks
-            .into_iter()
-            .for_each(|it| WithReplacements::new(it).read(&Predicate::ALL, &mut back));
+        chunks.into_iter().for_each(|it| {
+            WithReplacements::new(it).read((&Predicate::ALL, Part::WHOLE), &mut back)
+        });
         assert_eq!((back.len(), back.digest(&self.dictionary)), (rows.len(), digest));
         (rosters, listed)
     }
@@ -159,7 +159,7 @@ fn new_bursts_are_framed_by_their_names_and_the_last_of_a_key_wins() {
     );
     let mut back = RowSet::new(&source.table);
     let [first_frame, _] = <[Chunk; 2]>::try_from(frames).ok().unwrap().map(WithReplacements::new);
-    first_frame.read(&Predicate::ALL, &mut back);
+    first_frame.read((&Predicate::ALL, Part::WHOLE), &mut back);
     assert_eq!(back.digest(&source.dictionary), first_frame.data.digest);
     let has = |row: usize| back.values[0].bits.contains(&(row as f64).to_bits());
     assert!(has(keys.len() - 1) && !has(1) && has(2));

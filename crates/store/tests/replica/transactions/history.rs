@@ -271,7 +271,7 @@ impl Home {
         self.replica.install(stage(&peer.replica.checkpoint().unwrap()).path()).unwrap();
     }
 
-    /// May flush, merge or doze.
+    /// May pack, flush, merge or doze.
     pub fn maintain(&self, random: &mut Random) {
         match random.rng.random_range(0..8) {
             0 | 1 => drop(self.replica.flush().unwrap()),
@@ -282,6 +282,7 @@ impl Home {
                 self.replica.doze();
             }
             3 => drop(self.replica.absorb_replacements().unwrap()),
+            4 | 5 => _ = self.replica.pack().unwrap(),
             _ => {}
         }
     }
