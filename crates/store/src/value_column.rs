@@ -226,7 +226,10 @@ impl ValueColumn {
 
         let start = self.bits.len();
         match self.ty {
-            ColumnType::Float64 => self.bits.extend(bits::<Float64Type>(array, f64::to_bits)),
+            ColumnType::Float64 => {
+                let doubles = array.as_primitive::<Float64Type>().values();
+                self.bits.extend_from_slice(doubles.inner().typed_data());
+            }
             ColumnType::Float32 => {
                 self.bits.extend(bits::<Float32Type>(array, |value| value.to_bits().into()));
             }

@@ -41,6 +41,7 @@ mod arithmetic;
 mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod avx512;
+mod columns;
 mod decode;
 mod fold;
 mod gather;
@@ -59,6 +60,7 @@ mod unpack;
 use std::sync::OnceLock;
 
 pub use arithmetic::Arithmetic;
+pub use columns::Columns;
 pub use decode::{Sequences, Take, number};
 pub use fold::{Band, INTEGER_PARTS, Order, Portions, Reduction};
 pub use heads::Heads;

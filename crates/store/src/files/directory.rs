@@ -159,8 +159,13 @@ impl Directory {
 
     /// Writes a whole file durably. Its name is durable only once the manifest has been replaced.
     pub fn write(&self, path: &Path, bytes: &[u8]) -> Result<()> {
+        self.write_parts(path, &[bytes])
+    }
+
+    /// The same for bytes that do not lie together.
+    pub fn write_parts(&self, path: &Path, parts: &[&[u8]]) -> Result<()> {
         let mut file = File::create(path).map_err(failed(path))?;
-        file.write_all(bytes).map_err(failed(path))?;
+        parts.iter().try_for_each(|part| file.write_all(part)).map_err(failed(path))?;
         // Some file systems find out only now that they are full. Nothing relies on the file yet,
         // and the next attempt writes all of it again.
         timed_sync(&file).map_err(self.full_or_poisoned(path))

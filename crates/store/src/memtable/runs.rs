@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
-use trefoil_kernels::lanes::{Isa, LANES, Row, lanes_in};
+use trefoil_kernels::lanes::{Columns, Isa, LANES, Row, lanes_in};
 use trefoil_kernels::scale::to_integers;
-use trefoil_model::{Result, TimeRange};
+use trefoil_model::{ColumnType, Result, TimeRange};
 
 use super::packed::{copy_lanes, ticks_in};
 use super::{Chunk, Ended, Keys, Roster, Tick, Times};
@@ -20,6 +20,8 @@ const MAX_FRAMES: [usize; 2] = [1024, 64];
 const MAX_ROWS_OF_CELLS: usize = 8192;
 /// Runs that are shorter on average cost more than their rows would, one by one.
 const MIN_FRAMES: usize = 3;
+/// A frame may continue any of a line's last so many runs. Corrections have the same times as the rows that they replace.
+const OPEN_RUNS: usize = 4;
 
 type Held<'a> = &'a WithReplacements<Chunk>;
 
@@ -44,8 +46,8 @@ pub fn read_runs(
     for mut alike in framed.chunk_by(|a, b| a.1.id == b.1.id) {
         let (roster, strips) = (alike[0].1, alike[0].1.strips_with(predicate.series.as_ref()));
         while !alike.is_empty() && !strips.is_empty() {
-            let (time, chunks, ticks) = (predicate.time, Vec::new(), Vec::new());
-            let mut reel = Reel { roster, time, grain, chunks, ticks };
+            let (time, (chunks, ticks, order)) = (predicate.time, Default::default());
+            let mut reel = Reel { roster, time, grain, chunks, ticks, order };
             while reel.ticks.len() < most_frames
                 && let Some(&(chunk, _, ticks)) = alike.split_off_first()
             {
@@ -53,6 +55,8 @@ pub fn read_runs(
                 reel.ticks.extend(&ticks[rows.clone()]);
                 reel.chunks.extend((!rows.is_empty()).then_some((chunk, rows)));
             }
+            reel.order.extend(0..reel.ticks.len() as u16);
+            reel.order.sort_by_key(|&row| reel.ticks[usize::from(row)].time.first);
             let runs = reel.runs(|tick| Some(tick.time.first.max(time.first)));
             if reel.ticks.len() < MIN_FRAMES * runs.len() {
                 loose.extend(reel.chunks.iter().map(|it| it.0));
@@ -82,6 +86,8 @@ struct Reel<'a> {
     /// Each with those of its frames that are rows.
     chunks: Vec<(Held<'a>, Range<usize>)>,
     ticks: Vec<&'a Tick>,
+    /// The rows by time. A row's *place* is its position here.
+    order: Vec<u16>,
 }
 
 /// One strip of all a reel's rows.
@@ -90,33 +96,41 @@ struct Tile {
     masks: Vec<u16>,
     /// Those of the first value, then those of the next.
     cells: Vec<Row>,
+    /// The same for each value, by lane and by place.
+    columns: Vec<Columns>,
 }
 
-/// A line's rows in one period, and the clock of their times.
-type Span = (Clock, Vec<u16>);
+/// A line's rows in one period.
+#[derive(Clone)]
+struct Span {
+    clock: Clock,
+    /// A bit for each of their places, in blocks of 16 from this one on.
+    first_block: usize,
+    places: Vec<u16>,
+    /// For each of those bits, its position on the clock.
+    positions: Vec<u16>,
+}
 
 impl Reel<'_> {
-    /// Deals the rows that have a wanted time to lists in which the times rise, and lie in one period. Where several
-    /// rows have one time, as when a whole frame was corrected, each goes to another list.
-    fn runs(&self, time_of: impl Fn(&Tick) -> Option<i64>) -> Vec<Vec<(i64, u16)>> {
-        let timed = (0..).zip(&self.ticks).filter_map(|(row, tick)| Some((0, time_of(tick)?, row)));
-        let mut all: Vec<(u16, i64, u16)> = timed.filter(|it| self.time.contains(it.1)).collect();
-        if !all.is_sorted_by(|a, b| a.1 < b.1) {
-            all.sort();
-            for at in 1..all.len() {
-                all[at].0 = if all[at - 1].1 == all[at].1 { all[at - 1].0 + 1 } else { 0 };
-            }
-            all.sort();
+    /// Deals the times and places of the rows that have a wanted time to lists in which the times rise, and lie in one
+    /// period.
+    fn runs(&self, time_of: impl Fn(&Tick) -> Option<i64>) -> Vec<(Vec<i64>, Vec<usize>)> {
+        // Each with its last time and the end of its period.
+        let mut runs: Vec<(TimeRange, (Vec<i64>, Vec<usize>))> = Vec::new();
+        for (place, &row) in self.order.iter().enumerate() {
+            let time = time_of(self.ticks[usize::from(row)]);
+            let Some(time) = time.filter(|&time| self.time.contains(time)) else { continue };
+            let continues = |&at: &usize| runs[at].0.first < time && time <= runs[at].0.last;
+            let (next, (times, places)) =
+                match (runs.len().saturating_sub(OPEN_RUNS)..runs.len()).find(continues) {
+                    Some(at) => &mut runs[at],
+                    None => runs.push_mut((slice_of(time, self.grain), Default::default())),
+                };
+            next.first = time;
+            times.push(time);
+            places.push(place);
         }
-        let (mut runs, mut rest) = (Vec::new(), &all[..]);
-        while let Some(&(layer, first, _)) = rest.first() {
-            let last = slice_of(first, self.grain).last;
-            let (own, later) =
-                rest.split_at(rest.partition_point(|it| (it.0, it.1) <= (layer, last)));
-            runs.push(own.iter().map(|&(_, time, row)| (time, row)).collect());
-            rest = later;
-        }
-        runs
+        runs.into_iter().map(|it| it.1).collect()
     }
 
     /// A line that lacks rows in a frame keeps in step with the others, if those are.
@@ -125,11 +139,17 @@ impl Reel<'_> {
             Times::Same(time) => Some(time),
             Times::OfLines(_) => tick.of_line(line),
         };
-        let span = |run: Vec<(i64, u16)>| {
-            let (times, rows): (Vec<_>, Vec<_>) = run.into_iter().unzip();
-            let stamps =
-                Vec::from_iter(rows.iter().map(|&row| self.ticks[usize::from(row)].stamp.0));
-            (out.add_clock(&times, &stamps), rows)
+        let span = |(times, own): (Vec<i64>, Vec<usize>)| {
+            let stamp = |&place: &usize| self.ticks[usize::from(self.order[place])].stamp.0;
+            let clock = out.add_clock(&times, &Vec::from_iter(own.iter().map(stamp)));
+            let first_block = own[0] / LANES;
+            let blocks = own[own.len() - 1] / LANES + 1 - first_block;
+            let (mut places, mut positions) = (vec![0; blocks], vec![0; LANES * blocks]);
+            for (position, place) in (0..).zip(own.iter().map(|it| it - LANES * first_block)) {
+                places[place / LANES] |= 1 << (place % LANES);
+                positions[place] = position;
+            }
+            Span { clock, first_block, places, positions }
         };
         self.runs(time_of).into_iter().map(span).collect()
     }
@@ -145,8 +165,10 @@ impl Reel<'_> {
         let ended = self.ended(predicate)?;
         let are_even = self.ticks.iter().all(|tick| matches!(tick.times, Times::Same(_)));
         let mut spans: Vec<Option<Vec<Span>>> = vec![None; if are_even { 1 } else { roster.lines }];
-        let mut tile =
-            Tile { first_slot: 0, masks: vec![0; len], cells: vec![Row::default(); width * len] };
+        // A table without values needs the masks of one.
+        let (cells, columns) =
+            (vec![Row::default(); width.max(1) * len], vec![Columns::default(); width.max(1)]);
+        let mut tile = Tile { first_slot: 0, masks: vec![0; len], cells, columns };
         let (mut rest, mut scratch) = (&ended[..], Scratch::new(len, width));
         for &(strip, lanes) in strips {
             self.fill(strip, &mut tile);
@@ -157,6 +179,9 @@ impl Reel<'_> {
                 self.add_loose(&tile, (row, lane), visibility, &mut out.rows);
                 tile.masks[row] &= !(1 << lane);
                 rest = &rest[1..];
+            }
+            for (cells, columns) in tile.cells.chunks(len).zip(&mut tile.columns) {
+                Isa::chosen().turn(cells, &tile.masks, &self.order, columns);
             }
             for lane in lanes_in(lanes & tile.masks.iter().fold(0, |any, mask| any | mask)) {
                 let line = if are_even { 0 } else { (tile.first_slot + lane) % roster.lines };
@@ -212,36 +237,38 @@ impl Reel<'_> {
     fn add_run(
         &self,
         tile: &Tile,
-        ((clock, rows), lane): (&Span, usize),
-        Scratch { picks, absent, cells, scales, integers }: &mut Scratch,
+        (Span { clock, first_block, places, positions }, lane): (&Span, usize),
+        Scratch { absent, cells, scales, integers }: &mut Scratch,
         out: &mut Runs,
     ) {
-        let (mut kept, lane) = (0, lane % LANES);
-        for (position, &row) in rows.iter().enumerate() {
-            (picks[kept], absent[position - kept]) = (row, position as u32);
-            kept += usize::from(tile.masks[usize::from(row)] >> lane & 1);
-        }
-        let (picks, absent) = (&picks[..kept], &absent[..rows.len() - kept]);
-        let mut are_plain = kept > 0;
-        for (value, own) in tile.cells.chunks(self.ticks.len()).enumerate() {
-            let ty = out.rows.values[value].ty;
-            cells.clear();
-            cells.extend(picks.iter().map(|&row| own[usize::from(row)].0[lane]));
-            are_plain &= !cells.iter().fold(false, |any, &it| any | is_odd(ty, it));
-            if !are_plain {
-                break;
+        let blocks = || places.iter().zip(&tile.columns[0].masks(lane)[*first_block..]).enumerate();
+        for (value, columns) in tile.columns.iter().enumerate().take(scales.len()) {
+            let len = Isa::chosen().list_column(columns, lane, *first_block, places, cells);
+            let (ty, cells) = (out.rows.values[value].ty, &cells[..len]);
+            if cells.is_empty() || has_odd(ty, cells) {
+                for (block, (places, has)) in blocks() {
+                    for at in lanes_in(places & has) {
+                        let row = usize::from(self.order[LANES * (first_block + block) + at]);
+                        let visibility = Visibility::starting(self.ticks[row].stamp);
+                        self.add_loose(tile, (row, lane), visibility, &mut out.rows);
+                    }
+                }
+                return;
             }
             scales[value] = to_integers(ty, cells, &mut integers[value]) as u8;
         }
-        if are_plain {
-            let columns = scales.iter().copied().zip(integers.iter().map(Vec::as_slice));
-            let series = self.roster.series[tile.first_slot + lane];
-            return out.push(series, *clock, absent.iter().copied(), columns);
+        absent.clear();
+        for (block, (places, has)) in blocks() {
+            absent
+                .extend(lanes_in(places & !has).map(|at| u32::from(positions[LANES * block + at])));
         }
-        for row in picks.iter().map(|&row| usize::from(row)) {
-            let visibility = Visibility::starting(self.ticks[row].stamp);
-            self.add_loose(tile, (row, lane), visibility, &mut out.rows);
-        }
+        let columns = scales.iter().copied().zip(integers.iter().map(Vec::as_slice));
+        out.push(
+            self.roster.series[tile.first_slot + lane],
+            *clock,
+            absent.iter().copied(),
+            columns,
+        );
     }
 
     fn add_loose(
@@ -261,10 +288,22 @@ impl Reel<'_> {
     }
 }
 
+#[multiversion::multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
+fn has_odd(ty: ColumnType, cells: &[u64]) -> bool {
+    match ty {
+        ColumnType::Float64 => {
+            cells.iter().fold(false, |any, &it| any | is_odd(ColumnType::Float64, it))
+        }
+        ColumnType::Float32 => {
+            cells.iter().fold(false, |any, &it| any | is_odd(ColumnType::Float32, it))
+        }
+        _ => false,
+    }
+}
+
 /// The memory in which one run after another is made.
 struct Scratch {
-    /// The rows that it has, and its clock's positions that it lacks.
-    picks: Vec<u16>,
+    /// Its clock's positions that it lacks.
     absent: Vec<u32>,
     cells: Vec<u64>,
     /// For each value.
@@ -275,6 +314,6 @@ struct Scratch {
 impl Scratch {
     fn new(rows: usize, values: usize) -> Self {
         let (scales, integers) = (vec![0; values], vec![Vec::new(); values]);
-        Self { picks: vec![0; rows], absent: vec![0; rows], cells: Vec::new(), scales, integers }
+        Self { absent: Vec::new(), cells: vec![0; rows + LANES], scales, integers }
     }
 }

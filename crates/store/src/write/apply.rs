@@ -270,7 +270,7 @@ impl Applier {
         block_rows: usize,
         change: &mut Change,
     ) {
-        let rows = without(rows, dropped);
+        let rows = (without(rows, dropped), change.chunks.is_empty());
         change.add(self.seating.chunks(rows, stamp, &version.dictionary, block_rows));
     }
 

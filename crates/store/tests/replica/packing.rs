@@ -209,7 +209,7 @@ fn packed_rows_answer_as_the_model_does_whatever_has_happened_to_them() {
 fn a_spell_is_written_once_with_its_corrections_when_rows_have_moved_on() {
     // The clocks of the second site lie around whole seconds, so a frame crosses the end of a spell.
     for seed in [0, 3] {
-        let (mut site, dir) = (Site::new(seed, 8, false), tempfile::tempdir().unwrap());
+        let (mut site, dir) = (Site::new(seed, 21, false), tempfile::tempdir().unwrap());
         let replica = open(dir.path(), &site.model.table, 1, &options()).unwrap();
         let mut settled_at = Vec::new();
         while site.second < 700 {

@@ -75,7 +75,7 @@ pub fn write<'a>(
         let chunk = &*chunk;
         let form = match &chunk.keys {
             Keys::Packed(Packed { roster, ticks, pages: own, .. }) => {
-                let own = pages.push_mut(&own[..own.len() - SLACK]);
+                let own: &&[u8] = pages.push_mut(&own[..own.len() - SLACK]);
                 Form::Packed(roster.lines, roster.series.clone(), ticks.clone(), own.len())
             }
             Keys::List(list) => {
@@ -102,11 +102,14 @@ pub fn write<'a>(
         let values = chunk.values.iter().map(|cells| cells.value).collect();
         all.push(Stored { digest: chunk.digest, values, form });
     }
-    let mut bytes = postcard::to_extend(&all, header().to_vec()).expect("plain data serialises");
-    bytes.reserve_exact(pages.iter().map(|it| it.len()).sum::<usize>() + 4);
-    pages.into_iter().for_each(|own| bytes.extend_from_slice(own));
-    bytes.extend(crc32fast::hash(&bytes).to_le_bytes());
-    directory.write(&file.path, &bytes)
+    let size = postcard::experimental::serialized_size(&all).expect("plain data serialises");
+    let mut front = [&header()[..], &vec![0; size]].concat();
+    postcard::to_slice(&all, &mut front[HEADER_LEN..]).expect("it has that size");
+    let (mut parts, mut checksum) = ([vec![&front[..]], pages].concat(), crc32fast::Hasher::new());
+    parts.iter().for_each(|part| checksum.update(part));
+    let checksum = checksum.finalize().to_le_bytes();
+    parts.push(&checksum);
+    directory.write_parts(&file.path, &parts)
 }
 
 /// Fails with `Corrupt` unless a pack passes its checksum.

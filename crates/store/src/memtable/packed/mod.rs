@@ -17,6 +17,7 @@ pub use rows::Part;
 pub use strips::PageReader;
 use trefoil_kernels::bitset::BitSet;
 use trefoil_kernels::lanes::{Isa, LANES, PAGE_ROWS, Page, Row, lanes_in};
+use trefoil_kernels::prefetch::prefetch;
 use trefoil_model::{ErrorKind, Result, TimeRange};
 
 use super::{Chunk, Frame, Keys, Roster, Tick, VACANT};
@@ -25,6 +26,8 @@ use crate::value_column::ValueColumn;
 
 /// A page is read more quickly if so many bytes follow it.
 const SLACK: usize = 128;
+/// While frames are packed, their cells are asked for so many slots ahead.
+const AHEAD: usize = 3 * LANES;
 
 pub struct Packed {
     pub roster: Arc<Roster>,
@@ -63,7 +66,7 @@ impl Packed {
                 }
             }
         }
-        let (present, pages, starts) = (BitSet::of_words(present), pages.into(), starts.into());
+        let (present, pages, starts) = (BitSet::of_words(present), pages[..].into(), starts.into());
         (start == len && values > 0).then_some(Self { roster, ticks, present, pages, starts })
     }
 
@@ -79,7 +82,7 @@ impl Packed {
         let start = |strip| self.starts.get(value * self.roster.strips() + strip);
         let end = start(strips.end).map_or(self.pages.len(), |&it| it as usize);
         let start = start(strips.start).map_or(end, |&it| it as usize);
-        trefoil_kernels::prefetch::prefetch(&self.pages[start..end]);
+        prefetch(&self.pages[start..end]);
     }
 
     fn bytes(&self) -> usize {
@@ -99,7 +102,9 @@ impl Chunk {
     /// Every page is read back.
     fn pack(frames: &[(&Self, &Frame)]) -> Result<Self> {
         let ((first, Frame { roster, .. }), len) = (frames[0], frames.len());
-        let (isa, mut pages) = (Isa::chosen(), Vec::new());
+        // Most readings take less, and a buffer that grew would be copied.
+        let room = 2 * len * roster.series.len() * first.values.len();
+        let (isa, mut pages) = (Isa::chosen(), Vec::with_capacity(room));
         let ([mut cells, mut back], mut masks) = ([[Row::default(); PAGE_ROWS]; 2], [0; PAGE_ROWS]);
         let mut are_alike = true;
         for (value, &ValueColumn { ty, .. }) in first.values.iter().enumerate() {
@@ -107,7 +112,10 @@ impl Chunk {
                 let (slots, start) = (roster.slots_of(strip), pages.len());
                 for (row, (chunk, frame)) in frames.iter().enumerate() {
                     masks[row] = frame.mask_of(slots.clone());
-                    copy_lanes(&chunk.values[value].bits, slots.start, &mut cells[row]);
+                    let own = &chunk.values[value].bits;
+                    copy_lanes(own, slots.start, &mut cells[row]);
+                    // The processor does not follow so many frames at once by itself.
+                    prefetch(own.get(slots.start + AHEAD..slots.end + AHEAD).unwrap_or_default());
                 }
                 isa.pack_pages(ty, &cells[..len], &masks[..len], &mut pages);
                 let end = pages.len();

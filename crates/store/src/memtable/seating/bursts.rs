@@ -20,8 +20,8 @@ use crate::value_column::ValueColumn;
 const ROWS_PER_NAME: usize = 4;
 /// If more than one row in so many is left over, those may fill the frames that the others would leave gaps in.
 const ROWS_PER_LEFT_OVER: usize = 8;
-/// The first slot of a column that a roster lacks. No line brings that down to 16 bits.
-const NO_COLUMN: u32 = 1 << 16;
+/// The first slot of a column that a roster lacks. One that really begins there is taken to be lacking too.
+const NO_COLUMN: u16 = u16::MAX;
 
 /// A hall that the write has rows in.
 struct Visit<'a> {
@@ -29,7 +29,8 @@ struct Visit<'a> {
     hall: &'a Hall,
     matrix: &'a Matrix,
     /// The first slot of the column of each value of the write's last tag.
-    columns: Vec<u32>,
+    columns: Vec<u16>,
+    lacks_some: bool,
 }
 
 impl Seating {
@@ -63,7 +64,7 @@ impl Seating {
                 }
             }
         }
-        self.rows_to_wait = self.rows_to_wait.saturating_sub(keys.len());
+        self.count_down(keys.len());
         Some((chunks, others))
     }
 
@@ -72,7 +73,7 @@ impl Seating {
         let (last_tag, stem) = keys.tags.split_last()?;
         let (bursts, most_left) = (keys.ends.len(), keys.len() / ROWS_PER_LEFT_OVER);
         let mut names_left = (keys.len() / ROWS_PER_NAME).checked_sub(bursts)?;
-        let (mut planner, mut slots) = (Planner::new(&self.halls), Vec::with_capacity(keys.len()));
+        let (mut planner, mut slots) = (Planner::new(&self.halls), vec![0; keys.len()]);
         let (mut visits, mut places) = (Vec::<Visit>::new(), Vec::with_capacity(bursts));
         let (mut drafts, mut name) = (HashMap::with_capacity(bursts), Vec::new());
         let (mut place, mut old) = (0, 0);
@@ -92,13 +93,14 @@ impl Seating {
                     seat.line
                 }
             };
-            let Visit { at, hall, columns, .. } = &visits[place];
-            let mut any = 0;
-            slots.extend(last_tag.codes[rows.clone()].iter().map(|&code| {
-                any |= columns[code as usize];
-                (columns[code as usize] + u32::from(line)) as u16
-            }));
-            (any < NO_COLUMN).then_some(())?;
+            let Visit { at, hall, columns, lacks_some, .. } = &visits[place];
+            let (codes, columns) = (&last_tag.codes[rows.clone()], &columns[..]);
+            if *lacks_some && codes.iter().any(|&code| columns[code as usize] == NO_COLUMN) {
+                return None;
+            }
+            for (slot, &code) in slots[rows.clone()].iter_mut().zip(codes) {
+                *slot = columns[code as usize] + line;
+            }
             places.push(place);
 
             if time <= hall.last_times[usize::from(line)].of_all {
@@ -108,7 +110,7 @@ impl Seating {
                 continue;
             }
             match drafts.entry((*at, line, time)) {
-                Entry::Occupied(draft) => planner.add_again(*draft.get(), line, rows),
+                Entry::Occupied(draft) => planner.put(*draft.get(), rows),
                 Entry::Vacant(draft) => _ = draft.insert(planner.add((*at, line), time, rows)),
             }
         }
@@ -130,9 +132,9 @@ impl Seating {
         matrix.lines.prefetch();
         let first_slot = |tag| {
             let column = matrix.columns.find([tag], &mut name);
-            column.map_or(NO_COLUMN, |column| u32::from(column) * hall.roster.lines as u32)
+            column.map_or(NO_COLUMN, |column| column * hall.roster.lines as u16)
         };
-        let columns = keys.tags.last()?.dictionary.iter().map(first_slot).collect();
-        Some(Visit { at, hall, matrix, columns })
+        let columns = Vec::from_iter(keys.tags.last()?.dictionary.iter().map(first_slot));
+        Some(Visit { at, hall, matrix, lacks_some: columns.contains(&NO_COLUMN), columns })
     }
 }

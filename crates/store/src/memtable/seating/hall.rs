@@ -61,7 +61,12 @@ impl Hall {
         }
     }
 
-    /// Nothing if it has lost a series to another hall, or has only one column.
+    /// Whether no series of its roster has been given a seat elsewhere.
+    pub fn is_whole(&self) -> bool {
+        self.seated == self.roster.members()
+    }
+
+    /// Nothing unless it is whole, or if it has only one column.
     pub fn matrix(&self, all: &Series) -> Option<&Matrix> {
         let Roster { lines, series, .. } = &*self.roster;
         let make = || {
@@ -80,8 +85,7 @@ impl Hall {
                 vacant: (0..).zip(series).filter(|it| *it.1 == VACANT).map(|it| it.0).collect(),
             })
         };
-        let is_whole = self.seated == self.roster.members();
-        is_whole.then(|| self.matrix.get_or_init(make).as_ref())?
+        self.is_whole().then(|| self.matrix.get_or_init(make).as_ref())?
     }
 
     /// The chunk of one of its frames.

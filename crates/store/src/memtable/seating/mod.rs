@@ -23,7 +23,7 @@ use trefoil_kernels::bitset::BitSet;
 use trefoil_model::Stamp;
 
 use super::roster::MAX_SLOTS;
-use super::{Chunk, Frame, Tick, VACANT};
+use super::{Chunk, Frame, Roster, Tick, VACANT};
 use crate::rowset::RowSet;
 use crate::series::Dictionary;
 use crate::value_column::ValueColumn;
@@ -34,6 +34,8 @@ const BLOCK_RATIO: usize = 16;
 const MAX_CELLS: usize = 512 << 10;
 /// Rosters that serve only one write may be made for one row in so many.
 const ROWS_PER_WASTED: usize = 8;
+/// A source may take back the series that another has taken once in so many of its writes.
+const WRITES_PER_RECLAIM: usize = 256;
 
 #[derive(Clone, Copy)]
 struct Seat {
@@ -56,6 +58,8 @@ pub struct Seating {
     free: Vec<u32>,
     /// Sources that send other series each time would be given new rosters for nothing. None is made for so many rows.
     rows_to_wait: usize,
+    /// The same for sources whose rosters have lost series. Two that share some would take them from each other in turn.
+    rows_before_reclaiming: usize,
 }
 
 impl Seating {
@@ -107,10 +111,11 @@ impl Seating {
         self.seats.resize(series, UNSEATED);
     }
 
-    /// The chunks of some rows that have been [noted](Self::note), no two of which have the same key.
+    /// The chunks of some rows that have been [noted](Self::note), no two of which have the same key. Unless they are
+    /// `all_sent` in their write, they say nothing of which series belong together.
     pub fn chunks(
         &mut self,
-        rows: RowSet,
+        (rows, all_sent): (RowSet, bool),
         stamp: Stamp,
         dictionary: &Dictionary,
         block_rows: usize,
@@ -120,7 +125,11 @@ impl Seating {
         let most = (block_rows * BLOCK_RATIO).min(MAX_SLOTS).min(MAX_CELLS / width).max(least);
         let (mut chunks, mut listed) = (Vec::new(), Vec::from_iter(Some(0..rows.len())));
         if rows.len() >= least {
-            let plan = self.plan_with_rosters(&rows, dictionary, least..most);
+            self.make_room(dictionary.len());
+            let plan = match all_sent {
+                true => self.plan_with_rosters(&rows, dictionary, least..most),
+                false => Plan::new(&rows, &self.seats, &self.halls),
+            };
             chunks = self.frames(&plan, &rows.values, stamp);
             listed = plan.listed().collect();
         }
@@ -136,14 +145,20 @@ impl Seating {
         dictionary: &Dictionary,
         sizes: Range<usize>,
     ) -> Plan {
-        self.make_room(dictionary.len());
-        self.rows_to_wait = self.rows_to_wait.saturating_sub(rows.len());
+        self.count_down(rows.len());
         let plan = Plan::new(rows, &self.seats, &self.halls);
         let left_over: usize = plan.listed().map(|some| some.len()).sum();
         // A few series are missing from any one batch, and join the others when they are first seen.
         let are_few = 4 * left_over <= rows.len();
-        if are_few && !plan.has_unseated || !are_few && self.rows_to_wait > 0 {
+        let reclaims = are_few
+            && self.rows_before_reclaiming == 0
+            && plan.frames.iter().any(|draft| !self.hall(draft.hall).is_whole());
+        if are_few && !plan.has_unseated && !reclaims || self.rows_to_wait > 0 {
             return plan;
+        }
+        if reclaims {
+            let frame_rows = rows.len() / plan.frames.len();
+            self.rows_before_reclaiming = WRITES_PER_RECLAIM * frame_rows;
         }
         let all = Vec::from_iter(Some(0..rows.len()));
         let some = if are_few { all } else { plan.listed().collect() };
@@ -159,7 +174,7 @@ impl Seating {
                 }
             }
         }
-        if series.len() < sizes.start || self.rows_to_wait > 0 {
+        if series.len() < sizes.start {
             return plan;
         }
         let all = dictionary.read();
@@ -167,6 +182,11 @@ impl Seating {
             self.seat(Hall::new(roster, reach, &all), !are_few);
         }
         Plan::new(rows, &self.seats, &self.halls)
+    }
+
+    fn count_down(&mut self, rows: usize) {
+        self.rows_to_wait = self.rows_to_wait.saturating_sub(rows);
+        self.rows_before_reclaiming = self.rows_before_reclaiming.saturating_sub(rows);
     }
 
     fn hall(&self, at: u32) -> &Hall {
@@ -214,6 +234,7 @@ impl Seating {
     fn frames(&mut self, plan: &Plan, values: &[ValueColumn], stamp: Stamp) -> Vec<Chunk> {
         let mut pieces = Vec::from_iter(plan.pieces.iter().filter(|piece| piece.frame.is_some()));
         pieces.sort_by_key(|piece| piece.frame);
+        let mut has_row = Vec::new();
 
         let (mut chunks, mut used) = (Vec::with_capacity(plan.frames.len()), BitSet::default());
         for (draft, pieces) in plan.frames.iter().zip(pieces.chunk_by(|a, b| a.frame == b.frame)) {
@@ -221,17 +242,14 @@ impl Seating {
             let (roster, own) = (&hall.roster, || pieces.iter().map(|piece| piece.rows.clone()));
             let scatter =
                 |cells: &ValueColumn| cells.scattered(own(), &plan.slots, roster.series.len());
-            let mut rows_of_lines = Box::from_iter(draft.lines.iter().map(|line| line.rows));
-            let mut present = vec![0u64; roster.series.len().div_ceil(64)];
+            // Setting a byte needs no load, as setting a bit would.
+            has_row.clear();
+            has_row.resize(roster.series.len().next_multiple_of(64), 0);
             for some in own() {
-                for &slot in &plan.slots[some] {
-                    let (word, bit) = (&mut present[usize::from(slot / 64)], 1 << (slot % 64));
-                    if *word & bit != 0 {
-                        rows_of_lines[usize::from(slot) % roster.lines] -= 1;
-                    }
-                    *word |= bit;
-                }
+                let has_row = &mut has_row[..];
+                plan.slots[some].iter().for_each(|&slot| has_row[usize::from(slot)] = 1);
             }
+            let (present, rows_of_lines) = tally(&has_row, roster);
             let frame = Frame {
                 roster: Arc::clone(roster),
                 tick: Tick::new(
@@ -239,7 +257,7 @@ impl Seating {
                     draft.lines.iter().map(|it| it.time).collect(),
                     rows_of_lines,
                 ),
-                present: BitSet::of_words(present),
+                present,
             };
             chunks.push(hall.chunk(frame, values.iter().map(scatter).collect()));
             hall.uses += usize::from(!used.contains(draft.hall));
@@ -247,6 +265,22 @@ impl Seating {
         }
         chunks
     }
+}
+
+/// The slots that have a row, and how many of those each line has, given a byte of 0 or 1 for each, in whole words.
+fn tally(has_row: &[u8], roster: &Roster) -> (BitSet, Box<[u32]>) {
+    // The product has the lowest bit of each byte in its highest byte.
+    let bits = |&bytes: &[u8; 8]| {
+        (u64::from_le_bytes(bytes).wrapping_mul(0x0102_0408_1020_4080) >> 56) as u8
+    };
+    let word = |bytes: &[u8; 64]| {
+        u64::from_le_bytes(std::array::from_fn(|at| bits(&bytes.as_chunks().0[at])))
+    };
+    let mut counts = vec![0; roster.lines];
+    for column in has_row[..roster.series.len()].chunks_exact(roster.lines) {
+        counts.iter_mut().zip(column).for_each(|(count, &has)| *count += u32::from(has));
+    }
+    (BitSet::of_words(has_row.as_chunks().0.iter().map(word).collect()), counts.into())
 }
 
 /// Cuts `some` of the rows into blocks.

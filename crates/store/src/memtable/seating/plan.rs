@@ -101,14 +101,12 @@ pub struct Planner<'a> {
     /// By draft.
     frame_of: Vec<Option<u32>>,
     pieces: Vec<Piece>,
-    /// The draft, the line and the count of the rows that were [added again](Self::add_again).
-    again: Vec<(u32, u16, u32)>,
 }
 
 impl<'a> Planner<'a> {
     pub fn new(halls: &'a [Option<Hall>]) -> Self {
-        let (all_open, places, frames, pieces, again) = Default::default();
-        Self { halls, all_open, places, last: 0, frames, frame_of: vec![None], pieces, again }
+        let (all_open, places, frames, pieces) = Default::default();
+        Self { halls, all_open, places, last: 0, frames, frame_of: vec![None], pieces }
     }
 
     /// Takes the next rows, which have one time and are in one line of a hall. Returns their draft.
@@ -136,13 +134,7 @@ impl<'a> Planner<'a> {
         draft
     }
 
-    /// The same for rows whose line and time a draft has already. It may have been closed.
-    pub fn add_again(&mut self, draft: u32, line: u16, rows: Range<usize>) {
-        self.again.push((draft, line, rows.len() as u32));
-        self.put(draft, rows);
-    }
-
-    /// Gives the next rows to a draft, or to none.
+    /// Gives the next rows to a draft that has their line and time already, though it be closed, or to none.
     #[inline]
     pub fn put(&mut self, draft: u32, rows: Range<usize>) {
         match self.pieces.last_mut() {
@@ -152,13 +144,8 @@ impl<'a> Planner<'a> {
     }
 
     pub fn finish(self, slots: Vec<u16>) -> Plan {
-        let Self { all_open, mut frames, mut frame_of, mut pieces, again, .. } = self;
+        let Self { all_open, mut frames, mut frame_of, mut pieces, .. } = self;
         all_open.iter().for_each(|open| open.close(&mut frames, &mut frame_of));
-        for (draft, line, rows) in again {
-            if let Some(frame) = frame_of[draft as usize] {
-                frames[frame as usize].lines[usize::from(line)].rows += rows;
-            }
-        }
         let has_unseated = pieces.iter().any(|piece| piece.draft == NO_DRAFT);
         pieces.iter_mut().for_each(|piece| piece.frame = frame_of[piece.draft as usize]);
         pieces.dedup_by(|next, piece| {

@@ -4,7 +4,7 @@ use trefoil_exact::Digest;
 use trefoil_model::{Column, ColumnType, Keys, Rows, Table, TableDefinition, Tag, TagColumn};
 
 use super::*;
-use crate::memtable::{Part, Roster};
+use crate::memtable::Part;
 use crate::predicate::Predicate;
 use crate::replacements::WithReplacements;
 
@@ -72,7 +72,7 @@ impl Source {
         let (_, rows) = self.rows(keys);
         let noted = rows.series.iter().copied().zip(rows.times.iter().copied());
         self.seating.note(noted, self.dictionary.len());
-        let chunks = self.seating.chunks(rows.clone(), Stamp(1), &self.dictionary, 4096);
+        let chunks = self.seating.chunks((rows.clone(), true), Stamp(1), &self.dictionary, 4096);
         let digest: Digest = chunks.iter().map(|chunk| chunk.digest).sum();
         assert_eq!(digest, rows.digest(&self.dictionary));
         let rosters =
@@ -173,4 +173,17 @@ fn new_bursts_are_framed_by_their_names_and_the_last_of_a_key_wins() {
     assert!(source.send_bursts(&with_stranger, true).is_none());
     let next = whole(&mut source, 4);
     assert!(source.send_bursts(&next, false).is_some());
+}
+
+#[test]
+fn a_source_takes_back_the_series_that_one_write_of_corrections_has_taken() {
+    let mut source = Source::new();
+    let batch =
+        |source: &mut Source, share, second: i64| source.batch(share, |_, _| second * SECOND);
+    for (share, second) in [(1.0, 10), (1.0, 11), (0.15, 5), (1.0, 12)] {
+        let keys = batch(&mut source, share, second);
+        assert_eq!(source.send(&keys).1, 0);
+    }
+    let keys = batch(&mut source, 1.0, 13);
+    assert!(source.send_bursts(&keys, true).is_some());
 }
