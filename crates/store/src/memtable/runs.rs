@@ -100,6 +100,9 @@ struct Tile {
     columns: Vec<Columns>,
 }
 
+/// The times and the places of some rows.
+type Timed = (Vec<i64>, Vec<usize>);
+
 /// A line's rows in one period.
 #[derive(Clone)]
 struct Span {
@@ -114,9 +117,9 @@ struct Span {
 impl Reel<'_> {
     /// Deals the times and places of the rows that have a wanted time to lists in which the times rise, and lie in one
     /// period.
-    fn runs(&self, time_of: impl Fn(&Tick) -> Option<i64>) -> Vec<(Vec<i64>, Vec<usize>)> {
+    fn runs(&self, time_of: impl Fn(&Tick) -> Option<i64>) -> Vec<Timed> {
         // Each with its last time and the end of its period.
-        let mut runs: Vec<(TimeRange, (Vec<i64>, Vec<usize>))> = Vec::new();
+        let mut runs: Vec<(TimeRange, Timed)> = Vec::new();
         for (place, &row) in self.order.iter().enumerate() {
             let time = time_of(self.ticks[usize::from(row)]);
             let Some(time) = time.filter(|&time| self.time.contains(time)) else { continue };
@@ -139,7 +142,7 @@ impl Reel<'_> {
             Times::Same(time) => Some(time),
             Times::OfLines(_) => tick.of_line(line),
         };
-        let span = |(times, own): (Vec<i64>, Vec<usize>)| {
+        let span = |(times, own): Timed| {
             let stamp = |&place: &usize| self.ticks[usize::from(self.order[place])].stamp.0;
             let clock = out.add_clock(&times, &Vec::from_iter(own.iter().map(stamp)));
             let first_block = own[0] / LANES;

@@ -214,12 +214,12 @@ impl Replica {
         Ok(Self::new(directory, layout, options, Version::empty(table), saved))
     }
 
-    /// If it is [wrecked](Self::wrecked), tries again to [open it as damaged](Self::open_damaged), since
+    /// If it is [wrecked](Self::wrecked) or could not read a pack, tries again to [open it as damaged](Self::open_damaged), since
     /// the error may have passed. Says whether it did.
     pub fn reopen(&self) -> Result<bool> {
         self.directory.check_healthy()?;
         let mut saved = self.saved.lock();
-        if !saved.is_wreck {
+        if !saved.is_wreck && self.version().unread.is_empty() {
             return Ok(false);
         }
         let (old, layout, options) =
