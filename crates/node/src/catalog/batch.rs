@@ -111,12 +111,17 @@ impl Batcher {
                 let mut confirmed = self.client.confirmed.lock();
                 *confirmed = confirmed.max(Some(began));
                 drop(confirmed);
+                *self.client.recent.lock() = Some((began, response.first_read));
                 if has_reads {
                     self.client.watermarks.write().absorb(response.writes);
                     known = response.first_read;
                 }
                 (response.first_read, response.first_write)
             });
+            let answered = std::mem::take(&mut self.term_check.answered);
+            if self.traffic_class == TrafficClass::Leading {
+                *self.client.answered_for_writes.lock() = answered;
+            }
             for (wanted, reply) in batch.drain(..) {
                 let _ = reply.send(next.clone());
                 next = next.map(|(read, write)| {
