@@ -24,6 +24,7 @@ Why things are as they are, with what was tried and what failed.
 - [The segment format](segment-format.md)
 - [Series in runs](runs.md)
 - [A source's batch as a frame](frames.md)
+- [Writing each row once](writing-once.md)
 - [Merging](merging.md)
 - [Merging, checking and rebuilding by coded runs](merging-by-runs.md)
 - [Gathering an hour into one file](gathering.md)

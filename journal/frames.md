@@ -71,7 +71,7 @@ Sparse rows may be a tenth slower. They are planned as frames before they are li
 
 A prototype applies a row in 2.3 ns and flushes it in 3.3. In the whole fleet, applying takes about 38. It waits for memory: a replica sees a site once a second, and by then
 its series' numbers, last times, seats and hashes, 36 bytes each, have left the cache. As much again goes to copies on the way, since rows still pass through a `RowSet`.
-Going straight from bursts to slots, with hashes in the roster's order and a last time for each line, would touch under half as much. It needs a second path beside the one for corrections, and is not built.
+Going straight from bursts to slots, with hashes in the roster's order and a last time for each line, would touch under half as much. It needs a second path beside the one for corrections, which [came later](writing-once.md).
 
 **The aims of a third of the CPU for live rows, and a quarter in bulk, were not reached by these steps.**
 
