@@ -141,6 +141,11 @@ impl Simd for Avx512 {
     }
 
     #[inline(always)]
+    fn single_quotients(self, a: Self::Narrow, divisor: f32) -> Self::Narrow {
+        unsafe { [transmute(_mm512_div_ps(_mm512_cvtepi32_ps(a[0]), _mm512_set1_ps(divisor)))] }
+    }
+
+    #[inline(always)]
     fn lower(self, a: Self::Wide) -> Self::Narrow {
         unsafe { transmute::<[__m256i; 2], _>(halves!(at => _mm512_cvtepi64_epi32(a[at]))) }
     }
@@ -164,6 +169,12 @@ impl Simd for Avx512 {
     #[inline(always)]
     fn select32(self, mask: u16, a: Self::Narrow, b: Self::Narrow) -> Self::Narrow {
         unsafe { [_mm512_mask_mov_epi32(b[0], mask, a[0])] }
+    }
+
+    #[inline(always)]
+    fn compress32(self, mask: u16, a: Self::Narrow, out: &mut [i32; LANES]) {
+        // Some processors wait for the old contents of a register that this instruction zeroes.
+        *out = unsafe { transmute(_mm512_mask_compress_epi32(a[0], mask, a[0])) };
     }
 
     #[inline(always)]

@@ -10,7 +10,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use trefoil_exact::Moments;
-use trefoil_kernels::lanes::{Arithmetic, Isa, LANES, Order, Reduction, Row, lanes_in};
+use trefoil_kernels::lanes::{
+    Arithmetic, Digits, Isa, LANES, Order, Portions, Reduction, Row, lanes_in,
+};
 use trefoil_model::{ColumnType, Condition, Operand, Result, TimeRange};
 
 use super::bands::Bands;
@@ -26,6 +28,7 @@ use super::sheet::{Column, Latest, Sheet};
 use super::stretches::Stretches;
 use super::subtotals::Subtotals;
 use crate::rowset::RowSet;
+use crate::series::Tags;
 use crate::strip::{Strip, TimeOf};
 use crate::value_column::is_float;
 
@@ -57,13 +60,16 @@ pub struct StripAdder {
     question: Arc<Question>,
     resolved: Arc<Resolved>,
     jobs: Vec<Job>,
+    /// The tags by which the question tells its series apart.
+    telling: Tags,
     /// What takes their place, if it takes a formula to find a reading's cell.
     whole: Option<Box<Feed>>,
     /// For each part that is a call with such states: those of each cell, once it has had a row.
     moments: Vec<Vec<Moments>>,
     held: Option<Box<Held>>,
-    /// How many rows it has left to formulas.
+    /// How many rows it has left to formulas in this step, and how many rows of strips it has passed over for its parts.
     pub slow_rows: usize,
+    pub passes: usize,
 }
 
 /// What some strips have come to that is not in any cell yet.
@@ -94,6 +100,8 @@ pub struct Room {
     computed: Vec<Row>,
     /// The parts that the strip at hand is still to be added to.
     left: Vec<usize>,
+    /// Those of the job at hand that digits have not served.
+    undone: Vec<usize>,
 }
 
 impl AllSubtotals {
@@ -158,10 +166,12 @@ impl StripAdder {
             question: Arc::clone(question),
             resolved: Arc::clone(resolved),
             jobs,
+            telling: question.telling_tags(),
             whole,
             moments: Vec::new(),
             held: None,
             slow_rows: 0,
+            passes: 0,
         }
     }
 
@@ -212,7 +222,7 @@ impl StripAdder {
     /// For when the thread may go on to other work.
     pub fn end_step(&mut self, partial: &mut Partial) {
         self.settle(partial);
-        self.slow_rows = 0;
+        (self.slow_rows, self.passes) = (0, 0);
     }
 
     /// Adds the readings that a strip has in `time`, which the intervals of `partial` cover. If they
@@ -225,18 +235,35 @@ impl StripAdder {
         (partial, adder): (&mut Partial, &mut Adder),
         room: &mut Room,
     ) -> Result<()> {
-        self.hold(strip.columns.iter().all(|it| it.nulls.is_empty()), partial);
-        let Self { question, resolved, jobs, whole, moments, held: Some(held), slow_rows } = self
+        let has_nulls = strip.columns.iter().any(|it| !it.nulls.is_empty());
+        self.hold(!has_nulls, partial);
+        self.passes += strip.present.len() * (1 + self.question.parts.len());
+        let wants_rows = |job: &Job| matches!(job.input, Input::Rows);
+        if has_nulls || are_counted || self.jobs.iter().any(wants_rows) {
+            strip.columns.iter_mut().for_each(|it| it.widen(strip.present.len()));
+        }
+        let Self {
+            question,
+            resolved,
+            jobs,
+            whole,
+            moments,
+            held: Some(held),
+            slow_rows,
+            telling,
+            ..
+        } = self
         else {
             unreachable!("it holds some")
         };
         let (isa, grouping) = (Isa::chosen(), question.grouping());
-        let (Held { bands, subtotals }, Room { masks, not_null, computed, left }) =
+        let (Held { bands, subtotals }, Room { masks, not_null, computed, left, undone }) =
             (&mut **held, room);
         let settle = |bands: &Bands, partial: &mut Partial| {
             subtotals.settle(bands, &mut partial.sheet, moments)
         };
-        bands.find((strip, time_of), time, (partial, &resolved.groups), settle);
+        let is_one_group = strip.is_stack || *telling & !strip.shared_tags == 0;
+        bands.find((strip, time_of), time, (partial, &resolved.groups, is_one_group), settle);
         let mut present = std::mem::take(&mut strip.present);
         keep_passing(question, &grouping.condition, strip, &mut present);
         strip.present = present;
@@ -248,11 +275,8 @@ impl StripAdder {
             if !numbers.nulls.is_empty() {
                 return self.add_by_rows((strip, time_of), &[], (partial, adder));
             }
-            *slow_rows += feed.add(
-                bands,
-                (&numbers.rows[..len], &strip.present),
-                (question, partial, adder),
-            )?;
+            *slow_rows +=
+                feed.add(bands, (numbers, &strip.present), computed, (question, partial, adder))?;
             return Ok(());
         }
         if !are_counted {
@@ -271,7 +295,7 @@ impl StripAdder {
             if let Some(at) = *only {
                 let passes =
                     |&series: &u32| resolved.tests[at].as_ref().is_none_or(|it| it.passes(series));
-                let lanes = match strip.is_stack {
+                let lanes = match is_one_group {
                     true => u16::from(passes(&strip.series[0])).wrapping_neg(),
                     false => {
                         strip.series.iter().rfold(0, |all, it| all << 1 | u16::from(passes(it)))
@@ -287,13 +311,13 @@ impl StripAdder {
             }
             if let Input::Formula(at, feed) = input {
                 let numbers = &strip.columns[*at];
-                let rows = &numbers.rows[..len];
-                let suits =
-                    !feed.computes() || numbers.are_decimals || isa.are_usual(rows, passing);
+                let suits = !feed.computes()
+                    || numbers.are_decimals
+                    || isa.are_usual(&numbers.rows[..len], passing);
                 match suits && numbers.nulls.is_empty() && !are_counted {
                     true => {
-                        *slow_rows +=
-                            feed.add(bands, (rows, passing), (question, partial, adder))?
+                        let target = (&**question, &mut *partial, &mut *adder);
+                        *slow_rows += feed.add(bands, (numbers, passing), computed, target)?;
                     }
                     false => left.extend(parts),
                 }
@@ -301,15 +325,27 @@ impl StripAdder {
             }
             let (mut rows, mut nulls, mut ty) = (&[][..], &[][..], ColumnType::Timestamp);
             let (mut are_ordered, mut portions) = (false, bands.portions(passing));
+            undone.clear();
+            undone.extend(parts);
             if let Input::Value(at, arithmetic) = input {
                 let numbers = &strip.columns[*at];
                 (rows, nulls, ty) = (&numbers.rows[..len], &numbers.nulls, numbers.ty);
                 are_ordered = numbers.are_decimals && !arithmetic.may_negate_zero();
                 portions.magnitudes = numbers.magnitudes.and_then(|it| arithmetic.magnitudes(it));
-                if !arithmetic.is_empty() {
+                if let Some(digits) = numbers.digits(len) {
+                    portions.are_short = arithmetic.is_empty() && digits.scale.has_floats();
+                    undone.retain(|&at| {
+                        let state = (&mut partial.sheet.columns[at], &mut subtotals.parts[at]);
+                        let readings = (bands as &Bands, (strip, time_of), portions);
+                        !add_digits(state, question.parts[at].kind, (digits, arithmetic), readings)
+                    });
+                    if undone.iter().any(|&at| question.parts[at].kind != Kind::Count) {
+                        rows = computed_from(digits, arithmetic, computed);
+                    }
+                } else if !arithmetic.is_empty() {
                     if !(nulls.is_empty() && (numbers.are_decimals || isa.are_usual(rows, passing)))
                     {
-                        left.extend(parts);
+                        left.extend(&*undone);
                         continue;
                     }
                     computed.resize(computed.len().max(len), Row::default());
@@ -323,7 +359,7 @@ impl StripAdder {
                 portions.masks = not_null;
             }
 
-            for at in parts {
+            for &at in &*undone {
                 let own = &mut subtotals.parts[at];
                 let flip = -i64::from(matches!(question.parts[at].kind, Kind::Least | Kind::First));
                 match &mut partial.sheet.columns[at] {
@@ -438,16 +474,52 @@ impl StripAdder {
     }
 }
 
+/// What some arithmetic makes of the numbers that digits stand for.
+#[inline]
+fn computed_from<'a>(digits: Digits, arithmetic: &Arithmetic, room: &'a mut Vec<Row>) -> &'a [Row] {
+    room.resize(room.len().max(digits.rows.len()), Row::default());
+    Isa::chosen().compute_from_digits(arithmetic, digits, room);
+    &room[..digits.rows.len()]
+}
+
+/// Adds what some arithmetic makes of digits to a part, and says so, unless that takes all their doubles.
+#[inline]
+fn add_digits(
+    (column, own): (&mut Column, &mut Subtotals),
+    kind: Kind,
+    (digits, arithmetic): (Digits, &Arithmetic),
+    (bands, (strip, time_of), portions): (&Bands, (&Strip, TimeOf), Portions),
+) -> bool {
+    let (isa, flip) = (Isa::chosen(), -i64::from(matches!(kind, Kind::Least | Kind::First)));
+    match column {
+        Column::Sums(all) if arithmetic.is_empty() => {
+            return own.add_digits_to_sums(bands, (digits, portions), |at, it| all[at].add(it));
+        }
+        Column::Least(_) | Column::Greatest(_) if arithmetic.keeps_order() => {
+            own.add_digits_to_extremes(flip, (digits, portions), arithmetic);
+        }
+        Column::Latest(all) => {
+            let key_of = |row: usize, lanes: u16, _| {
+                let mut numbers = [Row::default()];
+                isa.compute_from_digits(arithmetic, digits.only(row..row + 1), &mut numbers);
+                Some(isa.greatest_in(Order::new(true), flip, &numbers[0], lanes))
+            };
+            add_latest(all, bands, (strip, time_of, portions.masks), flip, key_of);
+        }
+        _ => return false,
+    }
+    true
+}
+
 /// Leaves in `masks` only the readings that pass a condition's tests of values.
 fn keep_passing(question: &Question, condition: &Condition, strip: &Strip, masks: &mut [u16]) {
     for set in &condition.on_values {
         let numbers = &strip.columns[question.position_of(set.column)];
-        Isa::chosen().keep_within(
-            Order::new(is_float(numbers.ty)),
-            &set.keys,
-            &numbers.rows,
-            masks,
-        );
+        let (isa, order) = (Isa::chosen(), Order::new(is_float(numbers.ty)));
+        match numbers.digits(masks.len()) {
+            Some(digits) => isa.keep_digits_within(&set.keys, digits, masks),
+            None => isa.keep_within(order, &set.keys, &numbers.rows, masks),
+        }
         masks.iter_mut().zip(&numbers.nulls).for_each(|(mask, nulls)| *mask &= !nulls);
     }
 }

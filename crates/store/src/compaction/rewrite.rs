@@ -25,7 +25,7 @@ use crate::predicate::Predicate;
 use crate::replacements::WithReplacements;
 use crate::rowset::{RowSet, range_of};
 use crate::segment::{
-    COHORT_PERIODS, Muster, Outline, Periods, Plan, Ranks, Runs, Segment, Writer, grain,
+    COHORT_PERIODS, Muster, Outline, Paging, Periods, Plan, Ranks, Runs, Segment, Writer, grain,
 };
 use crate::series::{Ranking, Selection};
 use crate::version::Version;
@@ -189,7 +189,11 @@ impl Rewriter<'_> {
         let contents = grain::Contents { time, rows, series: ranks.series.len(), block_rows };
         let grain = grain::choose(&self.version.table, layout, contents);
         let (stray, horizon) = (inputs.stray, self.stamp.horizon());
-        let outline = Outline { layout, grain, stray, ranks: &ranks, periods, block_rows, horizon };
+        let (table, cohort_tags) = (&*self.version.table, self.arrangement.cohort_tags);
+        let paging = Paging::of((table, layout), cohort_tags, self.options.page_lanes)
+            .filter(|_| self.version.is_recent(time, self.stamp));
+        let outline =
+            Outline { layout, grain, stray, ranks: &ranks, periods, block_rows, horizon, paging };
         let blank = RowSet::new(&self.version.table);
         let types: Vec<_> = blank.values.iter().map(|cells| cells.ty).collect();
         let tiers = (&types[..], &COHORT_PERIODS[..]);
@@ -251,7 +255,8 @@ impl<'a> Inputs<'a> {
         let files = || self.segments.iter().map(|input| &input.data);
         let (bytes, rows) =
             files().fold((0, 0), |(a, b), it| (a + it.index_extent.end(), b + it.index.rows));
-        CODED_GROWTH * bytes as f64 / rows as f64
+        let cells: u64 = files().map(|it| it.index.paged_rows * it.index.values as u64).sum();
+        (CODED_GROWTH * bytes as f64 + (size_of::<u64>() as u64 * cells) as f64) / rows as f64
     }
 
     /// The series that they have in `time`.

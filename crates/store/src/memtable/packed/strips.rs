@@ -58,7 +58,7 @@ impl PageReader {
         }
         while self.done < end {
             self.take_stack(packed, telling);
-            self.fill(strip, chunk, packed);
+            self.fill((strip, telling), chunk, packed);
             let (stack, ticks) = (&self.stack[..], &packed.ticks[self.rows.clone()]);
             let (width, lines) = (stack.len() as u32, packed.roster.lines as u32);
             visit(strip, &|row, lane| {
@@ -91,17 +91,21 @@ impl PageReader {
         }
     }
 
-    fn fill(&self, strip: &mut Strip, chunk: &Chunk, packed: &Packed) {
+    fn fill(&self, (strip, telling): (&mut Strip, Tags), chunk: &Chunk, packed: &Packed) {
         let (rows, width) = (&self.rows, self.stack.len());
         let (len, (_, first, lanes)) = (width * rows.len(), self.stack[0]);
         strip.is_stack = width > 1;
         // A lane that is not wanted has the series of one that is.
         let mut slot = first + lanes.trailing_zeros() as usize;
+        let end = LANES - lanes.leading_zeros() as usize;
+        let are_alike = slot + packed.roster.alike_from(slot as u32, telling) >= first + end;
+        strip.shared_tags = if are_alike { telling } else { 0 };
         strip.series.clear();
-        strip.series.extend((0..LANES - lanes.leading_zeros() as usize).map(|lane| {
+        strip.series.extend((0..end).map(|lane| {
             slot = if lanes >> lane & 1 == 1 { first + lane } else { slot };
             packed.roster.series[slot]
         }));
+        strip.step = 0;
         strip.spans.clear();
         for tick in &packed.ticks[rows.clone()] {
             strip.spans.extend(std::iter::repeat_n(tick.time, width));
@@ -126,6 +130,10 @@ impl PageReader {
                 (0..len).for_each(|row| numbers.set_nulls(row, u16::MAX, len));
                 continue;
             };
+            if let [(own, ..)] = self.stack[..] {
+                numbers.unpack(&packed.page(at, own), rows.clone(), 0);
+                continue;
+            }
             let mut magnitudes = Some(Magnitudes::NONE);
             for (block, &(own, ..)) in self.stack.iter().enumerate() {
                 let (page, out) = (packed.page(at, own), &mut numbers.rows[block..]);
