@@ -948,9 +948,9 @@ impl Replica {
         self.commit(None, |version, _| version.add_rollup(Arc::clone(&data), plan))
     }
 
-    /// Makes all that has been applied durable, and pins the files that make up the replica, for a peer to copy.
+    /// Flushes, and pins the files that make up the replica, for a peer to copy.
     pub fn checkpoint(&self) -> Result<Checkpoint> {
-        self.pack()?;
+        self.flush()?;
         self.pin_files()
     }
 
