@@ -3,7 +3,7 @@
 ## The problem
 
 A replica wrote a row twice. It flushed its memtable every 30 seconds, in runs of 30 readings, and five minutes later merged those files into one with runs of 300.
-The two took 138 of the 190 ns that one replica spent on a row. Until the merge, a panel paid some 9 ns a row for the short runs.
+The two took 138 of the 184 ns that one replica spent on a row. Until the merge, a panel paid some 9 ns a row for the short runs.
 
 The flushes came so often for two reasons. A memtable held a cell in 8 bytes, so five minutes of a node's share of the fleet would take over 5 GB. And the log can let go only
 of what is in a file.
@@ -31,7 +31,21 @@ So what was a flush is now a *packing*. The frames of the frozen memtable become
 
 `partition --turbines 625 --uneven-clocks --load-only`, in ns of CPU a row for one replica, beside eade15ee. The host had AVX-512, and a load of 75 to 240 on 32 cores.
 
-MEASURED
+Each is one run, before segments had pages. The later ones include the framing by bursts that is described below.
+
+| | decode | apply | pack | flush or settle | merge | in all |
+| --- | --- | --- | --- | --- | --- | --- |
+| by sensor, live, before (300 s) | 6.1 | 40.0 | | 86.2 | 51.6 | 184 |
+| after (660 s) | 5.6 | 24.7 | 9.6 | 42.2 | 1.2 | 83 |
+| by sensor, in bulk, before | | 63.2 | | 74.6 | 52.3 | 190 |
+| after | | 25.6 | 7.8 | 36.8 | | 70 |
+| by time, in bulk, before | | 56.3 | | 73.0 | 57.6 | 187 |
+| after | | 35.9 | 8.3 | 57.4 | 0 | 102 |
+
+So writing once, by itself, took flushing and merging from 138 ns to 53 by sensor, and from 131 to 66 by time. A layout by time still merges when a slice ends, if several spells fit one segment:
+that was 35 ns a row in a load of 900 s.
+
+Three nodes with 1,875 turbines and 15 minutes of history loaded 2.10 million rows a CPU-second before, and 2.75 and 2.77 after. The fullest node's peak went from 659 MiB to 686 and 723.
 
 ## The way from the log to the memtable
 
