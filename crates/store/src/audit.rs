@@ -64,10 +64,14 @@ fn audit_onto(mut tally: Tally, version: &Version, checked: &dyn Fn(u64)) -> Res
     }
     version.rollups.iter().try_for_each(check_rollup)?;
     version.flushed_transactions.check()?;
+    version.check_packs()?;
     for chunk in &version.memtable {
-        chunk.read_stored(&Predicate::ALL, &mut rows)?;
-        tally.add(&rows, &version.dictionary);
-        rows.clear();
+        let dictionary = version.dictionary.filled(&version.table)?;
+        for part in chunk.data.parts(&Predicate::ALL) {
+            chunk.read_stored_part((&Predicate::ALL, part), &mut rows)?;
+            tally.add(&rows, &dictionary);
+            rows.clear();
+        }
     }
 
     let kept = version.applied;
@@ -86,6 +90,7 @@ fn audit_onto(mut tally: Tally, version: &Version, checked: &dyn Fn(u64)) -> Res
 pub fn check_files(version: &Version, checked: &dyn Fn(u64)) -> Result<()> {
     version.series_file.iter().try_for_each(|series| series.read(&version.table).map(drop))?;
     version.flushed_transactions.check()?;
+    version.check_packs()?;
     version.indexed_files().try_for_each(|Segment { file, index_extent, .. }| {
         check_bytes(&file.path, *index_extent).map(|()| checked(index_extent.end()))
     })
@@ -121,6 +126,7 @@ impl Scrub {
             self.left = Some(version.indexed_files().map(|it| it.file.number).collect());
             check_manifest(version)?;
             version.flushed_transactions.check()?;
+            version.check_packs()?;
             let mut series = version.series_file.iter();
             return series.try_for_each(|series| series.read(&version.table).map(drop));
         };

@@ -33,6 +33,8 @@ pub enum Kind {
     Segment,
     Rollup,
     Series,
+    /// Chunks of the memtable.
+    Pack,
     /// Parts of transactions that have yet to be published.
     Staged,
     /// A copy of the manifest, for a peer to fetch.
@@ -45,6 +47,7 @@ impl Kind {
             Self::Segment => "segment",
             Self::Rollup => "rollup",
             Self::Series => "series",
+            Self::Pack => "pack",
             Self::Staged => "staged",
             Self::Checkpoint => "checkpoint",
         };
@@ -54,7 +57,8 @@ impl Kind {
     /// The number in `name`, if it is the name of a file of any kind.
     pub fn number_in(name: &str) -> Option<u64> {
         let number = name.split_once('.')?.0.parse().ok()?;
-        let kinds = [Self::Segment, Self::Rollup, Self::Series, Self::Staged, Self::Checkpoint];
+        let kinds =
+            [Self::Segment, Self::Rollup, Self::Series, Self::Pack, Self::Staged, Self::Checkpoint];
         kinds.iter().any(|kind| kind.name(number) == name).then_some(number)
     }
 }
@@ -155,8 +159,13 @@ impl Directory {
 
     /// Writes a whole file durably. Its name is durable only once the manifest has been replaced.
     pub fn write(&self, path: &Path, bytes: &[u8]) -> Result<()> {
+        self.write_parts(path, &[bytes])
+    }
+
+    /// The same for bytes that do not lie together.
+    pub fn write_parts(&self, path: &Path, parts: &[&[u8]]) -> Result<()> {
         let mut file = File::create(path).map_err(failed(path))?;
-        file.write_all(bytes).map_err(failed(path))?;
+        parts.iter().try_for_each(|part| file.write_all(part)).map_err(failed(path))?;
         // Some file systems find out only now that they are full. Nothing relies on the file yet,
         // and the next attempt writes all of it again.
         timed_sync(&file).map_err(self.full_or_poisoned(path))
