@@ -64,3 +64,12 @@ showed it, at tails of two entries, and had been given a tail of 32 and fewer cl
 With those, seeds 42 and 43 of replaced disks, and 15 and 34 of zones, passed. **Seed 9 had another cause**, and its tail was 1,000. Nodes sealed partitions under writes that were still waiting for their stamps,
 and began each round of sealing half a second after the last. On disks that take 100 ms those changes took all of the catalog's time. Over 300 calls ran out of time in 300 s, and a write to all partitions took 20 attempts before any zone was lost.
 Now a partition with a write under way is not quiet, and a node rests for four times as long as its last round took. The two were not tried apart. Such a write then took one to three attempts, and 28 calls ran out of time in 115 s.
+
+## What new seeds still show
+
+Twelve kinds of storm then ran the seeds 71000 to 71023, and one of the 288 failed: 71009 of zones that are lost during a move saved no write to all partitions in 180 s.
+Its weather breaks a fifth of all calls. Every node then finds its echoes lost, takes itself for choked and hands its leads on: that happened 144 times, and the catalog had 95 leaders.
+`net/echo.rs` never asks whether the other nodes' links are any better, as `net/slow_links.rs` does. Commit f1faafc5 adds that question. It has not been run, and so is not merged.
+
+The difference has been measured on rows that come in order of time. In a fault test of 200 s, whose clients write all over a few stretches, eight copies kept next to nothing, and no promise was broken.
+How writes wait while tails of 128 MiB outgrow `wal_size` has not been measured.
