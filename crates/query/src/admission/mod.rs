@@ -27,9 +27,9 @@ use crate::Running;
 
 /// About what a query that scans takes besides its scans.
 const SMALL_QUERY: Duration = Duration::from_micros(500);
-/// What a new statement costs until it has a price. Planning takes several times this, but its refreshes share that.
+/// What a new statement costs until it has a price. Planning takes longer, but its refreshes share that.
 /// At its full cost, a new panel of one series would be refused before a refresh of all of them.
-const PLANNING: Duration = Duration::from_millis(3);
+const PLANNING: Duration = Duration::from_micros(1500);
 /// So many queries may hold a worker each while they wait at the analysts' gate.
 const MAX_WAITING_PLANNED: usize = 16;
 /// While so many queries wait for a worker, there may be panels among them that analysts are holding up.
@@ -69,7 +69,6 @@ pub(crate) struct Permit {
 struct PermitState {
     class: Class,
     is_dashboards: bool,
-    needs_worker: bool,
     /// The price of its scans, once it has been planned.
     scans: Option<Duration>,
     /// Until its answer begins.
@@ -138,7 +137,7 @@ impl Permit {
             }
             // An analyst waits instead.
             if !routes.is_empty() && (class == Class::Panel || state.is_dashboards) {
-                self.revise(&state)?;
+                self.revise(&state, Duration::ZERO)?;
             }
             if state.class == Class::Analyst {
                 return Ok(Class::Analyst);
@@ -152,9 +151,9 @@ impl Permit {
         Ok(class)
     }
 
-    /// Fails if it is refused for what is now known of it.
-    fn revise(&self, state: &PermitState) -> Result<()> {
-        let cost = state.scans.max(state.needs_worker.then_some(PLANNING)).unwrap_or_default();
+    /// Fails if it is refused for what is now known of it. Planning that is done no longer counts.
+    fn revise(&self, state: &PermitState, planning: Duration) -> Result<()> {
+        let cost = state.scans.unwrap_or_default().max(planning);
         let (is_dashboards, cost) = (state.is_dashboards, Magnitude::of(cost));
         let demand = Demand { user: self.user, is_dashboards, cost };
         let may_go_on = |id| self.admission.shedding.revise(id, demand);
@@ -184,9 +183,7 @@ impl Permit {
     pub fn turn_to_worker(&self) -> Result<()> {
         let reads_no_table = (self.expected)
             .map_or(self.fingerprint.may_be_monitoring(), |it| it.cost == Magnitude::default());
-        let mut state = self.state.lock();
-        state.needs_worker = true;
-        if reads_no_table { Ok(()) } else { self.revise(&state) }
+        if reads_no_table { Ok(()) } else { self.revise(&self.state.lock(), PLANNING) }
     }
 
     /// Gives up any place among the analysts.
