@@ -178,6 +178,7 @@ pub struct Queue<Task> {
     last_id: u64,
     requests: BTreeMap<RequestId, Request<Task>>,
     index: Index,
+    /// Since the last fair one.
     turns: u64,
     /// The account that had the last fair turn.
     last_served: Account,
@@ -242,10 +243,13 @@ impl<Task> Queue<Task> {
     ///
     /// Of one request's tasks, it is the one that ran last. So if they are more than the threads, they end one after
     /// another, and a request that is given up half way has cached half of its partitions instead of none.
-    pub fn pop(&mut self, now: Instant) -> Option<Turn<Task>> {
+    ///
+    /// A fair turn is put off until the caller `has_room_for_large` ones, since it is likely to be one.
+    pub fn pop(&mut self, has_room_for_large: bool, now: Instant) -> Option<Turn<Task>> {
         let &(_, mut id) = self.index.by_level.first()?;
         self.turns += 1;
-        if self.turns.is_multiple_of(FAIR_TURN) {
+        if self.turns >= FAIR_TURN && has_room_for_large {
+            self.turns = 0;
             let all = &self.index.by_account;
             let later = all.range((self.last_served, RequestId(u64::MAX))..);
             (self.last_served, id) = *later.chain(all).next()?;
@@ -332,7 +336,7 @@ mod tests {
         let id = queue.enter(PANELS, 4 * SMALL);
         (0..3).for_each(|task| _ = queue.push(id, task, now));
         let turns = [true, false, true, false, true, false].map(|goes_on| {
-            let task = queue.pop(now).unwrap().task;
+            let task = queue.pop(true, now).unwrap().task;
             queue.end_turn(id, Duration::ZERO, now);
             goes_on.then(|| queue.push(id, task, now));
             task
@@ -345,7 +349,7 @@ mod tests {
         let (now, mut queue) = (Instant::now(), Queue::new(1));
         let id = queue.enter(STUDIES, MS * 5000);
         queue.push(id, (), now);
-        queue.pop(now).unwrap();
+        queue.pop(true, now).unwrap();
         queue.end_turn(id, MS, now);
         let mut is_saturated_at = |ms, goes_on: bool| {
             goes_on.then(|| queue.push(id, (), now + MS * ms));
@@ -364,7 +368,7 @@ mod tests {
         let (now, mut queue) = (Instant::now(), Queue::new(1));
         let liar = queue.enter(PANELS, MS * 3);
         queue.push(liar, "liar", now);
-        let task = queue.pop(now).unwrap().task;
+        let task = queue.pop(true, now).unwrap().task;
         queue.end_turn(liar, MS * 200, now);
         queue.push(liar, task, now);
         for (name, account, price) in [
@@ -376,7 +380,7 @@ mod tests {
             let id = queue.enter(account, MS * price);
             queue.push(id, name, now);
         }
-        let order = std::iter::from_fn(|| queue.pop(now)).map(|turn| turn.task);
+        let order = std::iter::from_fn(|| queue.pop(true, now)).map(|turn| turn.task);
         assert_eq!(Vec::from_iter(order), ["older", "newer", "liar", "study", "dear"]);
         assert_eq!(
             [1, 50, 1_000].map(|ms| queue.load().wait_for(MS * ms).as_millis()),
@@ -395,12 +399,23 @@ mod tests {
         }
         let mut turns = [0; 5];
         for _ in 0..240 {
-            let Turn { request, task, .. } = queue.pop(now).unwrap();
+            let Turn { request, task, .. } = queue.pop(true, now).unwrap();
             turns[task] += 1;
             queue.end_turn(request, Duration::ZERO, now);
             queue.push(request, task, now);
         }
         assert_eq!(turns, [20, 0, 20, 20, 180]);
+    }
+
+    #[test]
+    fn a_fair_turn_waits_for_a_thread_that_large_requests_may_have() {
+        let (now, mut queue) = (Instant::now(), Queue::new(1));
+        for (name, account, tasks) in [("study", STUDIES, 1), ("panel", PANELS, 20)] {
+            let id = queue.enter(account, MS);
+            (0..tasks).for_each(|_| _ = queue.push(id, name, now));
+        }
+        assert!((0..10).all(|_| queue.pop(false, now).unwrap().task == "panel"));
+        assert!((0..=FAIR_TURN).any(|_| queue.pop(true, now).unwrap().task == "study"));
     }
 
     #[test]
@@ -412,7 +427,7 @@ mod tests {
             id
         });
         assert_eq!(queue.ready(), [1, 1]);
-        assert_eq!(queue.pop(now + MS).unwrap().request, panel);
+        assert_eq!(queue.pop(true, now + MS).unwrap().request, panel);
         queue.end_turn(panel, 3_000 * MS, now + 9 * MS);
         queue.push(panel, (), now + 9 * MS);
         assert_eq!(queue.ready(), [0, 2]);

@@ -37,8 +37,9 @@ use crate::pools::{self, spawn_detached};
 pub(crate) const TURN: Duration = Duration::from_micros(500);
 /// A scan gets a thread for each so much of its price.
 const PRICE_PER_LANE: Duration = Duration::from_millis(4);
-/// Large requests keep so many threads, which are their claim to cores that other programs want too.
-const FEWEST_FOR_LARGE: usize = 4;
+/// Large requests keep so many threads, and one for each so many cores. Those are their claim to cores that other
+/// programs want too, and an offer may be taken although other cores are idle.
+const FEWEST_FOR_LARGE: (usize, usize) = (4, 3);
 
 pub(crate) struct Scheduler {
     cores: usize,
@@ -87,7 +88,8 @@ impl Threads {
             true => self.most_for_large.min(self.busy[1]) - 1,
             false => self.most_for_large + 1,
         };
-        self.most_for_large = most.max(FEWEST_FOR_LARGE).min(self.cores);
+        let fewest = FEWEST_FOR_LARGE.0.max(self.cores / FEWEST_FOR_LARGE.1);
+        self.most_for_large = most.max(fewest).min(self.cores);
     }
 }
 
@@ -119,7 +121,7 @@ impl Scheduler {
         let mut state = self.state.lock();
         state.is_stopping = true;
         state.asleep.iter().for_each(Thread::unpark);
-        let left = Vec::from_iter(std::iter::from_fn(|| state.queue.pop(Instant::now())));
+        let left = Vec::from_iter(std::iter::from_fn(|| state.queue.pop(true, Instant::now())));
         let left = (left, std::mem::take(&mut state.unwanted));
         drop(state);
         drop(left);
@@ -186,7 +188,8 @@ impl Scheduler {
                 continue;
             }
             let may_work = state.threads.wanted(state.queue.ready()) > 0;
-            match may_work.then(|| state.queue.pop(Instant::now())).flatten() {
+            let has_room = state.threads.busy[1] < state.threads.most_for_large;
+            match may_work.then(|| state.queue.pop(has_room, Instant::now())).flatten() {
                 Some(turn) => state = self.take(turn, state),
                 None => Self::sleep(&mut state),
             }
@@ -246,13 +249,18 @@ impl Drop for Alive {
 
 impl Request {
     /// Gives it its price. Returns how many threads it is worth, unless it is refused.
-    pub fn priced_at(&self, price: Duration) -> Result<usize> {
+    pub async fn priced_at(&self, price: Duration) -> Result<usize> {
         if !self.scheduler.state.lock().queue.set_price(self.id, price, Instant::now()) {
             return Err(ErrorKind::Overloaded
                 .error("a node has more scans than it can run")
                 .with_hint("Try again in a moment, or ask about fewer rows."));
         }
-        Ok(self.threads_for(price))
+        let threads = self.threads_for(price);
+        if price >= 2 * PRICE_PER_LANE {
+            // This turn was given to it as a small request, and its first step may be long.
+            tokio::task::yield_now().await;
+        }
+        Ok(threads)
     }
 
     fn threads_for(&self, work: Duration) -> usize {

@@ -74,7 +74,7 @@ fn run(kinds: &[(Query, u32, Range<u32>)], stall: Range<u32>) -> Vec<Query> {
             }
         }
         for _ in (0..THREADS).filter(|_| !stall.contains(&ms)) {
-            let Some(Turn { request, task: id, .. }) = queue.pop(now) else { break };
+            let Some(Turn { request, task: id, .. }) = queue.pop(true, now) else { break };
             let (at, _, done) = open.get_mut(&id).unwrap();
             *done += 1;
             queue.end_turn(request, MS * *done, now);

@@ -64,13 +64,13 @@ async fn tasks_have_their_requests_class_and_their_callers_timers_and_may_panic(
     assert_eq!(error.kind, ErrorKind::Unavailable);
 }
 
-#[test]
-fn a_request_that_would_wait_for_minutes_is_refused_at_once() {
+#[tokio::test]
+async fn a_request_that_would_wait_for_minutes_is_refused_at_once() {
     let scheduler = Scheduler::new(1);
     let requests = [(); 60].map(|()| request(&scheduler, Duration::ZERO));
-    let refusal = requests.iter().find_map(|it| it.priced_at(1000 * MS).err());
-    assert_eq!(refusal.map(|error| error.kind), Some(ErrorKind::Overloaded));
-    assert_eq!(request(&scheduler, Duration::ZERO).priced_at(3 * MS), Ok(1));
+    let priced = futures::future::try_join_all(requests.iter().map(|it| it.priced_at(1000 * MS)));
+    assert_eq!(priced.await.unwrap_err().kind, ErrorKind::Overloaded);
+    assert_eq!(request(&scheduler, Duration::ZERO).priced_at(3 * MS).await, Ok(1));
 }
 
 #[test]

@@ -225,7 +225,7 @@ impl Scanner {
         if count == 0 && !fragment.needs_empty_input {
             return Ok(Lanes::default());
         }
-        let lanes = request.priced_at(price)?.min(count).max(1);
+        let lanes = request.priced_at(price).await?.min(count).max(1);
         let plan = fragment::decode(&fragment.operators, task, &morsels, lanes)
             .and_then(with_bounded_filters)
             .and_then(with_stand_ins)
@@ -244,7 +244,9 @@ impl Scanner {
         local.sides.iter().for_each(|side| tag_tests::prepare(&side.filter, &self.states));
         let pieces = Pieces::new(local.clone(), self.loans.clone(), self.open(read).await?);
         let (mut lanes, mut morsels) = Lanes::default();
-        for _ in 0..request.priced_at(local.price.saturating_mul(read.partitions.len() as u32))? {
+        for _ in
+            0..request.priced_at(local.price.saturating_mul(read.partitions.len() as u32)).await?
+        {
             let sides =
                 local.sides.iter().map(|it| Arc::new(self.morsels(read, fragment, &it.columns)));
             let sides: Arc<[_]> = sides.collect();

@@ -93,7 +93,7 @@ impl Question {
         // Nothing is known of those that were put off, except that they are not small.
         let of_all = price(cost).mul_f64((planned + at_hand) as f64 / planned.max(1) as f64);
         let request = self.request.clone();
-        let threads = request.priced_at(of_all + SMALL * put_off as u32)?;
+        let threads = request.priced_at(of_all + SMALL * put_off as u32).await?;
         let first =
             threads.max(on_disk.min(WAITING_AT_ONCE)).max(put_off.min(request.most_threads()));
         let lanes = waiting.len().min(first.max(request.most_threads()));
