@@ -149,7 +149,7 @@ fn fill(
     columns: &[Option<&ValueColumn>],
 ) {
     let (width, len) = (blocks.len(), blocks.len() * frames.len());
-    strip.is_stack = width > 1;
+    (strip.is_stack, strip.shared_tags) = (width > 1, 0);
     strip.spans.clear();
     frames.iter().for_each(|&(_, span)| strip.spans.extend(std::iter::repeat_n(span, width)));
     strip.present.resize(len, 0);
