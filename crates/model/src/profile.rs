@@ -50,6 +50,8 @@ pub struct Stretch {
     pub blocks: f64,
     /// Likewise, the bytes.
     pub bytes: f64,
+    /// The share of the rows that are stored as pages, of which an aggregate decodes only what it wants.
+    pub paged: f64,
     /// The microseconds that a summary of a series covers. Zero if there are none.
     pub series_period: i64,
     /// The same for each tier of summaries of cohorts, the finest first.

@@ -59,6 +59,9 @@ const KEYWORD_FUNCTIONS: [&str; 12] = [
     "user",
 ];
 
+/// Planning takes more than linear time in the columns. A planner of only tables takes so many in all, counted again if it binds again.
+const FEW_COLUMNS: usize = 192;
+
 /// What a query needs from the catalog's leader, in ascending order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Needs {
@@ -118,8 +121,8 @@ pub struct Planner<'a> {
     is_generic: bool,
     /// Whether the plan will be run, so that subqueries which can fail need guards.
     pub is_to_run: bool,
-    /// Whether names may mean only users' tables that have no query behind them.
-    only_tables: bool,
+    /// If names may mean only users' tables that have no query behind them: how many more columns those may have.
+    only_tables: Cell<Option<usize>>,
     aliases: Arc<AliasGenerator>,
     needs: Cell<Needs>,
     one_pass: Cell<bool>,
@@ -148,7 +151,7 @@ impl<'a> Planner<'a> {
             clearance: Clearance::default(),
             is_generic: false,
             is_to_run: true,
-            only_tables: false,
+            only_tables: None.into(),
             aliases,
             needs,
             one_pass,
@@ -174,13 +177,19 @@ impl<'a> Planner<'a> {
         Self { is_to_run: false, ..self }
     }
 
-    /// The same planner, which refuses views and computed tables. The query's own text then bounds its work.
+    /// The same planner, which refuses views, computed tables and wide tables. The query's own text then bounds its work.
     pub fn only_tables(self) -> Self {
-        Self { only_tables: true, ..self }
+        Self { only_tables: Some(FEW_COLUMNS).into(), ..self }
     }
 
-    fn check_may_expand(&self, name: &str) -> Result<()> {
-        if self.only_tables { internal_err!("{name} is not a plain table") } else { Ok(()) }
+    /// Fails if it may name [only tables](Self::only_tables), unless this is a plain one with few `columns`.
+    fn check_may_name(&self, name: &str, columns: Option<usize>) -> Result<()> {
+        let Some(left) = self.only_tables.get() else { return Ok(()) };
+        let Some(left) = columns.and_then(|it| left.checked_sub(it)) else {
+            return internal_err!("{name} is not a plain and narrow table");
+        };
+        self.only_tables.set(Some(left));
+        Ok(())
     }
 
     /// Whether its plan is to be shared by many queries.
@@ -308,9 +317,8 @@ impl<'a> Planner<'a> {
                 && let Some(entry) = catalog.table_in(schema, name.table(), *stamp)
             {
                 let entry = entry.as_of(*stamp);
-                if entry.table.query().is_some() {
-                    self.check_may_expand(name.table())?;
-                }
+                let columns = entry.table.query().is_none().then(|| entry.table.columns.len());
+                self.check_may_name(name.table(), columns)?;
                 self.clearance.check_may_name(&entry, *stamp).map_err(into_datafusion)?;
                 self.named.borrow_mut().may_be_hidden |=
                     name.schema().is_none() && path.may_hide(schema);
@@ -357,14 +365,14 @@ impl<'a> Planner<'a> {
     /// A table of one of the schemas that describe the cluster, if that has it.
     fn computed(&self, schema: Namespace, name: &str) -> Result<Option<Arc<dyn TableProvider>>> {
         if schema == Namespace::System && crate::system::TABLES.contains(&name) {
-            self.check_may_expand(name)?;
+            self.check_may_name(name, None)?;
             self.need(Needs::Catalog);
             return Ok(self.system.table(name, self.snapshot));
         }
         if !is_catalog_relation(Some(schema.name()), name) {
             return Ok(None);
         }
-        self.check_may_expand(name)?;
+        self.check_may_name(name, None)?;
         self.need(Needs::Snapshot);
         self.reads_catalog.set(true);
         let missing = || undefined(ErrorKind::UndefinedTable, "table", name);

@@ -21,6 +21,8 @@ const REQUEST: f64 = 18_000.0;
 pub(crate) const KEY: f64 = 3.0;
 pub(crate) const RUN: f64 = 24.0;
 pub(crate) const SUMMARY: f64 = 24.0;
+/// Taking a value from a page into a strip, for which no key and no other value is decoded.
+pub(crate) const PAGED_VALUE: f64 = 0.125;
 /// Strips decode so many values, and add so many rows, in the time of one that is by itself.
 pub(crate) const STRIP_VALUES: f64 = 4.0;
 pub(crate) const STRIP_ROWS: f64 = 12.0;
@@ -58,6 +60,8 @@ pub struct Quote {
     pub cold: Duration,
     /// The share of the window for which it has cached tiles, from 0 to 1.
     pub cached: f32,
+    /// Whether it is likely to wait for the disk.
+    pub is_from_disk: bool,
 }
 
 impl Quote {

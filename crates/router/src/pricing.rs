@@ -31,6 +31,7 @@ pub struct Wish {
     time: TimeRange,
     /// The work on each value that it decodes and on each row that it wants, in the units of a [`Cost`].
     effort: (f64, f64),
+    reads_strips: bool,
     is_search: bool,
     summaries: Option<Summaries>,
 }
@@ -55,6 +56,7 @@ impl Wish {
         let rows = Self {
             time: filter.time,
             effort: (1.0, cost::SCAN_OPERATIONS),
+            reads_strips: false,
             is_search: false,
             summaries: None,
         };
@@ -76,6 +78,7 @@ impl Wish {
             !tests_values && !has_ends && table.cohort_tags().includes(ColumnSet::from_iter(tags));
         Self {
             effort: (1.0 / cost::STRIP_VALUES, operations / cost::STRIP_ROWS),
+            reads_strips: true,
             is_search: grouping.needs_only_latest(),
             summaries: (grouping.fits_summaries_but_for_ends()).then_some(Summaries {
                 grid: grouping.grid,
@@ -226,7 +229,13 @@ impl Pricer {
         }
         let reads = total.requests + total.bytes / cost::BYTES_LIKE_A_READ;
         let cold = price(total.cost()) + self.read_wait.mul_f64(reads.min(1e9));
-        Quote { blocks: whole.blocks.ceil() as u64, rows: rows.ceil() as u64, cold, cached: 0.0 }
+        Quote {
+            blocks: whole.blocks.ceil() as u64,
+            rows: rows.ceil() as u64,
+            cold,
+            cached: 0.0,
+            is_from_disk: !self.read_wait.is_zero(),
+        }
     }
 }
 
@@ -350,6 +359,10 @@ impl Scan<'_> {
             wanted(stretch.time.share_in(TimeRange { first: around.first, ..time }).min(in_files));
         tally.values = (decoded + cost::RUN * wanted(in_periods) / run) * of_value
             + cost::KEY * in_blocks / run;
+        if self.wish.reads_strips {
+            let of_pages = cost::PAGED_VALUE * wanted(stretch.time.share_in(time));
+            tally.values += stretch.paged * (of_pages - tally.values);
+        }
         tally.rows = wanted(stretch.time.share_in(time)) * of_row;
         tally
     }

@@ -21,6 +21,7 @@ use trefoil_sql::statement::parse_short;
 const MAX_WEIGHT: usize = 384;
 const MAX_PRODUCT: usize = 4096;
 const MAX_DEPTH: usize = 16;
+const MAX_OUTPUTS: usize = 32;
 /// The most tables and subqueries that it may name, and the most that its expressions may have.
 const MAX_RELATIONS: usize = 5;
 const MAX_SUBQUERIES: usize = 2;
@@ -85,6 +86,7 @@ impl Visitor for Scales {
                 use SelectItem::{ExprWithAlias, UnnamedExpr};
                 let is_wildcard = |it: &&_| !matches!(it, UnnamedExpr(_) | ExprWithAlias { .. });
                 select.projection.iter().filter(is_wildcard).count() <= 1
+                    && select.projection.len() <= MAX_OUTPUTS
                     && select.named_window.is_empty()
                     && !matches!(select.distinct, Some(Distinct::On(_)))
             }
@@ -234,6 +236,7 @@ mod tests {
             "2.0 ^ 99999".into(),
             "'a' ~ '(x{999}){999}'".into(),
             "*, *".into(),
+            ["a"; 40].join(", "),
             format!("a{}", " BETWEEN true AND true".repeat(9)),
             format!("a{}", " IN (true, false, null)".repeat(9)),
             format!("a{}", " + 1".repeat(40)),

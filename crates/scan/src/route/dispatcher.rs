@@ -195,6 +195,7 @@ impl Dispatcher {
             node: candidate.node,
             layout: candidate.layout,
             passes: 0,
+            is_from_disk: candidate.quote.is_some_and(|quote| quote.is_from_disk),
             price: candidate.quote.map_or(Duration::ZERO, |quote| quote.price()),
             hedge_price: candidate.hedge_price,
             lag: None,

@@ -5,7 +5,7 @@
 //! and nothing of the request is used after: no row is counted twice.
 //!
 //! A node that is working on the request would have its work done twice, so that hedge must be paid for,
-//! and there is none while processors are short. Nor is there any to replicas that are over twice as dear, until the request seems stuck.
+//! and there is none while processors are short. Nor is there any to replicas that are over twice as dear or would wait for the disk, until the request seems stuck.
 //! A node that is *silent* is doing nothing, and its
 //! hedges are free. To tell which it is, the node is sent a [probe](super::probes).
 //!
@@ -56,12 +56,10 @@ impl Fetch {
         let price = targets.iter().map(|target| target.stand_in()?.hedge_price);
         let first = targets.iter().map(|target| target.replicas[0].price).sum();
         let other = targets.iter().filter_map(|target| Some(target.stand_in()?.price)).sum();
-        self.until_worth_hedging(
-            node,
-            price.sum::<Option<Duration>>()?,
-            is_worth_racing(first, other),
-        )
-        .await;
+        // The wait for a disk varies too much to say when it is overdue, and a second replica would wait as long.
+        let is_from_disk = targets.iter().any(|it| it.stand_in().is_some_and(|it| it.is_from_disk));
+        let may_race = is_worth_racing(first, other) && !is_from_disk;
+        self.until_worth_hedging(node, price.sum::<Option<Duration>>()?, may_race).await;
         self.ask_instead(targets, Target::stand_in).await
     }
 

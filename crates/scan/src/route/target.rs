@@ -78,6 +78,8 @@ pub struct Choice {
     pub passes: u32,
     /// What the scan is to take there.
     pub price: Duration,
+    /// Whether it is likely to wait for the disk there.
+    pub is_from_disk: bool,
     /// Its price as a hedge, if it may be one.
     pub hedge_price: Option<Duration>,
     /// The lag that it has told this scan of.
@@ -111,6 +113,7 @@ mod tests {
                     layout: 0,
                     passes: 0,
                     price: Duration::ZERO,
+                    is_from_disk: false,
                     hedge_price,
                     lag: None,
                 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use trefoil_model::{Estimate, Filter, PartitionId, Profile, Result};
-use trefoil_router::{Quote, price};
+use trefoil_router::{Quote, SMALL, price};
 use trefoil_store::{View, disk_stalls};
 
 use super::read_ahead::ReadAhead;
@@ -35,7 +35,7 @@ impl Scanner {
             }
             Ok(all)
         };
-        Ok(Answers { replicas: self.pools().run(describe).await?, load: self.load() })
+        Ok(Answers { replicas: self.pools().run_priced(SMALL, describe).await?, load: self.load() })
     }
 
     /// What each replica would read for the rows that pass a filter.
@@ -85,5 +85,10 @@ fn quote(estimate: Estimate) -> Quote {
         true => estimate.in_files.scaled(f64::from(estimate.flushed).recip()),
         false => estimate.in_files + estimate.in_buffer,
     };
-    Quote { blocks: estimate.blocks, rows: estimate.matching_rows, cold: price(cost), cached: 0.0 }
+    Quote {
+        blocks: estimate.blocks,
+        rows: estimate.matching_rows,
+        cold: price(cost),
+        ..Quote::default()
+    }
 }
