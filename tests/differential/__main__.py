@@ -9,7 +9,7 @@ import sys
 import time
 from concurrent.futures import ProcessPoolExecutor, as_completed
 
-from . import aggregates, beside, definitions, expressions, gaps, panels, policies, rules, studies, trial
+from . import aggregates, beside, definitions, expressions, gaps, joined, panels, policies, rules, studies, trial
 
 #: A dropped table's partitions stay until the horizon passes, so a cluster is not used for ever.
 TRIALS_IN_A_CLUSTER = 4
@@ -30,6 +30,7 @@ def main():
     parser.add_argument("--only-expressions", action="store_true", help="only scalar expressions")
     parser.add_argument("--only-deletes", action="store_true", help="only DELETEs by such shapes")
     parser.add_argument("--only-studies", action="store_true", help="only joins and windows by tags")
+    parser.add_argument("--only-joined", action="store_true", help="only readings joined to small tables")
     parser.add_argument("--only-aggregates", action="store_true", help="only continuous aggregates")
     parser.add_argument("--only-definitions", action="store_true", help="only changes to ordinary tables")
     options = parser.parse_args()
@@ -43,6 +44,7 @@ def main():
         trial.Trial: trial.QUERIES_IN_A_TRIAL,
         beside.StructureTrial: beside.StructureTrial.QUERIES,
         studies.StudyTrial: studies.StudyTrial.QUERIES,
+        joined.JoinedTrial: joined.JoinedTrial.QUERIES,
         policies.PolicyTrial: 2 * policies.PolicyTrial.QUERIES,
         gaps.GapTrial: gaps.GapTrial.QUERIES,
         definitions.DefinitionTrial: definitions.DefinitionTrial.QUERIES,
@@ -55,6 +57,7 @@ def main():
     only += [expressions.ExpressionTrial] * options.only_expressions
     only += [rules.DeleteTrial] * options.only_deletes
     only += [studies.StudyTrial] * options.only_studies
+    only += [joined.JoinedTrial] * options.only_joined
     only += [aggregates.AggregateTrial] * options.only_aggregates
     only += [definitions.DefinitionTrial] * options.only_definitions
     kinds = only or list(sizes)

@@ -6,7 +6,7 @@ from random import Random
 
 import pytest
 
-from differential import aggregates, beside, buckets, definitions, gaps, panels, policies, rules, studies, trial
+from differential import aggregates, beside, buckets, definitions, gaps, joined, panels, policies, rules, studies, trial
 from differential.table import LAYOUTS
 from harness import eventually, listing, wait_until
 
@@ -99,6 +99,16 @@ def test_joins_subqueries_groups_and_windows_give_postgresqls_answer(unstarted, 
     "kind, least",
     [
         (policies.PolicyTrial, {"queries beside PostgreSQL: equal": 280, "rows that policies hide": 5}),
+        (
+            joined.JoinedTrial,
+            {
+                "answers beside PostgreSQL: equal": 290,
+                "answers that have rows": 240,
+                "joined queries begun below a join": 25,
+                "joined queries with constants of lanes": 8,
+                "joined queries with spans": 8,
+            },
+        ),
         (gaps.GapTrial, {"queries beside PostgreSQL: equal": 150, "queries that return rows": 90}),
         (gaps.NestedGapTrial, {"queries beside PostgreSQL: equal": 150, "queries that return rows": 90}),
         (buckets.BucketTrial, {"queries beside PostgreSQL: equal": 250, "queries that return rows": 200}),

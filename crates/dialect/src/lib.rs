@@ -20,8 +20,8 @@ use datafusion::execution::SessionStateBuilder;
 
 pub use aggregate::all as aggregates;
 pub use aggregate::{
-    COUNT_DISTINCT, Framed, LAST, MEAN_OF_PARTS, PART_OF_SUM, SUM, SUM_OF_PARTS,
-    charging_frames_to, is_of_parts, keep_the_same,
+    COUNT_DISTINCT, FIRST_VALUE, Framed, InParts, LAST, MAX, MIN, SUM, charging_frames_to,
+    in_parts, is_of_parts, keep_the_same, undivided,
 };
 pub use aggregate::{STEP_COUNT, STEPS, closing, from_bits, is_walk};
 pub use rewrite::{COUNTERS, ORDERED, RANKS};
@@ -37,6 +37,7 @@ pub use scalar::gaps::{BUCKETS, buckets};
 pub use scalar::lookup::{ELEMENT, POSITION, held_as};
 pub use scalar::nested::BYTES;
 pub use scalar::rows::{POSITIONS, RAISE, SAMPLE, SERIES, SHIFTABLE, SINGLE, series};
+pub use scalar::spans::{ROUND_TIME, SPAN};
 
 /// The rules of DataFusion's two optimisers that are switched off.
 pub const UNTRUSTED: &[&str] = &[

@@ -43,8 +43,34 @@ pub struct Grouping {
     pub conditions: Vec<Condition>,
     /// The formulas that all the other fields name, by their positions here.
     pub formulas: Vec<Formula>,
+    /// The constants that formulas and limits name, by their positions here.
+    pub constants: Vec<Constant>,
+    /// Stretches of each series' time, which are told apart or are all that is wanted.
+    pub spans: Option<Arc<Spans>>,
     /// An aggregate of its groups. If there is one, the answer is that one's.
     pub outer: Option<Arc<Outer>>,
+}
+
+/// A double that is the same throughout a series, as its rated power is, or throughout each of its buckets, as a price is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Constant {
+    /// A formula of tags, and of the time if there is a grid.
+    pub formula: usize,
+    /// It changes at most once within one of these buckets. If it does, the grouping is declined.
+    pub grid: Option<Grid>,
+}
+
+/// Some stretches of time for each of some sets of series, such as those during which each machine had a fault.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Spans {
+    /// A formula of tags that gives the number of a series' set, if it has one.
+    pub owner: usize,
+    /// Each span's set and time. They are in that order, and those of one set are apart.
+    pub all: Vec<(u32, TimeRange)>,
+    /// The row key, if any, that is given the start of a row's span in place of its time, and a null outside of all.
+    pub key: Option<usize>,
+    /// Whether the rows outside of all are left out.
+    pub are_required: bool,
 }
 
 /// An aggregate over the groups of a chart, such as the sum over turbines of their means.
@@ -91,7 +117,7 @@ impl Outer {
             Operand::Formula(at) => reads_measures(at),
         };
         let is_tested = |it: &Condition| {
-            it.on_tags.is_none() && it.on_values.is_empty() && it.on_rows.is_none_or(reads_measures)
+            it.on_tags.is_none() && !it.tests_values() && it.on_rows.is_none_or(reads_measures)
         };
         let has_plain_keys = |it: &Grouping| it.time_keys.is_empty() && it.row_keys.is_empty();
         inner.grid.is_some()
@@ -134,7 +160,7 @@ impl Grouping {
     pub fn columns(&self) -> impl Iterator<Item = usize> + '_ {
         let operand =
             |it: &Measure| if let Operand::Column(column) = it.of { Some(column) } else { None };
-        let in_sets = self.all_conditions().flat_map(|it| &it.on_values).map(|set| set.column);
+        let in_sets = self.all_conditions().flat_map(Condition::columns_tested);
         let in_formulas = self.formulas.iter().flat_map(|it| &it.columns).chain(&self.tags);
         in_formulas.copied().chain(in_sets).chain(self.measures.iter().filter_map(operand))
     }
@@ -153,6 +179,12 @@ impl Grouping {
         self.measures.iter().all(|measure| is_latest(measure.function) && measure.only.is_none())
             && self.grid.is_none()
             && self.row_keys.is_empty()
+            && self.spans.is_none()
+    }
+
+    /// Whether the formula at this position is the [key](Spans::key) of its spans.
+    pub fn is_span_key(&self, formula: usize) -> bool {
+        self.spans.as_ref().is_some_and(|it| it.key == Some(formula))
     }
 
     /// Whether it asks for a first or a last value. Summaries tell only which period holds that.
@@ -166,7 +198,7 @@ impl Grouping {
             Function::First | Function::Last => true,
             _ => !matches!(measure.of, Operand::Formula(_)),
         };
-        self.row_keys.is_empty()
+        self.row_keys.iter().all(|&key| self.is_span_key(key))
             && self.measures.iter().all(fits)
             && self.all_conditions().all(|condition| condition.on_rows.is_none())
     }
@@ -240,7 +272,7 @@ pub enum Function {
     SumElseZero,
     /// The same for `avg`.
     MeanElseZero,
-    /// The count and the unrounded sum of floats, as bytes, to be added to others later.
+    /// The count and the unrounded sum, as bytes, to be added to others later.
     PartOfSum,
     /// `min`.
     Min,
@@ -277,8 +309,36 @@ pub struct Condition {
     pub on_tags: Option<usize>,
     /// Sets that values must be in.
     pub on_values: Vec<ValueSet>,
+    /// Limits that values must keep.
+    pub on_limits: Vec<Limit>,
     /// A formula that must be true. It is worked out only for the rows that pass the other parts.
     pub on_rows: Option<usize>,
+}
+
+impl Condition {
+    /// The positions in the table of the columns that its sets and limits are of.
+    pub fn columns_tested(&self) -> impl Iterator<Item = usize> {
+        let limited = self.on_limits.iter().map(|limit| limit.column);
+        self.on_values.iter().map(|set| set.column).chain(limited)
+    }
+
+    /// Whether it has any sets or limits.
+    pub fn tests_values(&self) -> bool {
+        self.columns_tested().next().is_some()
+    }
+}
+
+/// Compares a column of floats with one of [`Grouping::constants`]. A null on either side fails.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Limit {
+    /// The column's position in the table.
+    pub column: usize,
+    /// The constant's position.
+    pub constant: usize,
+    /// Whether values must be below it, and not above.
+    pub is_upper: bool,
+    /// Whether a value that equals it fails.
+    pub is_strict: bool,
 }
 
 /// Some of the values that a numeric column can have. Null is never among them.
@@ -298,6 +358,8 @@ pub struct ValueSet {
 pub struct Formula {
     /// The columns that it reads, as positions in the table.
     pub columns: Vec<usize>,
+    /// The [constants](Grouping::constants) that it reads, which it is given after those.
+    pub constants: Vec<usize>,
     /// The encoding. It holds no name that the query chose.
     pub code: Bytes,
     /// The time zone in which its functions are found.

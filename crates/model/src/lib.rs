@@ -46,7 +46,8 @@ pub use edit::{ColumnEdit, Edit};
 pub use error::{Error, ErrorKind, Result};
 pub use filter::{Filter, TagRange, TagSet, TimeRange, ValueRange};
 pub use grouping::{
-    Condition, Formula, Function, Grid, Grouping, Measure, Operand, Outer, ValueSet, WHOLE_NUMBER,
+    Condition, Constant, Formula, Function, Grid, Grouping, Limit, Measure, Operand, Outer, Spans,
+    ValueSet, WHOLE_NUMBER,
 };
 pub use holdings::Holdings;
 pub use id::{

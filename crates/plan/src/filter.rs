@@ -313,7 +313,8 @@ fn column_under_cast(expr: &Expr) -> Option<(&str, Option<&DataType>)> {
     }
 }
 
-fn tag(value: &ScalarValue) -> Option<Tag> {
+/// The tag that a constant is, if it can be one.
+pub(crate) fn tag(value: &ScalarValue) -> Option<Tag> {
     match *value {
         ScalarValue::Int16(integer) => Some(Tag::Integer(integer?.into())),
         ScalarValue::Int32(integer) => Some(Tag::Integer(integer?.into())),

@@ -23,6 +23,7 @@ use trefoil_model::ErrorKind;
 use trefoil_sql::failure::{from_arrow, into_datafusion};
 
 use super::joins::Rewrites;
+use super::joins::ranges::{self, End};
 
 /// The most rows that an input may have, and the most bytes that they may take.
 pub const MAX_ROWS: usize = 200_000;
@@ -56,6 +57,13 @@ pub enum Purpose {
     },
     /// For each column, a bound on the rows that can match it.
     Bounds(Vec<Bound>),
+    /// The stretches of time in which each key has matches. The columns are `keys` keys, and then times at which those end.
+    Spans {
+        /// How many columns make the key.
+        keys: usize,
+        /// What each further column is.
+        ends: Vec<End>,
+    },
 }
 
 /// What is taken from a column of a join's small side, to prune the large one.
@@ -123,6 +131,17 @@ impl Purpose {
                     return Ok(Err(Rewrites::Bounds));
                 }
                 Ok(rows.columns().iter().map(array).collect::<Result<_>>()?)
+            }
+            Self::Spans { keys, ends } => {
+                let spans = ranges::spans(rows, *keys, ends)?;
+                if spans.iter().map(compact_bytes).sum::<usize>() > MAX_LOOKUP_BYTES / 2 {
+                    return Ok(Err(Rewrites::Bounds));
+                }
+                let hull = [(Bound::Least, keys + 1), (Bound::Greatest, keys + 2)];
+                let hull = hull.map(|(bound, at)| {
+                    bound.of(&RecordBatch::try_from_iter([("", spans[at].clone())])?)
+                });
+                Ok(spans.iter().map(array).chain(hull).collect::<Result<_>>()?)
             }
             Self::Bounds(bounds) => {
                 let bound = |(at, bound): (usize, &Bound)| bound.of(&rows.project(&[at])?);

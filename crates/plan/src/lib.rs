@@ -32,6 +32,7 @@ pub mod provenance;
 mod rounds;
 pub mod scope;
 pub mod size;
+pub mod spans;
 pub mod statement;
 pub mod subqueries;
 pub mod system;

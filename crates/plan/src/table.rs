@@ -25,7 +25,7 @@ use trefoil_scan::route::{Route, Steps};
 use trefoil_scan::serve::ScanExec;
 use trefoil_scan::states::ZoneStates;
 
-use super::{aggregate_pushdown, filter};
+use super::{aggregate_pushdown, filter, spans};
 
 /// A table at one stamp. Its time column is in the session's zone, so that days and literals are.
 #[derive(Clone, Debug)]
@@ -39,6 +39,8 @@ pub struct UserTable {
     /// In a template's run: its filter, which the scan's own predicates can only narrow in time.
     within: Option<Filter>,
     schema: SchemaRef,
+    /// About how many rows its scan reads, if the plan has joins that may be rewritten.
+    pub(crate) joined_rows: Option<u64>,
     /// Once the plan is optimised: which of its [`scans`] this is, and the predicates left after its filter.
     pub place: usize,
     residual: Option<Vec<Expr>>,
@@ -91,7 +93,8 @@ impl UserTable {
         let ty = DataType::Timestamp(TimeUnit::Microsecond, Some(zone.clone()));
         *time = Arc::new(Field::new(time.name(), ty, false));
         let schema = Arc::new(Schema::new(fields));
-        Self { entry, stamp, zone, within: None, schema, place: 0, residual: None, route: None }
+        let (within, joined_rows, place, residual, route) = Default::default();
+        Self { entry, stamp, zone, within, schema, joined_rows, place, residual, route }
     }
 
     /// A copy, for the scan with this number in its plan.
@@ -157,6 +160,11 @@ impl UserTable {
     /// The table that a scan reads, unless it reads something else.
     pub fn of(scan: &TableScan) -> Option<&Self> {
         scan.source.downcast_ref::<DefaultTableSource>()?.table_provider.downcast_ref()
+    }
+
+    /// Whether its scan is in a plan whose joins may have been rewritten.
+    pub fn is_joined(&self) -> bool {
+        self.joined_rows.is_some()
     }
 
     /// Where its scan goes, once that has been routed.
@@ -307,7 +315,9 @@ impl UserTable {
             self.route.as_ref().zip(self.residual.as_ref()).ok_or_else(unrouted)?;
         let leaf = |columns: &[usize], rows| -> Arc<dyn ExecutionPlan> {
             let (filter, zone) = (route.filter.clone(), self.zone.clone());
-            let source = Source::new(route, filter, columns.into(), zone);
+            let excerpts = spans::excerpts(&self.entry.table, residual);
+            let source =
+                Source::new(route, filter, columns.into(), zone).with_excerpts(excerpts, route);
             Arc::new(LeafExec::new(source, rows, route, state.config().target_partitions()))
         };
         Ok(self.filtered(projection, residual, leaf)?.1)

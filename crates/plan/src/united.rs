@@ -6,11 +6,13 @@
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
-use datafusion::common::Column;
 use datafusion::common::tree_node::Transformed;
+use datafusion::common::{Column, ScalarValue};
 use datafusion::logical_expr::expr::AggregateFunction;
-use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, LogicalPlan, Projection, Union};
-use trefoil_dialect::{MEAN_OF_PARTS, PART_OF_SUM, Rewritten, SUM, SUM_OF_PARTS};
+use datafusion::logical_expr::{
+    Aggregate, Expr, ExprSchemable, LogicalPlan, Projection, Union, lit,
+};
+use trefoil_dialect::{Rewritten, SUM, in_parts};
 
 use super::aggregate_pushdown::{inline, named};
 use super::table::UserTable;
@@ -39,16 +41,19 @@ fn split(
         else {
             return None;
         };
+        let own = column(parts.len());
         let (part, whole) = match (func.name(), argument.get_type(&union.schema).ok()?) {
             ("min" | "max", _) | ("sum", DataType::Int64 | DataType::Decimal128(..)) => {
-                (&func, &func)
+                (&func, func.call(vec![own]))
             }
-            ("count", _) => (&func, &*SUM),
-            ("sum", DataType::Float64) => (&*PART_OF_SUM, &*SUM_OF_PARTS),
-            ("avg", DataType::Float64) => (&*PART_OF_SUM, &*MEAN_OF_PARTS),
+            ("count", _) => (&func, SUM.call(vec![own])),
+            (name @ ("sum" | "avg"), DataType::Float64) => {
+                let (steps, nothing) = (in_parts(name)?, lit(ScalarValue::Float64(None)));
+                (&steps.part, steps.whole.call(vec![nothing, lit(0i64), own]))
+            }
             _ => return None,
         };
-        wholes.push(whole.call(vec![column(parts.len())]));
+        wholes.push(whole);
         parts.push(Expr::AggregateFunction(AggregateFunction { func: part.clone(), params }));
     }
     let over = |branch: &Arc<LogicalPlan>| {

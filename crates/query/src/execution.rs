@@ -165,7 +165,7 @@ impl Execution {
             let rewritten = joins::rewrite(plan.clone(), &sizes, allowed, &mut inputs);
             let rewritten = rewritten.map_err(from_datafusion)?;
             if !rewritten.transformed {
-                break plan;
+                break rewritten.data;
             }
             let optimized = |plan| self.planner().optimize_analyzed(plan).map_err(from_datafusion);
             for input in &mut inputs {

@@ -63,6 +63,7 @@ pub(crate) struct Fragment {
     pub footprint: Footprint,
     /// If it has this, its scans read these rows in place of the request's.
     pub local: Option<Arc<Local>>,
+    pub excerpts: Option<Arc<crate::leaf::Excerpts>>,
 }
 
 /// The scans of a plan that is local to each partition, and the columns by which it may be run in pieces.

@@ -53,9 +53,9 @@ pub enum Order {
 }
 
 /// The function with the first of these names, which also answers to the rest.
-pub fn function(names: &[&'static str], definition: impl Definition) -> Arc<AggregateUDF> {
+pub fn function(names: &[&str], definition: impl Definition) -> Arc<AggregateUDF> {
     Arc::new(AggregateUDF::new_from_impl(Function {
-        name: names[0],
+        name: names[0].into(),
         aliases: names[1..].iter().map(ToString::to_string).collect(),
         signature: Signature::user_defined(Volatility::Immutable),
         definition,
@@ -74,7 +74,7 @@ pub fn constant(args: &AccumulatorArgs, index: usize) -> Result<ScalarValue> {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct Function<D> {
-    name: &'static str,
+    name: String,
     aliases: Vec<String>,
     signature: Signature,
     definition: D,
@@ -92,7 +92,7 @@ impl<D: Definition> Function<D> {
 // becomes `sum(x) + c * count(x)`, and `value_from_stats` would take a sum that someone else added.
 impl<D: Definition> AggregateUDFImpl for Function<D> {
     fn name(&self) -> &str {
-        self.name
+        &self.name
     }
 
     fn aliases(&self) -> &[String] {

@@ -22,6 +22,7 @@ mod sum;
 mod timeline;
 
 pub use framed::Framed;
+pub use parts::{InParts, is_of_parts, undivided};
 pub use percentile::keep_the_same;
 pub use sliding::charging_frames_to;
 pub use steps::from_bits;
@@ -42,7 +43,9 @@ use timeline::Measure;
 
 type Shared = LazyLock<Arc<AggregateUDF>>;
 
+/// The aggregate `min`.
 pub static MIN: Shared = LazyLock::new(|| function(&["min"], Extreme::<false>));
+/// The aggregate `max`.
 pub static MAX: Shared = LazyLock::new(|| function(&["max"], Extreme::<true>));
 pub static FIRST: Shared = LazyLock::new(|| function(&["first"], AtExtreme::<false>));
 /// The aggregate `last`.
@@ -50,6 +53,7 @@ pub static LAST: Shared = LazyLock::new(|| function(&["last"], AtExtreme::<true>
 /// What `count(DISTINCT x)` is rewritten to.
 pub static COUNT_DISTINCT: Shared =
     LazyLock::new(|| function(&["trefoil_count_distinct"], count_distinct::CountDistinct));
+/// The aggregate `first_value`.
 pub static FIRST_VALUE: Shared = LazyLock::new(|| function(&["first_value"], Ordered::First));
 pub static NTH: Shared = LazyLock::new(|| function(&["nth_value"], Ordered::Nth));
 pub static IN_ORDER: Shared =
@@ -61,19 +65,37 @@ pub static STEP_COUNT: Shared =
     LazyLock::new(|| function(&["trefoil_step_count"], steps::Steps::Counted));
 
 /// The aggregate `sum`.
-pub static SUM: Shared = LazyLock::new(|| function(&["sum"], Total::Sum));
-/// The exact sum of some doubles, with their count.
-pub static PART_OF_SUM: Shared = LazyLock::new(|| function(&["trefoil_part_of_sum"], parts::Part));
-/// What `sum` gives for the doubles in some [`PART_OF_SUM`]s.
-pub static SUM_OF_PARTS: Shared =
-    LazyLock::new(|| function(&["trefoil_sum_of_parts"], parts::Whole(Total::Sum)));
-/// The same for `avg`.
-pub static MEAN_OF_PARTS: Shared =
-    LazyLock::new(|| function(&["trefoil_mean_of_parts"], parts::Whole(Total::Mean)));
+pub static SUM: Shared = LazyLock::new(|| Arc::clone(&DIVISIBLE[0].at_once));
 
-/// Whether the aggregate of this name is one of those three. Their bytes are not for clients to see or to give.
-pub fn is_of_parts(name: &str) -> bool {
-    [&PART_OF_SUM, &SUM_OF_PARTS, &MEAN_OF_PARTS].iter().any(|it| it.name() == name)
+static DIVISIBLE: LazyLock<Vec<InParts>> = LazyLock::new(|| {
+    vec![
+        InParts::new(&["sum"], Total::Sum),
+        InParts::new(&["sum_or_infinity"], Total::SumOrInfinity),
+        InParts::new(&["avg", "mean"], Total::Mean),
+        InParts::new(&["var_samp", "var", "var_sample", "variance"], Spread::Variance(Sample)),
+        InParts::new(&["var_pop", "var_population"], Spread::Variance(Population)),
+        InParts::new(&["stddev", "stddev_samp"], Spread::Deviation(Sample)),
+        InParts::new(&["stddev_pop"], Spread::Deviation(Population)),
+        InParts::new(&["covar_samp", "covar"], Relation::Covariance(Sample)),
+        InParts::new(&["covar_pop"], Relation::Covariance(Population)),
+        InParts::new(&["corr"], Relation::Correlation),
+        InParts::new(&["regr_count"], Relation::Count),
+        InParts::new(&["regr_avgx"], Relation::MeanX),
+        InParts::new(&["regr_avgy"], Relation::MeanY),
+        InParts::new(&["regr_sxx"], Relation::SquaresX),
+        InParts::new(&["regr_syy"], Relation::SquaresY),
+        InParts::new(&["regr_sxy"], Relation::Covariance(One)),
+        InParts::new(&["regr_slope"], Relation::Slope),
+        InParts::new(&["regr_intercept"], Relation::Intercept),
+        InParts::new(&["regr_r2"], Relation::RSquared),
+        InParts::new(&["approx_median"], Percentile::Median(Method::Approximate)),
+        InParts::new(&["approx_percentile_cont"], Percentile::At(Method::Approximate)),
+    ]
+});
+
+/// The two steps in which the aggregate of this name can be worked out, if it can.
+pub fn in_parts(name: &str) -> Option<&'static InParts> {
+    DIVISIBLE.iter().find(|it| it.at_once.name() == name)
 }
 
 static WALKS: LazyLock<[Arc<AggregateUDF>; 9]> = LazyLock::new(|| {
@@ -98,12 +120,6 @@ pub fn is_walk(name: &str) -> bool {
 /// Every aggregate that is defined here. Each takes the place of any other with one of its names.
 pub fn all() -> Vec<Arc<AggregateUDF>> {
     [
-        Arc::clone(&SUM),
-        function(&["sum_or_infinity"], Total::SumOrInfinity),
-        Arc::clone(&PART_OF_SUM),
-        Arc::clone(&SUM_OF_PARTS),
-        Arc::clone(&MEAN_OF_PARTS),
-        function(&["avg", "mean"], Total::Mean),
         Arc::clone(&MIN),
         Arc::clone(&MAX),
         function(&["any_value"], Extreme::<false>),
@@ -117,27 +133,9 @@ pub fn all() -> Vec<Arc<AggregateUDF>> {
         Arc::clone(&FIRST_VALUE),
         function(&["last_value"], Ordered::Last),
         Arc::clone(&NTH),
-        function(&["var_samp", "var", "var_sample", "variance"], Spread::Variance(Sample)),
-        function(&["var_pop", "var_population"], Spread::Variance(Population)),
-        function(&["stddev", "stddev_samp"], Spread::Deviation(Sample)),
-        function(&["stddev_pop"], Spread::Deviation(Population)),
-        function(&["covar_samp", "covar"], Relation::Covariance(Sample)),
-        function(&["covar_pop"], Relation::Covariance(Population)),
-        function(&["corr"], Relation::Correlation),
-        function(&["regr_count"], Relation::Count),
-        function(&["regr_avgx"], Relation::MeanX),
-        function(&["regr_avgy"], Relation::MeanY),
-        function(&["regr_sxx"], Relation::SquaresX),
-        function(&["regr_syy"], Relation::SquaresY),
-        function(&["regr_sxy"], Relation::Covariance(One)),
-        function(&["regr_slope"], Relation::Slope),
-        function(&["regr_intercept"], Relation::Intercept),
-        function(&["regr_r2"], Relation::RSquared),
         function(&["median"], Percentile::Median(Method::Continuous)),
         function(&["percentile_cont", "quantile_cont"], Percentile::At(Method::Continuous)),
         function(&["percentile_disc", "quantile_disc"], Percentile::At(Method::Discrete)),
-        function(&["approx_median"], Percentile::Median(Method::Approximate)),
-        function(&["approx_percentile_cont"], Percentile::At(Method::Approximate)),
         refused::refused(
             "approx_percentile_cont_with_weight",
             "approx_percentile_cont or percentile_cont on the rows themselves",
@@ -145,5 +143,6 @@ pub fn all() -> Vec<Arc<AggregateUDF>> {
     ]
     .into_iter()
     .chain(WALKS.iter().cloned())
+    .chain(DIVISIBLE.iter().flat_map(|it| [&it.at_once, &it.part, &it.whole]).cloned())
     .collect()
 }

@@ -1,120 +1,228 @@
-//! A sum or a mean of doubles in two steps, which gives the same bits as in one.
+//! An aggregate in two steps, which give the same bits as one.
+//!
+//! `trefoil_part_of_f(arguments)` gives the state that `f` has after some rows, in postcard's encoding, as the store does too.
+//! `trefoil_f_of_parts(arguments, repeats, part)` gives `f` of the rows in all the parts, together with its own arguments,
+//! each taken so many times. Null arguments add nothing, and still say which types the parts were made of.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, LargeBinaryArray};
-use arrow::buffer::ScalarBuffer;
-use arrow::datatypes::DataType;
-use datafusion::common::{Result, exec_datafusion_err};
+use arrow::array::{Array, ArrayRef, AsArray, Int64Array};
+use arrow::buffer::NullBuffer;
+use arrow::datatypes::{DataType, Int64Type};
+use datafusion::common::{Result, ScalarValue, exec_datafusion_err};
+use datafusion::logical_expr::AggregateUDF;
 use datafusion::logical_expr::function::AccumulatorArgs;
-use trefoil_exact::Sum;
 
-use super::fold::{Accumulators, Fold};
-use super::function::Definition;
-use super::sum::{Doubles, Total};
+use super::fold::{Accumulators, Fold, encode};
+use super::function::{Definition, Order, function};
 
-/// Gives the count and the unrounded sum of some doubles, in postcard's encoding, as the store does too.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Part;
+const PART: &str = "trefoil_part_of_";
+const WHOLE: [&str; 2] = ["trefoil_", "_of_parts"];
 
-/// Gives the sum or the mean of all the doubles in some [`Part`]s.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Whole(pub Total);
+/// A function, and the two that work it out in steps.
+pub struct InParts {
+    pub(super) at_once: Arc<AggregateUDF>,
+    /// Gives the state after some rows.
+    pub part: Arc<AggregateUDF>,
+    /// Gives the result for some such states.
+    pub whole: Arc<AggregateUDF>,
+}
 
-const DOUBLES: Doubles = Doubles(Total::Sum);
+impl InParts {
+    pub(super) fn new(names: &[&str], definition: impl Divisible) -> Self {
+        Self {
+            part: function(&[&format!("{PART}{}", names[0])], Part(definition.clone())),
+            whole: function(&[&WHOLE.join(names[0])], Whole(definition.clone())),
+            at_once: function(names, definition),
+        }
+    }
+}
 
-impl Definition for Part {
+/// The name of the function that has the same state as the one of this name.
+pub fn undivided(name: &str) -> &str {
+    name.strip_prefix(PART).unwrap_or(name)
+}
+
+/// Whether the aggregate of this name makes or takes parts. Their bytes are not for clients to see or to give.
+pub fn is_of_parts(name: &str) -> bool {
+    name.starts_with(PART) || name.starts_with(WHOLE[0]) && name.ends_with(WHOLE[1])
+}
+
+/// A function whose states are small, however many rows they have had.
+pub trait Divisible: Definition {
+    fn fold_in(&self, step: Step, args: &AccumulatorArgs) -> Result<Arc<dyn Accumulators>>;
+}
+
+#[derive(Clone, Copy)]
+pub enum Step {
+    AtOnce,
+    Part,
+    Whole,
+}
+
+impl Step {
+    pub fn of(self, fold: impl Fold) -> Arc<dyn Accumulators> {
+        match self {
+            Self::AtOnce => Arc::new(fold),
+            Self::Part => Arc::new(Part(fold)),
+            Self::Whole => Arc::new(Whole(fold)),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Part<T>(T);
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Whole<T>(T);
+
+impl<D: Divisible> Definition for Part<D> {
     fn takes(&self) -> &'static str {
-        "one double"
+        self.0.takes()
     }
 
     fn coerce(&self, types: &[DataType]) -> Option<Vec<DataType>> {
-        (types == [DataType::Float64]).then(|| types.into())
+        self.0.coerce(types)
     }
 
     fn returns(&self, _: &[DataType]) -> DataType {
         DataType::LargeBinary
     }
 
-    fn fold(&self, _: &AccumulatorArgs) -> Result<Arc<dyn Accumulators>> {
-        Ok(Arc::new(*self))
+    fn fold(&self, args: &AccumulatorArgs) -> Result<Arc<dyn Accumulators>> {
+        self.0.fold_in(Step::Part, args)
+    }
+
+    fn order(&self) -> Order {
+        self.0.order()
     }
 }
 
-impl Fold for Part {
-    type State = (u64, Sum);
-    type Rows = ScalarBuffer<f64>;
+impl<F: Fold> Fold for Part<F> {
+    type State = F::State;
+    type Rows = F::Rows;
+    const PICKS: bool = F::PICKS;
 
     fn read(&self, args: &[ArrayRef]) -> Result<Self::Rows> {
-        DOUBLES.read(args)
+        self.0.read(args)
+    }
+
+    fn nulls(&self, args: &[ArrayRef]) -> Option<NullBuffer> {
+        self.0.nulls(args)
     }
 
     fn add(&self, state: &mut Self::State, rows: &Self::Rows, row: usize) {
-        DOUBLES.add(state, rows, row);
+        self.0.add(state, rows, row);
     }
 
     fn add_run(&self, state: &mut Self::State, rows: &Self::Rows, run: Range<usize>) {
-        DOUBLES.add_run(state, rows, run);
+        self.0.add_run(state, rows, run);
+    }
+
+    fn add_picked(&self, state: &mut Self::State, rows: &Self::Rows, picks: &[u32]) {
+        self.0.add_picked(state, rows, picks);
     }
 
     fn merge(&self, state: &mut Self::State, other: &Self::State) {
-        DOUBLES.merge(state, other);
+        self.0.merge(state, other);
+    }
+
+    fn tidy(&self, state: &mut Self::State) {
+        self.0.tidy(state);
     }
 
     fn finish(&self, states: &mut [Self::State]) -> Result<ArrayRef> {
-        let encoded =
-            states.iter().map(|it| postcard::to_stdvec(it).expect("plain data serialises"));
-        Ok(Arc::new(LargeBinaryArray::from_iter_values(encoded)))
+        states.iter_mut().for_each(|state| self.0.tidy(state));
+        encode(states.iter())
     }
 
     fn heap_bytes(state: &Self::State) -> usize {
-        Doubles::heap_bytes(state)
+        F::heap_bytes(state)
     }
 }
 
-impl Definition for Whole {
+impl<D: Divisible> Definition for Whole<D> {
     fn takes(&self) -> &'static str {
-        "one part of a sum"
+        "a function's own arguments, how often those count, and a part"
     }
 
     fn coerce(&self, types: &[DataType]) -> Option<Vec<DataType>> {
-        (types == [DataType::LargeBinary]).then(|| types.into())
+        let (own, _) = types.split_last_chunk::<2>()?;
+        Some([self.0.coerce(own)?, vec![DataType::Int64, DataType::LargeBinary]].concat())
     }
 
-    fn returns(&self, _: &[DataType]) -> DataType {
-        DataType::Float64
+    fn returns(&self, types: &[DataType]) -> DataType {
+        self.0.returns(&types[..types.len() - 2])
     }
 
-    fn fold(&self, _: &AccumulatorArgs) -> Result<Arc<dyn Accumulators>> {
-        Ok(Arc::new(*self))
+    fn fold(&self, args: &AccumulatorArgs) -> Result<Arc<dyn Accumulators>> {
+        self.0.fold_in(Step::Whole, args)
+    }
+
+    fn of_nothing(&self) -> Option<ScalarValue> {
+        self.0.of_nothing()
     }
 }
 
-impl Fold for Whole {
-    type State = (u64, Sum);
-    type Rows = Vec<Self::State>;
+struct Portions<F: Fold> {
+    own: F::Rows,
+    skipped: Option<NullBuffer>,
+    repeats: Int64Array,
+    parts: Vec<Option<F::State>>,
+}
+
+impl<F: Fold> Fold for Whole<F> {
+    type State = F::State;
+    type Rows = Portions<F>;
 
     fn read(&self, args: &[ArrayRef]) -> Result<Self::Rows> {
-        let part =
-            |bytes: Option<&[u8]>| bytes.map_or(Ok(Default::default()), postcard::from_bytes);
-        let parts: Result<_, _> = args[0].as_binary::<i64>().iter().map(part).collect();
-        parts.map_err(|error| exec_datafusion_err!("a part of a sum does not decode: {error}"))
+        let (own, [repeats, parts]) = args.split_last_chunk().expect("they were coerced");
+        let parts = parts.as_binary::<i64>().iter().map(|it| it.map(postcard::from_bytes));
+        let parts = parts.map(Option::transpose).collect::<Result<_, _>>();
+        Ok(Portions {
+            own: self.0.read(own)?,
+            skipped: NullBuffer::union(self.0.nulls(own).as_ref(), repeats.nulls()),
+            repeats: repeats.as_primitive::<Int64Type>().clone(),
+            parts: parts.map_err(|error| exec_datafusion_err!("a part is garbled: {error}"))?,
+        })
+    }
+
+    fn nulls(&self, _: &[ArrayRef]) -> Option<NullBuffer> {
+        None
     }
 
     fn add(&self, state: &mut Self::State, rows: &Self::Rows, row: usize) {
-        DOUBLES.merge(state, &rows[row]);
+        rows.parts[row].iter().for_each(|part| self.0.merge(state, part));
+        if rows.skipped.as_ref().is_some_and(|it| it.is_null(row)) {
+            return;
+        }
+        // The state of one row is doubled for each bit of the repeats.
+        let (mut power, mut left) = (F::State::default(), rows.repeats.value(row));
+        self.0.add(&mut power, &rows.own, row);
+        while left > 0 {
+            if left % 2 == 1 {
+                self.0.merge(state, &power);
+            }
+            let same = power.clone();
+            self.0.merge(&mut power, &same);
+            left /= 2;
+        }
     }
 
     fn merge(&self, state: &mut Self::State, other: &Self::State) {
-        DOUBLES.merge(state, other);
+        self.0.merge(state, other);
+    }
+
+    fn tidy(&self, state: &mut Self::State) {
+        self.0.tidy(state);
     }
 
     fn finish(&self, states: &mut [Self::State]) -> Result<ArrayRef> {
-        Doubles(self.0).finish(states)
+        self.0.finish(states)
     }
 
     fn heap_bytes(state: &Self::State) -> usize {
-        Doubles::heap_bytes(state)
+        F::heap_bytes(state)
     }
 }

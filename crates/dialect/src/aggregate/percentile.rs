@@ -15,6 +15,7 @@ use super::fold::{Accumulators, Fold};
 use super::function::{Definition, Order, constant};
 use super::kept::Kept;
 use super::keys::{Keys, Listed, with_keys};
+use super::parts::{Divisible, Step};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Method {
@@ -54,6 +55,17 @@ impl Definition for Percentile {
     }
 
     fn fold(&self, args: &AccumulatorArgs) -> Result<Arc<dyn Accumulators>> {
+        self.fold_in(Step::AtOnce, args)
+    }
+
+    fn order(&self) -> Order {
+        if matches!(self, Self::At(_)) { Order::WithinGroup } else { Order::None }
+    }
+}
+
+/// Only the approximate ones are ever divided.
+impl Divisible for Percentile {
+    fn fold_in(&self, step: Step, args: &AccumulatorArgs) -> Result<Arc<dyn Accumulators>> {
         let (method, fraction) = match *self {
             Self::Median(method) => (method, 0.5),
             Self::At(method) => match constant(args, 1)? {
@@ -69,13 +81,9 @@ impl Definition for Percentile {
                 with_keys!(args.return_type(), |keys| Arc::new(Discrete(keys, place)))
             }
             Method::Approximate => {
-                Arc::new(Approximate(if descending { 1.0 - fraction } else { fraction }))
+                step.of(Approximate(if descending { 1.0 - fraction } else { fraction }))
             }
         })
-    }
-
-    fn order(&self) -> Order {
-        if matches!(self, Self::At(_)) { Order::WithinGroup } else { Order::None }
     }
 }
 

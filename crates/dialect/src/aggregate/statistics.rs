@@ -12,6 +12,7 @@ use trefoil_exact::{Comoments, Divisor, Moments, Value};
 
 use super::fold::{Accumulators, Fold};
 use super::function::Definition;
+use super::parts::{Divisible, Step};
 
 /// Integers stay integers, since a double would round the large ones.
 fn coerce_numbers(types: &[DataType], arity: usize) -> Option<Vec<DataType>> {
@@ -65,8 +66,14 @@ impl Definition for Spread {
         DataType::Float64
     }
 
-    fn fold(&self, _: &AccumulatorArgs) -> Result<Arc<dyn Accumulators>> {
-        Ok(Arc::new(*self))
+    fn fold(&self, args: &AccumulatorArgs) -> Result<Arc<dyn Accumulators>> {
+        self.fold_in(Step::AtOnce, args)
+    }
+}
+
+impl Divisible for Spread {
+    fn fold_in(&self, step: Step, _: &AccumulatorArgs) -> Result<Arc<dyn Accumulators>> {
+        Ok(step.of(*self))
     }
 }
 
@@ -154,12 +161,18 @@ impl Definition for Relation {
         if *self == Self::Count { DataType::Int64 } else { DataType::Float64 }
     }
 
-    fn fold(&self, _: &AccumulatorArgs) -> Result<Arc<dyn Accumulators>> {
-        Ok(Arc::new(*self))
+    fn fold(&self, args: &AccumulatorArgs) -> Result<Arc<dyn Accumulators>> {
+        self.fold_in(Step::AtOnce, args)
     }
 
     fn of_nothing(&self) -> Option<ScalarValue> {
         (*self == Self::Count).then(|| 0i64.into())
+    }
+}
+
+impl Divisible for Relation {
+    fn fold_in(&self, step: Step, _: &AccumulatorArgs) -> Result<Arc<dyn Accumulators>> {
+        Ok(step.of(*self))
     }
 }
 

@@ -21,6 +21,7 @@ use trefoil_sql::failure::into_datafusion;
 
 use super::fold::{Accumulators, Fold};
 use super::function::Definition;
+use super::parts::{Divisible, Step};
 
 /// The digits that the mean of decimals has after the point, beyond those of its input.
 const MEAN_DIGITS: i8 = 4;
@@ -65,21 +66,29 @@ impl Definition for Total {
     }
 
     fn fold(&self, args: &AccumulatorArgs) -> Result<Arc<dyn Accumulators>> {
+        self.fold_in(Step::AtOnce, args)
+    }
+}
+
+impl Divisible for Total {
+    fn fold_in(&self, step: Step, args: &AccumulatorArgs) -> Result<Arc<dyn Accumulators>> {
         let (total, input, output) = (*self, args.expr_fields[0].data_type(), args.return_type());
         Ok(match input {
-            DataType::Float64 => Arc::new(Doubles(total)),
-            DataType::LargeBinary => Arc::new(super::numerics::Numerics(total)),
-            DataType::Int64 => Integers::<Int64Type>::shared(total, input, output),
-            DataType::UInt64 => Integers::<UInt64Type>::shared(total, input, output),
-            DataType::Decimal128(..) => Integers::<Decimal128Type>::shared(total, input, output),
-            DataType::Interval(_) => Arc::new(Intervals(total)),
-            _ => Integers::<DurationMicrosecondType>::shared(total, input, output),
+            DataType::Float64 => step.of(Doubles(total)),
+            DataType::LargeBinary => step.of(super::numerics::Numerics(total)),
+            DataType::Int64 => step.of(Integers::<Int64Type>::new(total, input, output)),
+            DataType::UInt64 => step.of(Integers::<UInt64Type>::new(total, input, output)),
+            DataType::Decimal128(..) => {
+                step.of(Integers::<Decimal128Type>::new(total, input, output))
+            }
+            DataType::Interval(_) => step.of(Intervals(total)),
+            _ => step.of(Integers::<DurationMicrosecondType>::new(total, input, output)),
         })
     }
 }
 
 #[derive(Debug)]
-pub(super) struct Doubles(pub Total);
+struct Doubles(Total);
 
 impl Fold for Doubles {
     type State = (u64, Sum);
@@ -208,14 +217,14 @@ impl<T: ArrowPrimitiveType + std::fmt::Debug> Integers<T>
 where
     T::Native: Into<i128> + TryFrom<i128>,
 {
-    fn shared(total: Total, input: &DataType, output: &DataType) -> Arc<dyn Accumulators> {
+    fn new(total: Total, input: &DataType, output: &DataType) -> Self {
         let scale = match (input, output) {
             (DataType::Decimal128(_, from), DataType::Decimal128(_, to)) => {
                 10i128.pow((to - from) as u32)
             }
             _ => 1,
         };
-        Arc::new(Self { total, output: output.clone(), scale, input: PhantomData })
+        Self { total, output: output.clone(), scale, input: PhantomData }
     }
 
     /// The result in the output's units, with a half rounded away from zero, if it is in range.

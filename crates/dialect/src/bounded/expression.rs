@@ -14,7 +14,7 @@ use trefoil_scalar::Numeric;
 
 use super::rules::{self, Argument, NUMERIC};
 use super::text::{expanded_bytes, longest};
-use crate::{ELEMENT, POSITION};
+use crate::{ELEMENT, POSITION, SPAN};
 
 const MAX_DEPTH: usize = 24;
 /// For each row: the operations, the bytes that they make, and the copies of the row's own text.
@@ -53,9 +53,6 @@ const AGGREGATES: &[&str] = &[
     "stddev_",
     "sum",
     "sum_or_infinity",
-    "trefoil_mean_of_parts",
-    "trefoil_part_of_sum",
-    "trefoil_sum_of_parts",
     "trefoil_count_distinct",
     "var_",
 ];
@@ -152,7 +149,8 @@ impl Footprint {
         let name = call.fun().name();
         let is_meant =
             |known: &&str| *known == name || known.ends_with('_') && name.starts_with(known);
-        (AGGREGATES.iter().any(is_meant) || crate::is_walk(name)).then_some(())?;
+        (AGGREGATES.iter().any(is_meant) || crate::is_walk(name) || crate::is_of_parts(name))
+            .then_some(())?;
         let order = call.order_bys().iter().map(|key| key.expr.clone());
         let mut arguments = call.expressions().into_iter().chain(order).chain(filter.cloned());
         arguments.try_for_each(|argument| self.add_key(&argument, input))?;
@@ -236,7 +234,7 @@ impl Footprint {
             return (bytes <= MAX_BYTES).then_some(Size::of(bytes));
         }
         if let Some(call) = expr.downcast_ref::<ScalarFunctionExpr>()
-            && [POSITION.name(), ELEMENT.name()].contains(&call.name())
+            && [POSITION.name(), ELEMENT.name(), SPAN.name()].contains(&call.name())
         {
             return self.lookup(call, input, depth);
         }

@@ -14,7 +14,7 @@ use datafusion::logical_expr::{Expr, Filter, LogicalPlan, ScalarFunctionArgs, li
 
 use super::rule::{Inner, Rewritten};
 use crate::fill::has_placeholder;
-use crate::{CANONICAL, POSITION, RANK, called};
+use crate::{CANONICAL, ELEMENT, POSITION, RANK, ROUND_TIME, SPAN, called};
 
 /// The barrier around a whole view, which stops the reader's own calls.
 const OUTER: &str = "view";
@@ -99,7 +99,9 @@ fn filtered(plan: LogicalPlan, conditions: Vec<Expr>) -> Result<LogicalPlan> {
 fn can_fail(condition: &Expr) -> bool {
     let is_unsafe = |expr: &Expr| match expr {
         Expr::ScalarFunction(call) => {
-            !([&CANONICAL, &RANK, &POSITION].iter().any(|it| it.name() == call.name())
+            !([&CANONICAL, &RANK, &POSITION, &ELEMENT, &ROUND_TIME, &SPAN]
+                .iter()
+                .any(|it| it.name() == call.name())
                 || compares_with_array(expr)
                 || is_filled_in(expr)
                 || trial_of(expr)

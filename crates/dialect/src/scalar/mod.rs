@@ -8,6 +8,7 @@ pub mod gaps;
 pub mod lookup;
 pub mod nested;
 pub mod rows;
+pub mod spans;
 
 use std::sync::Arc;
 
@@ -34,6 +35,8 @@ pub fn all(zone: &str) -> Vec<Arc<ScalarUDF>> {
         Arc::clone(&rows::SERIES),
         Arc::clone(&rows::SHIFTABLE),
         Arc::clone(&rows::SINGLE),
+        Arc::clone(&spans::ROUND_TIME),
+        Arc::clone(&spans::SPAN),
     ];
     builtin::all(zone).chain(own).collect()
 }

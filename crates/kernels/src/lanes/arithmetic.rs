@@ -1,7 +1,7 @@
 //! Arithmetic of a double with constants, such as a change of units.
 
 use super::simd::Simd;
-use super::{Magnitudes, Row, Step};
+use super::{Magnitudes, Order, Row, Step};
 
 /// Constants and values other than zero lie within these factors of one, and there are at most so many
 /// steps. So no result overflows, and none becomes zero by underflow.
@@ -16,14 +16,19 @@ pub struct Arithmetic(Vec<Step>);
 impl Arithmetic {
     /// With one more step, unless it might then fail.
     pub fn then(mut self, step: Step) -> Option<Self> {
+        self.0.push(step);
+        (Self::allows(step) && self.0.len() <= MAX_STEPS).then_some(self)
+    }
+
+    /// Whether a step's constant is one with which it cannot fail.
+    #[inline]
+    pub fn allows(step: Step) -> bool {
         let is_usual = |constant: f64| (1.0 / CONSTANTS..=CONSTANTS).contains(&constant.abs());
-        let is_safe = match step {
+        match step {
             Step::Absolute => true,
             Step::Multiply(it) | Step::Divide(it) => is_usual(it),
             Step::Add(it) | Step::AtLeast(it) | Step::AtMost(it) => it == 0.0 || is_usual(it),
-        };
-        self.0.push(step);
-        (is_safe && self.0.len() <= MAX_STEPS).then_some(self)
+        }
     }
 
     #[allow(missing_docs)]
@@ -97,6 +102,46 @@ fn compute<S: Simd>(simd: S, arithmetic: &Arithmetic, rows: &[Row], out: &mut [R
     }
     if let (Some(last), Some(out)) = (last.first_chunk(), out.last_chunk_mut()) {
         *out = compute_some::<S, 1>(simd, arithmetic, last);
+    }
+}
+
+kernel!(
+    /// Applies one step to some doubles, with each lane's own of `constants` in place of the step's.
+    pub fn apply(step: Step, constants: &Row, rows: &mut [Row]) = apply
+);
+
+#[inline(always)]
+fn apply<S: Simd>(simd: S, step: Step, constants: &Row, rows: &mut [Row]) {
+    let constants = simd.load(constants);
+    macro_rules! each {
+        ($values:ident => $result:expr) => {
+            for row in rows {
+                let $values = simd.load(row);
+                *row = simd.store($result);
+            }
+        };
+    }
+    match step {
+        Step::Add(_) => each!(it => simd.add(it, constants)),
+        Step::Multiply(_) => each!(it => simd.mul(it, constants)),
+        Step::Divide(_) => each!(it => simd.div(it, constants)),
+        Step::Absolute => each!(it => simd.and(it, simd.splat(i64::MAX as u64))),
+        Step::AtLeast(_) => each!(it => simd.larger(constants, it)),
+        Step::AtMost(_) => each!(it => simd.smaller(constants, it)),
+    }
+}
+
+kernel!(
+    /// Leaves in `masks` only the lanes whose doubles have ranks between their own two `ends`, which are included.
+    pub fn keep_between(ends: &[Row; 2], rows: &[Row], masks: &mut [u16]) = keep_between
+);
+
+#[inline(always)]
+fn keep_between<S: Simd>(simd: S, ends: &[Row; 2], rows: &[Row], masks: &mut [u16]) {
+    let (least, greatest, order) = (simd.load(&ends[0]), simd.load(&ends[1]), Order::new(true));
+    for (row, mask) in rows.iter().zip(masks) {
+        let keys = order.keys(simd, row);
+        *mask &= !(simd.above(least, keys) | simd.above(keys, greatest));
     }
 }
 

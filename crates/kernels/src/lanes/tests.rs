@@ -338,6 +338,31 @@ fn tests_and_arithmetic_are_those_of_each_value() {
 }
 
 #[test]
+fn each_lane_is_tested_and_computed_with_its_own_constant() {
+    use Step::*;
+    let mut rng = StdRng::seed_from_u64(6);
+    let own = |lane: usize| lane as f64 * 0.7 - 4.0;
+    let constants = Row(std::array::from_fn(|lane| own(lane).to_bits()));
+    let ends = [0.0, 9.0].map(|by| Row(std::array::from_fn(|it| rank(own(it) + by) as u64)));
+    let steps: [fn(f64) -> Step; 6] = [Add, Multiply, Divide, |_| Absolute, AtLeast, AtMost];
+    for (len, step) in (0..100).zip(steps.into_iter().cycle()) {
+        let (rows, masks, _) = doubles(&mut rng, len);
+        for isa in Isa::all() {
+            let (mut kept, mut out) = (masks.clone(), rows.clone());
+            isa.keep_between(&ends, &rows, &mut kept);
+            isa.apply(step(1.0), &constants, &mut out);
+            for (row, lane) in (0..len).flat_map(|row| (0..LANES).map(move |lane| (row, lane))) {
+                let value = f64::from_bits(rows[row].0[lane]);
+                let is_within = (rank(own(lane))..=rank(own(lane) + 9.0)).contains(&rank(value));
+                assert_eq!(kept[row] >> lane & 1, masks[row] >> lane & u16::from(is_within));
+                let expected = Step::apply_all(&[step(own(lane))], value);
+                assert!(value.is_nan() || out[row].0[lane] == expected.to_bits(), "{isa:?}");
+            }
+        }
+    }
+}
+
+#[test]
 fn the_results_of_any_steps_lie_within_the_magnitudes_that_are_given_for_them() {
     use Step::{Absolute, AtLeast, AtMost, Divide, Multiply};
     let mut rng = StdRng::seed_from_u64(5);

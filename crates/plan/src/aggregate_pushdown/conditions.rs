@@ -9,8 +9,8 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 use trefoil_dialect::CANONICAL;
-use trefoil_exact::rank;
-use trefoil_model::{Condition, ValueSet};
+use trefoil_model::{Condition, Limit, ValueSet};
+use trefoil_store::ranks_equal_to;
 
 use super::Request;
 
@@ -24,7 +24,12 @@ type Keys = Vec<[i64; 2]>;
 pub(super) fn of(request: &mut Request, predicates: &[Expr]) -> Option<Condition> {
     let (mut on_tags, mut on_values, mut on_rows) =
         (Vec::new(), Vec::<ValueSet>::new(), Vec::new());
+    let mut on_limits = Vec::new();
     for predicate in predicates.iter().flat_map(split_conjunction) {
+        if let Some(limit) = limit(request, predicate) {
+            on_limits.push(limit);
+            continue;
+        }
         let set = match predicate {
             Expr::IsNotNull(value) => request.number(value).map(|it| (it, complement(Vec::new()))),
             other => value_set(request, other),
@@ -42,7 +47,43 @@ pub(super) fn of(request: &mut Request, predicates: &[Expr]) -> Option<Condition
         Some(all) => request.formula(&all).map(Some),
         None => Some(None),
     };
-    Some(Condition { on_tags: formula(on_tags)?, on_values, on_rows: formula(on_rows)? })
+    Some(Condition { on_tags: formula(on_tags)?, on_values, on_limits, on_rows: formula(on_rows)? })
+}
+
+/// The same for a scan's own predicates, which may also ask for rows to be within spans.
+pub(super) fn of_scan(request: &mut Request, predicates: &[Expr]) -> Option<Condition> {
+    let mut predicates = Vec::from_iter(predicates.iter().flat_map(split_conjunction).cloned());
+    predicates.retain(|predicate| {
+        let Expr::IsNotNull(start) = predicate else { return true };
+        request.spans(start).map(|spans| spans.are_required = true).is_none()
+    });
+    of(request, &predicates)
+}
+
+/// The limit that a predicate is, if it compares a column of floats with a constant of the series.
+fn limit(request: &mut Request, predicate: &Expr) -> Option<Limit> {
+    use Operator::{Gt, GtEq, Lt, LtEq};
+    let Expr::BinaryExpr(BinaryExpr { left, op: op @ (Gt | GtEq | Lt | LtEq), right }) = predicate
+    else {
+        return None;
+    };
+    let column = |value: &Expr| match value {
+        Expr::ScalarFunction(call) if call.func == *CANONICAL => request
+            .number(super::functions::unwidened(request, &call.args[0]))
+            .filter(|&it| request.table.columns[it].ty.arrow().is_floating()),
+        _ => None,
+    };
+    let (column, op, other) = match column(left) {
+        Some(column) => (column, *op, right),
+        None => (column(right)?, op.swap()?, left),
+    };
+    let constant = request.constant(other)?;
+    Some(Limit {
+        column,
+        constant,
+        is_upper: matches!(op, Lt | LtEq),
+        is_strict: matches!(op, Gt | Lt),
+    })
 }
 
 /// A column and some keys, if the predicate is true for just those, false for all others, and null
@@ -104,12 +145,7 @@ fn keys_equal_to(request: &Request, value: &Expr, constant: &Expr) -> Option<(us
         }
         _ => return None,
     };
-    let keys = match float {
-        0.0 => [rank(-0.0), rank(0.0)],
-        _ if float.is_nan() => [rank(f64::INFINITY) + 1, i64::MAX],
-        _ => [rank(float); 2],
-    };
-    Some((column, keys))
+    Some((column, ranks_equal_to(float)))
 }
 
 /// Of ranges in any order.

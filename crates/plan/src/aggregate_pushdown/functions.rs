@@ -12,7 +12,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, ScalarValue};
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{Case, Cast, Expr, cast, lit, when};
-use trefoil_dialect::{COUNT_DISTINCT, LAST};
+use trefoil_dialect::{COUNT_DISTINCT, LAST, undivided};
 use trefoil_model::{ColumnRole, Function, Grouping, Measure, Operand, WHOLE_NUMBER};
 
 use super::{Request, conditions, position_in};
@@ -155,17 +155,21 @@ fn measure(request: &mut Request, call: &AggregateFunction) -> Option<Measure> {
     Some(Measure { function, of: Operand::Formula(formula), only })
 }
 
+/// Whether a row whose first argument is null changes nothing for a call.
+pub(super) fn skips_nulls(call: &AggregateFunction) -> bool {
+    SKIPPING_NULLS.iter().any(|name| undivided(call.func.name()).starts_with(name))
+}
+
 /// A condition and a value, if a call is as good as one of that value with that `FILTER`, since its
 /// argument is `CASE WHEN condition THEN value END`. It must skip nulls, or see only rows that have `passed` the same condition.
 fn guarded(call: &AggregateFunction, passed: &[Expr]) -> Option<(Expr, Expr)> {
-    let skips_nulls = SKIPPING_NULLS.iter().any(|name| call.func.name().starts_with(name));
     let (case, around) = match call.params.args.first()? {
         Expr::Cast(cast) => (&*cast.expr, Some(cast)),
         other => (other, None),
     };
     let Expr::Case(Case { expr: None, when_then_expr, else_expr }) = case else { return None };
     let [(guard, value)] = &when_then_expr[..] else { return None };
-    (skips_nulls || passed.contains(guard)).then_some(())?;
+    (skips_nulls(call) || passed.contains(guard)).then_some(())?;
     else_expr.iter().all(|it| it.as_literal().is_some_and(ScalarValue::is_null)).then_some(())?;
     let value = match around {
         Some(cast) => Expr::Cast(Cast { expr: value.clone(), field: cast.field.clone() }),
@@ -192,8 +196,10 @@ fn own_measure(request: &mut Request, call: &AggregateFunction) -> Option<(Funct
             (Function::Count, it)
         }
         ("sum" | "sum_or_infinity", [it]) => (Function::Sum, unwidened(request, it)),
-        ("trefoil_part_of_sum", [it]) => (Function::PartOfSum, unwidened(request, it)),
         ("avg", [it]) => (Function::Mean, unwidened(request, it)),
+        (name, [it]) if ["sum", "sum_or_infinity", "avg"].contains(&undivided(name)) => {
+            (Function::PartOfSum, unwidened(request, it))
+        }
         ("min", [time]) if is_time(time) => (Function::First, time),
         ("max", [time]) if is_time(time) => (Function::Last, time),
         ("min", [it]) => (Function::Min, it),

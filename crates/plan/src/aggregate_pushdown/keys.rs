@@ -15,6 +15,7 @@ pub(super) fn translate(request: &mut Request, mut keys: Vec<Expr>) -> Option<Ve
     let (table, states) = (request.table, request.states);
     let time = Time { name: &table.columns[table.time].name, zone: &states.zone };
     let (mut of_tags, mut of_time) = (Vec::new(), Vec::new());
+    let has_time = keys.iter().any(|key| time.is(key));
     for key in &mut keys {
         if let Some(tags) = request.only_tags(key).filter(|tags| !tags.is_empty()) {
             tags.into_iter().for_each(|tag| request.group_by(tag));
@@ -25,7 +26,16 @@ pub(super) fn translate(request: &mut Request, mut keys: Vec<Expr>) -> Option<Ve
             request.grouping.grid = Some(grid);
             of_time.push(key);
         } else {
-            let formula = request.formula(key)?;
+            let formula = match request.spans(key).is_some() {
+                true => {
+                    let formula = request.formula(&Column::from_name(time.name).into())?;
+                    request.spans(key)?.key = Some(formula);
+                    formula
+                }
+                false => request.formula(key)?,
+            };
+            // The time itself cannot be a key beside the one that stands for spans.
+            (!request.grouping.is_span_key(formula) || !has_time).then_some(())?;
             position_in(&mut request.grouping.row_keys, formula);
             *key = Column::from_name(key_name(formula)).into();
         }

@@ -4,15 +4,17 @@
 //! taken apart into a [`Grouping`]: its `keys`, its `conditions` and its `functions`, each sorted
 //! by what it depends on. It then reads a scan of the groups in place of the rows. Mostly that leaves
 //! it nothing to do, and it becomes a projection. A window that only picks the `latest` rows reads
-//! such a scan too, and so do an `outer` aggregate over a chart's groups, one over `bands`, and a filter on the `steps` from row to row.
+//! such a scan too, and so do an `outer` aggregate over a chart's groups, one over `bands`, one over `joined` rows, and a filter on the `steps` from row to row.
 
 mod bands;
 mod calendar;
 mod conditions;
+pub(crate) mod constants;
 mod distinct;
 mod functions;
 mod grid;
 pub mod inline;
+mod joined;
 mod keys;
 mod latest;
 mod outer;
@@ -47,6 +49,13 @@ pub fn rewrite(
     admits: impl Fn(&UserTable, &TableScan, &Grouping) -> bool,
 ) -> Result<Transformed<LogicalPlan>> {
     plan.transform_down(|node| {
+        if let LogicalPlan::Aggregate(aggregate) = &node
+            && let Some(early) = joined::Early::find(aggregate, states)
+            && let Some(table) = UserTable::of(early.path.scan)
+            && admits(table, early.path.scan, &early.found.request.grouping)
+        {
+            return early.plan(aggregate, table).map(Transformed::yes);
+        }
         if let LogicalPlan::Aggregate(aggregate) = &node
             && let Some((scan, found)) = Written::as_one(aggregate)
                 .and_then(|it| Some((it.scan, Found::of(it, states)?)))
@@ -136,6 +145,7 @@ impl<'a> Written<'a> {
 /// What the store is asked for. Its buckets and tags have the names of the table's own columns.
 #[derive(Clone)]
 struct Request<'a> {
+    source: &'a UserTable,
     table: &'a Table,
     /// The table's columns, with its time in the session's zone.
     rows: Arc<DFSchema>,
@@ -155,8 +165,9 @@ impl<'a> Request<'a> {
         let (table, rows) = (&*source.entry.table, DFSchema::try_from(scan.source.schema()).ok()?);
         let (grouping, types) = Default::default();
         let (rows, row_bytes, is_outer) = (rows.into(), 0, false);
-        let mut request = Self { table, rows, states, grouping, types, row_bytes, is_outer };
-        request.grouping.condition = conditions::of(&mut request, &source.residual(scan))?;
+        let mut request =
+            Self { source, table, rows, states, grouping, types, row_bytes, is_outer };
+        request.grouping.condition = conditions::of_scan(&mut request, &source.residual(scan))?;
         Some(request)
     }
 
@@ -194,8 +205,20 @@ impl<'a> Request<'a> {
 
     /// The position of an expression among the formulas, unless a replica may not run it.
     fn formula(&mut self, expr: &Expr) -> Option<usize> {
-        let Encoded { formula, ty, row_bytes } =
-            encode_formula(expr, self.rows.as_arrow(), self.states)?;
+        let expr = self.with_constants(expr)?;
+        self.plain_formula(&expr)
+    }
+
+    /// The same, for one in which no more constants are to be found.
+    fn plain_formula(&mut self, expr: &Expr) -> Option<usize> {
+        let (own, constants) = (self.rows.fields(), 0..self.grouping.constants.len());
+        let constants =
+            constants.map(|at| Field::new(constants::name(at), DataType::Float64, true));
+        let fields = Vec::from_iter(own.iter().cloned().chain(constants.map(Arc::new)));
+        let Encoded { mut formula, ty, row_bytes } =
+            encode_formula(expr, &Schema::new(fields), self.states)?;
+        let constants = formula.columns.extract_if(.., |it| *it >= own.len());
+        formula.constants = constants.map(|it| it - own.len()).collect();
         let at = position_in(&mut self.grouping.formulas, formula);
         if at == self.types.len() {
             self.types.push(ty);

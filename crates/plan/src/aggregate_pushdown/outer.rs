@@ -48,6 +48,7 @@ pub(super) fn find<'a>(
     let measures = table.arrow_schema().fields()[request.table.columns.len()..].to_vec();
     let fields = [request.rows.fields().to_vec(), measures].concat();
     let mut second = Request {
+        source: request.source,
         table: &table,
         rows: DFSchema::try_from(Schema::new(fields)).ok()?.into(),
         states,

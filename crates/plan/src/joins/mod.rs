@@ -11,7 +11,11 @@
 
 mod keys;
 mod latest;
+pub(crate) mod path;
+pub(crate) mod ranges;
 mod sizes;
+mod uses;
+mod window;
 
 use std::sync::Arc;
 
@@ -21,6 +25,7 @@ use datafusion::common::{Column, JoinType, NullEquality, Result};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{
     Aggregate, BinaryExpr, Expr, ExprSchemable, Filter, Join, LogicalPlan, Operator, Projection,
+    TableScan,
 };
 pub use keys::with_distinct_keys;
 use serde::{Deserialize, Serialize};
@@ -31,7 +36,8 @@ use trefoil_dialect::{ELEMENT, POSITION, bounded};
 use super::aggregate_pushdown::inline;
 use super::inputs::{self, Bound, Input, Purpose, array_of, reference};
 use super::origin::{self, Origin};
-use super::table::scans_of;
+use super::table::{UserTable, scans_of};
+use uses::Uses;
 
 /// A query runs at most so many inputs, one after the other.
 const MAX_INPUTS: usize = 16;
@@ -80,7 +86,8 @@ pub fn rewrite(
     if allowed == Rewrites::None || !has_any(&plan) {
         return Ok(Transformed::no(plan));
     }
-    let mut rewriter = Rewriter { sizes, allowed, inputs };
+    let plan = sizes.noted_in(plan)?;
+    let mut rewriter = Rewriter { sizes, allowed, inputs, uses: Uses::of(&plan) };
     plan.transform_up(|node| match node {
         LogicalPlan::Join(join) if rewriter.inputs.len() < MAX_INPUTS => rewriter.join(join),
         other => Ok(Transformed::no(other)),
@@ -91,6 +98,7 @@ struct Rewriter<'a> {
     sizes: &'a Sizes,
     allowed: Rewrites,
     inputs: &'a mut Vec<Input>,
+    uses: Uses,
 }
 
 /// A join as seen with one of its sides for the small one.
@@ -112,6 +120,29 @@ impl<'a> Sides<'a> {
             false => (right, left, pairs.map(|(a, b)| (a, b)).collect(), join.join_type),
         };
         Self { join, small, large, keys, kind }
+    }
+
+    /// The join's two sides, with other rows for the large one.
+    fn with_large(&self, rows: Arc<LogicalPlan>) -> [Arc<LogicalPlan>; 2] {
+        let small = Arc::clone(self.small);
+        if std::ptr::eq(self.small, &self.join.left) { [small, rows] } else { [rows, small] }
+    }
+
+    /// Whether the small side limits the large one's time, and its table's key does not rule out several rows for a match.
+    fn may_be_of_events(&self) -> bool {
+        let Self { join, small, large, keys, .. } = self;
+        let limits_time =
+            |part| ranges::end_in(part, self).is_some_and(|it| origin::is_time(it.0, large));
+        let is_key = |scan: &TableScan| {
+            let (table, others) =
+                (&UserTable::of(scan)?.entry.table, keys.iter().map(|it| it.1.clone()));
+            let others = inline::all(&Vec::from_iter(others), small)?;
+            let is_joined =
+                |at: usize| others.contains(&Column::from_name(&table.columns[at].name).into());
+            Some(table.hides(table.time) && table.tags.iter().all(|&tag| is_joined(tag)))
+        };
+        join.filter.iter().flat_map(split_conjunction).any(limits_time)
+            && inline::scan_under(small).and_then(is_key) != Some(true)
     }
 
     fn only_tests(&self) -> bool {
@@ -151,6 +182,28 @@ impl Rewriter<'_> {
                 return Ok(Transformed::yes(plan));
             }
         }
+        for is_left_small in [false, true] {
+            let sides = Sides::of(&join, is_left_small);
+            if !self.sizes.is_smaller(sides.small, sides.large)
+                || scans_of(sides.small).len() > MAX_SMALL_SCANS
+            {
+                continue;
+            }
+            if let Some(test) = window::test_of_small(&sides) {
+                let rows = filter(sides.small, test)?;
+                *(if is_left_small { &mut join.left } else { &mut join.right }) = rows;
+                is_changed = true;
+            }
+            let sides = Sides::of(&join, is_left_small);
+            if let Some(plan) = self.by_spans(&sides)? {
+                return Ok(Transformed::yes(plan));
+            }
+            if let Some(plan) = self.with_lookups(&sides)? {
+                return Ok(Transformed::yes(plan));
+            }
+            break;
+        }
+        let mut is_pruned = false;
         // The left side comes first, since a subquery that it has pruned may still become a filter.
         for is_left_small in [true, false] {
             let sides = Sides::of(&join, is_left_small);
@@ -169,11 +222,11 @@ impl Rewriter<'_> {
                 .any(|(key, _)| origin::of(key, sides.large) == Some(Origin::Time));
             if is_much_smaller
                 && self.sizes.repays_pruning(sides.small, sides.large, is_on_time)
-                && !is_changed
+                && !is_pruned
                 && let Some(pruned) = self.pruned(&sides, true)?
             {
                 *(if is_left_small { &mut join.right } else { &mut join.left }) = pruned;
-                is_changed = true;
+                (is_changed, is_pruned) = (true, true);
             }
         }
         Ok(Transformed::new_transformed(LogicalPlan::Join(join), is_changed))
@@ -224,6 +277,7 @@ impl Rewriter<'_> {
         } && !keys.is_empty()
             && keys.iter().all(|(key, _)| is_tag(key, large))
             && (join.filter.is_none() || *kind == JoinType::Inner)
+            && !sides.may_be_of_events()
             && join.null_equality == NullEquality::NullEqualsNothing;
         let mut columns: Vec<Expr> = keys.iter().map(|&(_, key)| key.clone()).collect();
         let all = small.schema().columns().into_iter().map(Expr::Column).filter(|_| adds_columns);
@@ -277,6 +331,56 @@ impl Rewriter<'_> {
         }))
     }
 
+    /// The same join, but with lookups by the large side's keys for the small side's [mixed](Uses::mixed) columns.
+    fn with_lookups(&mut self, sides: &Sides) -> Result<Option<LogicalPlan>> {
+        let Sides { join, small, large, keys, kind } = sides;
+        let mut mixed = small.schema().columns();
+        mixed.retain(|column| self.uses.mixed.contains(column));
+        let columns =
+            keys.iter().map(|it| it.1.clone()).chain(mixed.iter().cloned().map(Expr::from));
+        let columns = Vec::from_iter(columns);
+        let types =
+            columns.iter().map(|it| it.get_type(small.schema())).collect::<Result<Vec<_>>>()?;
+        let is_time =
+            |key: &Expr| matches!(key.get_type(large.schema()), Ok(DataType::Timestamp(..)));
+        let qualifies = self.allowed >= Rewrites::Lookups
+            && (*kind == JoinType::Inner || *kind == JoinType::Left && join.filter.is_none())
+            && join.null_equality == NullEquality::NullEqualsNothing
+            && !(keys.is_empty() || mixed.is_empty())
+            && keys.iter().all(|it| is_plain_key(it.0, large) || is_time(it.0))
+            && types.iter().all(bounded::is_plain);
+        if !qualifies {
+            return Ok(None);
+        }
+        if let Some(without_join) = self.as_lookup(sides)? {
+            return Ok(Some(without_join));
+        }
+        let purpose = Purpose::Lookup { keys: keys.len(), must_be_unique: true };
+        let input = self.add(Input { plan: select(small, columns)?, purpose });
+        let array = |at: usize| reference(input, at, array_of(&types[at]));
+        let own_keys = keys.iter().map(|it| it.0.clone());
+        let position = POSITION.call(own_keys.chain((0..keys.len()).map(array)).collect());
+        let value = |column: Column| match mixed.iter().position(|it| *it == column) {
+            Some(at) => {
+                let value = ELEMENT.call(vec![position.clone(), array(keys.len() + at)]);
+                let value = value.cast_to(&types[keys.len() + at], large.schema())?;
+                Ok(value.alias_qualified(column.relation, column.name))
+            }
+            None => Ok(column.into()),
+        };
+        let values = join.schema.columns().into_iter().map(value).collect::<Result<_>>()?;
+        let rows = self.pruned(sides, true)?.unwrap_or_else(|| Arc::clone(large));
+        let bare =
+            path::with_sides(&Join { filter: None, ..(*join).clone() }, sides.with_large(rows))?;
+        let plan = Arc::new(LogicalPlan::Projection(Projection::try_new(
+            values,
+            LogicalPlan::Join(bare).into(),
+        )?));
+        Ok(Some(Arc::unwrap_or_clone(
+            join.filter.clone().map_or(Ok(plan.clone()), |it| filter(&plan, it))?,
+        )))
+    }
+
     /// The large side with only the rows that are within the small side's times, and perhaps its keys.
     fn pruned(&mut self, sides: &Sides, by_keys: bool) -> Result<Option<Arc<LogicalPlan>>> {
         let Sides { join, small, large, keys, .. } = sides;
@@ -320,7 +424,7 @@ impl Rewriter<'_> {
             }
         }
         let Some(test) = conjunction(tests).filter(|_| sides.may_prune()) else { return Ok(None) };
-        self.add(Input { plan: select(small, columns)?, purpose: Purpose::Bounds(bounds) });
+        self.add(Input { plan: select_beside(small, columns)?, purpose: Purpose::Bounds(bounds) });
         filter(large, test).map(Some)
     }
 
@@ -357,6 +461,13 @@ pub(crate) fn comparison<'a>(
 fn select(plan: &Arc<LogicalPlan>, columns: Vec<Expr>) -> Result<LogicalPlan> {
     let named = columns.into_iter().enumerate().map(|(at, it)| it.alias(format!("input#{at}")));
     Projection::try_new(named.collect(), plan.clone()).map(LogicalPlan::Projection)
+}
+
+/// The same, followed by all the plan's own columns. The input then has the very scan that the join has, whose rows are kept.
+fn select_beside(plan: &Arc<LogicalPlan>, mut columns: Vec<Expr>) -> Result<LogicalPlan> {
+    let own = plan.schema().columns().into_iter().map(Expr::from);
+    columns.extend(own.filter(|_| origin::is_rows_of_scan(plan)));
+    select(plan, columns)
 }
 
 fn filter(plan: &Arc<LogicalPlan>, test: Expr) -> Result<Arc<LogicalPlan>> {

@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::sync::Arc;
 
-use datafusion::common::JoinType;
-use datafusion::common::tree_node::TreeNode;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{JoinType, Result};
+use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::{Expr, FetchType, LogicalPlan, TableScan};
 use serde::{Deserialize, Serialize};
 use trefoil_model::{Filter, Table};
@@ -37,6 +39,20 @@ impl Sizes {
             rows.max(known.0),
             BuildHasherDefault::<DefaultHasher>::new().hash_one((&table.name, filter)),
         );
+    }
+
+    /// The same plan, whose scans know their estimates.
+    pub(super) fn noted_in(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        let note = |mut node: LogicalPlan| {
+            if let LogicalPlan::TableScan(scan) = &mut node
+                && let Some(mut table) = UserTable::of(scan).cloned()
+            {
+                table.joined_rows = self.0.get(scan.table_name.table()).map(|it| it.0);
+                scan.source = provider_as_source(Arc::new(table));
+            }
+            Ok(Transformed::yes(node))
+        };
+        Ok(plan.transform_up(note)?.data)
     }
 
     /// Whether running a much smaller side first is likely to spare the other more than that costs.
@@ -75,6 +91,18 @@ impl Sizes {
         self.rows(small).max(self.rows_read(small)) <= MAX_ROWS as u64
             && !scans_of(small).iter().any(bounds_time)
             && scans_of(large).iter().any(bounds_time)
+    }
+
+    /// Whether a plan is worth running before another, to which it is joined by time. An ordinary table's estimate
+    /// takes no account of times, and only a few of its rows may be within the other's.
+    pub(super) fn is_smaller(&self, small: &LogicalPlan, large: &LogicalPlan) -> bool {
+        let is_ordinary = |scan: &TableScan| {
+            UserTable::of(scan).is_some_and(|it| it.entry.table.hides(it.entry.table.time))
+        };
+        let (own, other) = (self.rows_read(small), self.rows_read(large));
+        self.stays_smaller(small, large)
+            || self.is_much_smaller(small, large) && own < other
+            || own < other && inline::scan_under(small).is_some_and(is_ordinary)
     }
 
     /// About how many rows a plan gives.

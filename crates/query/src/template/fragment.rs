@@ -25,13 +25,13 @@ use trefoil_scan::states::ZoneStates;
 
 use super::reader::Reaches;
 use super::steps::{Leaf, Steps};
+use super::weight::{self, PART_BYTES};
 
 const MAX_NODES: usize = 64;
 /// A short query can be folded into a constant of any length.
 const MAX_CONSTANT_BYTES: u64 = 1 << 20;
-/// About the memory of a plan's node, and of each part of its expressions and each of its columns.
+/// About the memory of a plan's node. Each of its columns counts as a part of an expression.
 const NODE_BYTES: u64 = 400;
-const PART_BYTES: u64 = 150;
 
 pub(super) struct Fragment {
     /// The constants that could tell of a view's hidden rows, if they were left to fail for those.
@@ -43,12 +43,11 @@ pub(super) struct Fragment {
     pub scans: Vec<Scan>,
     /// The placeholders that are compiled in, other than those of its scans' predicates.
     early: Vec<Placeholder>,
-    /// All that it has.
+    /// All that it has, but for those of its scans' predicates.
     pub placeholders: Vec<Placeholder>,
     bytes: u64,
 }
 
-#[derive(Clone, PartialEq, Eq, Hash)]
 pub(super) struct Scan {
     pub table: String,
     pub predicates: Vec<Expr>,
@@ -84,7 +83,9 @@ impl Fragment {
             nodes += 1;
             bytes += NODE_BYTES + PART_BYTES * node.schema().fields().len() as u64;
             node.apply_expressions(|expr| {
-                note_placeholders(expr, &mut placeholders);
+                if !matches!(node, LogicalPlan::TableScan(_)) {
+                    note_placeholders(expr, &mut placeholders);
+                }
                 expr.apply(|part| {
                     bytes += PART_BYTES;
                     constants += part.as_literal().map_or(0, bounded::constant_bytes) as u64;
@@ -175,14 +176,8 @@ impl Fragment {
 impl Variant {
     /// About the memory of its constants, which a compiled form holds again.
     pub fn bytes(&self) -> u64 {
-        let mut bytes = self.values.iter().map(bounded::constant_bytes).sum::<usize>() as u64;
-        for predicate in self.residuals.iter().flatten() {
-            let _ = predicate.apply(|part| {
-                bytes += PART_BYTES + part.as_literal().map_or(0, bounded::constant_bytes) as u64;
-                Ok(TreeNodeRecursion::Continue)
-            });
-        }
-        2 * bytes
+        let values = self.values.iter().map(bounded::constant_bytes).sum::<usize>() as u64;
+        2 * (values + self.residuals.iter().map(|it| weight::of_predicates(it)).sum::<u64>())
     }
 }
 

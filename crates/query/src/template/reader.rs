@@ -169,7 +169,9 @@ impl Reader<'_> {
                 Leaf::Groups(it) if !aggregate_pushdown::holds_for(&it.grouping, route.times) => {
                     return Ok(None);
                 }
-                Leaf::Scan(it) if route.rows > steps.most_rows(it) => return Err(needs_worker()),
+                Leaf::Scan(it) if it.rows(route) > steps.most_rows(it) => {
+                    return Err(needs_worker());
+                }
                 Leaf::Scan(_) => kind = Kind::Rows,
                 _ => {}
             }

@@ -14,7 +14,7 @@ use trefoil_cluster::{Answer, Clearance, Settings, Snapshot};
 use trefoil_dialect::fill::Filler;
 use trefoil_dialect::typing::blanks;
 use trefoil_dialect::{bounded, parameters};
-use trefoil_model::{Error, ErrorKind, PartitionId, Stamp};
+use trefoil_model::{Error, ErrorKind, Filter, PartitionId, Stamp};
 use trefoil_plan::bind::names;
 use trefoil_plan::inputs::{self, Purpose};
 use trefoil_plan::joins::{Rewrites, Sizes};
@@ -28,7 +28,7 @@ use trefoil_sql::failure::from_datafusion;
 use super::fragment::{Compiled, Fragment, Scan, Variant};
 use super::reader::{Reader, Rows, Scans};
 use super::small_tables::SmallTables;
-use super::weight::ENTRY_BYTES;
+use super::weight::{self, ENTRY_BYTES};
 use super::{Draft, Template};
 use crate::execution::{Execution, needs_worker};
 
@@ -82,7 +82,8 @@ pub(crate) struct RunCaches {
 #[derive(PartialEq, Eq, Hash)]
 struct InputKey {
     plan: LogicalPlan,
-    scans: Vec<Scan>,
+    /// Each scan's filter and residual predicates, which may be the same for other literals.
+    scans: (Vec<Filter>, Vec<Vec<Expr>>),
     purpose: Purpose,
     zone: Arc<str>,
     values: Vec<ScalarValue>,
@@ -250,7 +251,9 @@ impl Run<'_> {
         let outcome: Outcome = outcome.map_err(Declined::Misjudged)?.into();
         if let Some((caches, (key, _))) = cached {
             let values = key.values.iter().chain(&*outcome).map(bounded::constant_bytes);
-            let bytes = ENTRY_BYTES + fragment.bytes() + values.sum::<usize>() as u64;
+            let scans = key.scans.0.iter().zip(&key.scans.1).map(|it| weight::of_scan(it.0, it.1));
+            let bytes =
+                ENTRY_BYTES + fragment.bytes() + values.sum::<usize>() as u64 + scans.sum::<u64>();
             caches.outcomes.insert(key, (stamp, outcome.clone()), bytes);
         }
         Ok(outcome)
@@ -274,7 +277,7 @@ impl Run<'_> {
         let values = fragment.placeholders.iter().map(|it| self.arguments.value(it));
         let key = InputKey {
             plan: fragment.plan.clone(),
-            scans: fragment.scans.clone(),
+            scans: (scans.filters.clone(), scans.residuals.clone()),
             purpose: purpose.clone(),
             zone: self.arguments.zone.clone(),
             values: values.collect::<Option<_>>()?,

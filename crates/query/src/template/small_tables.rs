@@ -3,24 +3,29 @@
 //! Each query of a dashboard may look up other names in a table of metadata, which is seldom written
 //! and whose replicas would decode all its text each time. So a node keeps the columns of such a table,
 //! and checks a scan's predicates itself for as long as nothing is written to it.
+//!
+//! Of a join's other small sides it keeps only the rows that passed, until a partition of theirs is written to. Such a side is
+//! then read once for its inputs, its join and all the panels that follow.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use datafusion::logical_expr::TableScan;
+use datafusion::logical_expr::{Expr, TableScan};
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::filter::{FilterExec, batch_filter};
 use futures::TryStreamExt;
 use trefoil_dialect::bounded::Footprint;
-use trefoil_model::{Filter, PartitionId, Result, Stamp};
-use trefoil_plan::inputs;
+use trefoil_model::{Filter, PartitionId, Result, Stamp, TimeRange};
 use trefoil_plan::table::UserTable;
+use trefoil_plan::{inputs, spans};
 use trefoil_resources::{Cache, Share};
-use trefoil_scan::leaf::{LeafExec, Source};
+use trefoil_scan::leaf::{Excerpts, LeafExec, Source};
 use trefoil_scan::route::Route;
 use trefoil_scan::serve::footprint;
 use trefoil_sql::failure::{from_arrow, from_datafusion};
 
+use super::weight;
 use crate::execution::{Execution, needs_worker};
 
 /// A table that has been written to within so many microseconds is likely to be again.
@@ -28,8 +33,10 @@ const QUIET: i64 = 5_000_000;
 /// The most that checking a scan's predicates on a kept table may make.
 const MAX_STEP_BYTES: usize = 32 << 20;
 
-/// The partitions of a table, some of its columns, and the zone of its time.
-type Key = (Vec<PartitionId>, Vec<usize>, Arc<str>);
+/// The partitions of a table, some of its columns, and the zone of its time. Then come what its rows have passed, unless they are all.
+type Key = (Vec<PartitionId>, Vec<usize>, Arc<str>, Option<Passed>);
+/// A filter, the other predicates, and how many of the columns are left.
+type Passed = (Filter, Vec<Expr>, usize);
 
 /// Tables' rows, each with the stamp at which they were read. One that is too large has none.
 #[derive(Clone)]
@@ -38,6 +45,31 @@ pub(super) struct SmallTables(Cache<Key, (Stamp, Option<RecordBatch>)>);
 impl SmallTables {
     pub fn new(bytes: u64) -> Self {
         Self(Cache::new("small_tables", Share::Plans, bytes, 256 << 10))
+    }
+
+    /// The rows that were read for a key at one of some stamps, or else those that `fetch` gives at the last. There
+    /// are none if they are too many, or if they are a whole table's and too large to keep.
+    async fn kept(
+        &self,
+        key: Key,
+        stamps: &RangeInclusive<Stamp>,
+        fetch: impl Future<Output = Result<Option<RecordBatch>>>,
+    ) -> Result<Option<RecordBatch>> {
+        let Self(cache) = self;
+        if let Some((read_at, rows)) = cache.get(&key)
+            && stamps.contains(&read_at)
+            && (rows.is_some() || key.3.is_none())
+        {
+            return Ok(rows);
+        }
+        let rows = fetch.await?;
+        let bytes = |rows: &RecordBatch| rows.get_array_memory_size() as u64;
+        let kept = rows.clone().filter(|rows| bytes(rows) <= cache.capacity() / 2);
+        let passed =
+            key.3.as_ref().map_or(0, |(filter, predicates, _)| weight::of_scan(filter, predicates));
+        let weight = weight::ENTRY_BYTES + passed + kept.as_ref().map_or(0, bytes);
+        cache.insert(key, (*stamps.end(), kept), weight);
+        Ok(rows)
     }
 }
 
@@ -49,6 +81,9 @@ pub(super) struct Scanned {
     /// A bare scan of those, or a filter over one.
     fragment: Arc<dyn ExecutionPlan>,
     footprint: Footprint,
+    /// Its predicates, if the rows that pass those are worth keeping.
+    predicates: Option<Vec<Expr>>,
+    excerpts: Option<Arc<Excerpts>>,
 }
 
 impl Scanned {
@@ -57,7 +92,16 @@ impl Scanned {
         let (columns, fragment) =
             table.filtered(scan.projection.as_ref(), &scan.filters, |_, rows| rows).ok()?;
         let footprint = footprint::of(&fragment)?;
-        Some(Self { place: table.place, columns, fragment, footprint })
+        let (predicates, excerpts) = (
+            table.is_joined().then(|| scan.filters.clone()),
+            spans::excerpts(&table.entry.table, &scan.filters),
+        );
+        Some(Self { place: table.place, columns, fragment, footprint, predicates, excerpts })
+    }
+
+    /// About how many of a route's rows it has to read.
+    pub fn rows(&self, route: &Route) -> u64 {
+        self.excerpts.as_ref().map_or(route.rows, |it| it.rows(route))
     }
 
     pub fn has_predicates(&self) -> bool {
@@ -71,13 +115,40 @@ impl Scanned {
         execution: &Execution,
         tables: Option<&SmallTables>,
     ) -> Result<RecordBatch> {
-        let kept = match tables {
-            Some(tables) => self.kept(route, execution, tables).await?,
-            None => None,
+        let is_whole = route.filter
+            == Filter { value_ranges: route.filter.value_ranges.clone(), ..Filter::default() };
+        let partitions: Vec<_> = route.targets.iter().map(|target| target.partition).collect();
+        let last_write = tables
+            .filter(|_| !partitions.is_empty())
+            .and_then(|_| execution.unchanged_since(&partitions));
+        let Some((tables, last_write)) = tables.zip(last_write) else {
+            return self.fetch(None, route, execution).await?.ok_or_else(needs_worker);
+        };
+        let key = |passed| {
+            (partitions.clone(), self.columns.clone(), execution.states.zone.clone(), passed)
+        };
+        let (stamps, is_quiet) = (last_write..=route.stamp, last_write.0 <= route.stamp.0 - QUIET);
+        let kept = match is_whole && is_quiet {
+            true => {
+                let bare = self.fragment.children().pop().unwrap_or(&self.fragment);
+                tables.kept(key(None), &stamps, self.fetch(Some(bare), route, execution)).await?
+            }
+            false => None,
         };
         let Some(rows) = kept.filter(|rows| self.footprint.bytes_for(rows) <= MAX_STEP_BYTES)
         else {
-            let rows = self.fetch(&self.fragment, route.filter.clone(), route, execution).await?;
+            let (rows, wanted) =
+                (self.fetch(None, route, execution), self.fragment.schema().fields().len());
+            // Readings are written to all the time, and each refresh has other times.
+            let is_lasting = is_quiet || route.filter.time == TimeRange::default();
+            let rows =
+                match self.predicates.as_ref().filter(|_| is_lasting && self.excerpts.is_none()) {
+                    Some(predicates) => {
+                        let passed = (route.filter.clone(), predicates.clone(), wanted);
+                        tables.kept(key(Some(passed)), &stamps, rows).await?
+                    }
+                    None => rows.await?,
+                };
             return rows.ok_or_else(needs_worker);
         };
         let Some(filter) = self.fragment.downcast_ref::<FilterExec>() else { return Ok(rows) };
@@ -89,49 +160,20 @@ impl Scanned {
         execution.pools.run(passing).await
     }
 
-    /// All the rows of the table, if the scan is of all of them, and they can be kept.
-    async fn kept(
-        &self,
-        route: &Route,
-        execution: &Execution,
-        SmallTables(cache): &SmallTables,
-    ) -> Result<Option<RecordBatch>> {
-        let (all, stamp) = (
-            Filter { value_ranges: route.filter.value_ranges.clone(), ..Filter::default() },
-            route.stamp,
-        );
-        let partitions: Vec<_> = route.targets.iter().map(|target| target.partition).collect();
-        let last_write = (route.filter == all && !partitions.is_empty())
-            .then(|| execution.unchanged_since(&partitions));
-        let Some(last_write) = last_write.flatten().filter(|it| it.0 <= stamp.0 - QUIET) else {
-            return Ok(None);
-        };
-        let key = (partitions, self.columns.clone(), execution.states.zone.clone());
-        if let Some((read_at, rows)) = cache.get(&key)
-            && (last_write..=stamp).contains(&read_at)
-        {
-            return Ok(rows);
-        }
-        let bare = self.fragment.children().pop().unwrap_or(&self.fragment);
-        let rows = self.fetch(bare, Filter::default(), route, execution).await?;
-        let bytes = |rows: &RecordBatch| rows.get_array_memory_size() as u64;
-        let kept = rows.clone().filter(|rows| bytes(rows) <= cache.capacity() / 2);
-        let weight = super::weight::ENTRY_BYTES + kept.as_ref().map_or(0, bytes);
-        cache.insert(key, (stamp, kept), weight);
-        Ok(rows)
-    }
-
-    /// What the replicas make of the rows that pass a filter, unless that is too much.
+    /// The rows that pass, or else all the rows of a `bare` scan, unless they are too many.
     async fn fetch(
         &self,
-        fragment: &Arc<dyn ExecutionPlan>,
-        filter: Filter,
+        bare: Option<&Arc<dyn ExecutionPlan>>,
         route: &Route,
         Execution { states, .. }: &Execution,
     ) -> Result<Option<RecordBatch>> {
         let (columns, zone) = (self.columns.clone(), states.zone.clone());
-        let leaf =
-            LeafExec::new(Source::new(route, filter, columns, zone), fragment.clone(), route, 1);
+        let source = match bare {
+            Some(_) => Source::new(route, Filter::default(), columns, zone),
+            None => Source::new(route, route.filter.clone(), columns, zone)
+                .with_excerpts(self.excerpts.clone(), route),
+        };
+        let leaf = LeafExec::new(source, bare.unwrap_or(&self.fragment).clone(), route, 1);
         let batches = leaf.execute(0, states.task.clone()).map_err(from_datafusion)?;
         match inputs::collect(&leaf.schema(), batches.map_err(from_datafusion)).await {
             // The other ways of running it can start again.

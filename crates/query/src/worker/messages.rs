@@ -86,7 +86,7 @@ pub(super) enum Call {
     /// Sets the worker's loan from the memory pool. The reply says whether it was granted.
     Borrow { bytes: usize, ceiling: usize },
     /// The replies are batches, and then `None`.
-    Fetch(Scan, Vec<Target>, Option<StatsId>),
+    Fetch(Box<Scan>, Vec<Target>, Option<StatsId>),
     /// About the statement of the order with this number.
     About(u64, Question),
 }

@@ -238,7 +238,7 @@ impl Replicas for Remote {
         targets: Vec<Target>,
         stats: Arc<ScanStats>,
     ) -> BoxStream<'static, Result<RecordBatch>> {
-        self.worker.uplink.batches(&Call::Fetch(scan, targets, stats.original))
+        self.worker.uplink.batches(&Call::Fetch(scan.into(), targets, stats.original))
     }
 }
 

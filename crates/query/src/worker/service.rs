@@ -110,7 +110,7 @@ impl NodeService {
         match decode(&request)? {
             Call::Borrow { bytes, ceiling } => Ok(one(self.lend(bytes, ceiling))),
             Call::Fetch(scan, targets, stats) => {
-                Ok(many(self.dispatcher.clone().fetch(scan, targets, ScanStats::copy_of(stats))))
+                Ok(many(self.dispatcher.clone().fetch(*scan, targets, ScanStats::copy_of(stats))))
             }
             Call::About(number, question) => {
                 let order = self.order.lock().clone().filter(|(current, _)| *current == number);

@@ -23,6 +23,7 @@ use serde::{Deserialize, Serialize};
 use trefoil_model::{Filter, NodeId, Stamp, TimeRange};
 use trefoil_sql::failure::into_datafusion;
 
+use super::Excerpts;
 use crate::messages::{Branches, Fragment, Local, Scan, Work};
 use crate::operators::coded;
 use crate::route::{Replicas, Route, ScanStats, StatsId, Target};
@@ -45,12 +46,25 @@ pub struct Source {
     pub columns: Vec<usize>,
     /// The session's time zone.
     pub zone: Arc<str>,
+    excerpts: Option<Arc<Excerpts>>,
 }
 
 impl Source {
     /// Those of a route's rows that pass a filter.
     pub fn new(route: &Route, filter: Filter, columns: Vec<usize>, zone: Arc<str>) -> Self {
-        Self { stamp: route.stamp, branches: route.branches.clone(), filter, columns, zone }
+        Self {
+            stamp: route.stamp,
+            branches: route.branches.clone(),
+            filter,
+            columns,
+            zone,
+            excerpts: None,
+        }
+    }
+
+    /// The same, but only for some excerpts, if that is quicker.
+    pub fn with_excerpts(self, excerpts: Option<Arc<Excerpts>>, route: &Route) -> Self {
+        Self { excerpts: excerpts.filter(|it| it.repay(route)), ..self }
     }
 }
 
@@ -194,7 +208,7 @@ impl LeafExec {
         if let Some(shipping) = self.shipping() {
             targets.iter_mut().for_each(|it| it.avoid_shipping(self.replicas.node(), shipping));
         }
-        let Source { stamp, branches, filter, columns, zone } = &*self.source;
+        let Source { stamp, branches, filter, columns, zone, excerpts } = &*self.source;
         // Names are no part of a footprint, and a query can repeat a long one.
         let operators = fragment::encode(&self.fragment)?;
         if operators.len() > MAX_FRAGMENT_BYTES {
@@ -208,6 +222,7 @@ impl LeafExec {
             needs_empty_input: self.needs_empty_input(),
             footprint: footprint::of(&self.fragment).ok_or_else(unbounded)?,
             local: self.local.clone(),
+            excerpts: excerpts.clone(),
         });
         let scan = Scan { stamp: *stamp, filter: filter.clone(), work, branches: branches.clone() };
         let batches = self.replicas.clone().fetch(scan, targets, self.stats.clone());
@@ -235,6 +250,9 @@ impl DisplayAs for LeafExec {
         nodes.sort_unstable();
         nodes.dedup();
         write!(f, "LeafExec: table={}, partitions={partitions}, nodes={nodes:?}", self.table)?;
+        if self.source.excerpts.is_some() {
+            f.write_str(", in excerpts")?;
+        }
         let mut operators = vec![(0, &self.fragment)];
         while let Some((indent, next)) = operators.pop() {
             write!(f, "\n  | {:indent$}", "")?;

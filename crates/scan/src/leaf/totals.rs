@@ -87,7 +87,12 @@ fn describe(table: &Table, grouping: &Grouping) -> String {
     let formula = |&at: &usize| grouping.formulas[at].text.to_string();
     let condition = |condition: &Condition| {
         let sets = condition.on_values.iter().map(|set| format!("{} in ranges", name(set.column)));
-        let parts = condition.on_tags.iter().map(formula).chain(sets);
+        let limits = condition.on_limits.iter().map(|it| {
+            let sign =
+                [[">=", ">"], ["<=", "<"]][usize::from(it.is_upper)][usize::from(it.is_strict)];
+            format!("{} {sign} constant {}", name(it.column), it.constant)
+        });
+        let parts = condition.on_tags.iter().map(formula).chain(sets).chain(limits);
         Vec::from_iter(parts.chain(condition.on_rows.iter().map(formula))).join(" AND ")
     };
     let measure = |measure: &Measure| {
@@ -121,10 +126,16 @@ fn describe(table: &Table, grouping: &Grouping) -> String {
     let keys = grid.into_iter().chain(grouping.tags.iter().copied().map(name));
     let keys = Vec::from_iter(keys.chain(computed.into_iter().flatten().map(formula))).join(", ");
     let measures = Vec::from_iter(grouping.measures.iter().map(measure)).join(", ");
-    match condition(&grouping.condition) {
-        none if none.is_empty() => format!("by=[{keys}], measures=[{measures}]"),
-        some => format!("by=[{keys}], measures=[{measures}], where=[{some}]"),
-    }
+    let constants = Vec::from_iter(grouping.constants.iter().map(|it| formula(&it.formula)));
+    let spans = grouping.spans.as_ref().map(|it| it.all.len().to_string());
+    let others = [
+        ("where", condition(&grouping.condition)),
+        ("constants", constants.join(", ")),
+        ("spans", spans.unwrap_or_default()),
+    ];
+    let others = others.iter().filter(|it| !it.1.is_empty());
+    let others = String::from_iter(others.map(|(name, text)| format!(", {name}=[{text}]")));
+    format!("by=[{keys}], measures=[{measures}]{others}")
 }
 
 impl ExecutionPlan for TotalsExec {

@@ -77,7 +77,13 @@ pub fn encode(expr: &Expr, rows: &Schema, states: &ZoneStates) -> Option<Encoded
     let row_bytes = footprint::of(&plan)?.fixed_bytes();
     let code = fragment::encode(&plan).ok().filter(|code| code.len() <= MAX_CODE_BYTES)?;
     let text: String = expr.human_display().to_string().chars().take(MAX_TEXT_CHARACTERS).collect();
-    let formula = Formula { columns, code, zone: states.zone.clone(), text: text.into() };
+    let formula = Formula {
+        columns,
+        constants: Vec::new(),
+        code,
+        zone: states.zone.clone(),
+        text: text.into(),
+    };
     Some(Encoded { formula, ty, row_bytes })
 }
 
@@ -136,9 +142,8 @@ impl Decoded {
             let expressions = call.expressions().into_iter().chain(order).collect();
             let ty = call.field().data_type().clone();
             let (is_walk, call) = (trefoil_dialect::is_walk(call.fun().name()), Some(call.clone()));
-            return Ok(
-                Self { input, footprint, expressions, call, outline: None, is_walk, ty }.outlined()
-            );
+            return Ok(Self { input, footprint, expressions, call, outline: None, is_walk, ty }
+                .outlined(formula));
         }
         let Some([only]) = plan.downcast_ref::<ProjectionExec>().map(ProjectionExec::expr) else {
             return Err(declined("it is not a formula"));
@@ -146,14 +151,14 @@ impl Decoded {
         let (expressions, ty) =
             ([only.expr.clone()].into(), plan.schema().field(0).data_type().clone());
         Ok(Self { input, footprint, expressions, call: None, outline: None, is_walk: false, ty }
-            .outlined())
+            .outlined(formula))
     }
 
-    fn outlined(self) -> Self {
-        let is_of_doubles =
-            matches!(&self.input.fields()[..], [it] if *it.data_type() == DataType::Float64);
-        let outline =
-            outline::of(self.call.as_deref(), &self.expressions).filter(|_| is_of_doubles);
+    fn outlined(self, formula: &Formula) -> Self {
+        let is_of_doubles = formula.columns.len() == 1
+            && self.input.fields().iter().all(|it| *it.data_type() == DataType::Float64);
+        let of = if formula.constants.is_empty() { outline::of } else { outline::with_constants };
+        let outline = of(self.call.as_deref(), &self.expressions).filter(|_| is_of_doubles);
         Self { outline, ..self }
     }
 
@@ -189,6 +194,10 @@ impl Compiled for Decoded {
 
     fn outline(&self) -> Option<&Outline> {
         self.outline.as_ref()
+    }
+
+    fn picks_by(&self) -> Option<(usize, bool)> {
+        outline::picks_by(self.call.as_deref()?)
     }
 
     fn is_walk(&self) -> bool {

@@ -1,5 +1,6 @@
 //! The bottom of a fragment: threads that take morsels from one queue until it is empty.
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::fmt;
 use std::sync::Arc;
@@ -28,7 +29,7 @@ use trefoil_store::{Morsel, View};
 use super::loans::{Loan, Loans};
 use super::read_ahead::ReadAhead;
 use super::tag_tests;
-use crate::messages::{Failure, Scan};
+use crate::messages::{Failure, Fragment, Scan, Work};
 use crate::operators::coded;
 use crate::pools;
 
@@ -119,8 +120,22 @@ impl Morsels {
         loan: Loan,
     ) -> trefoil_model::Result<()> {
         tag_tests::evaluate(filter, view).await;
-        let plan = || view.scan(self.scan.stamp_of(partition, view), filter, &self.columns);
-        let morsels = ReadAhead::new(view.has_buffered_rows()).plan(plan).await?.into_iter();
+        let parts = match &self.scan.work {
+            Work::Fragment(Fragment { excerpts: Some(it), .. }) => {
+                it.of(filter).map(Cow::Owned).collect()
+            }
+            _ => vec![Cow::Borrowed(filter)],
+        };
+        let (mut morsels, mut turn_began) = (Vec::new(), Instant::now());
+        for part in parts {
+            if turn_began.elapsed() > TURN {
+                tokio::task::yield_now().await;
+                turn_began = Instant::now();
+            }
+            let plan = || view.scan(self.scan.stamp_of(partition, view), &part, &self.columns);
+            morsels.extend(ReadAhead::new(view.has_buffered_rows()).plan(plan).await?);
+        }
+        let morsels = morsels.into_iter();
         self.waiting.lock().extend(morsels.map(|morsel| (partition, morsel, loan.clone())));
         Ok(())
     }

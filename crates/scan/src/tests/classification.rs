@@ -128,7 +128,7 @@ async fn a_sum_of_parts_is_the_sum_of_their_rows() {
     for rows in ["t", "t WHERE tag <> 'odd'", "t WHERE false"] {
         let whole = format!("SELECT sum(v) AS s, avg(v) AS a FROM {rows}");
         let in_parts = format!(
-            "SELECT trefoil_sum_of_parts(p) AS s, trefoil_mean_of_parts(p) AS a \
+            "SELECT trefoil_sum_of_parts(0e0, 0, p) AS s, trefoil_avg_of_parts(0e0, 0, p) AS a \
              FROM (SELECT trefoil_part_of_sum(v) AS p FROM {rows} GROUP BY n)"
         );
         assert_eq!(answer(&awkward(), &in_parts).await, answer(&awkward(), &whole).await);

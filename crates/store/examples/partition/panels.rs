@@ -88,6 +88,7 @@ impl Builder<'_> {
     fn formula(&mut self, column: &str, text: String, compiled: impl Compiled + 'static) -> usize {
         let (columns, code) = (vec![position(column)], format!("{text:300}").into());
         self.grouping.formulas.push(Formula {
+            constants: Vec::new(),
             columns,
             code,
             zone: "UTC".into(),

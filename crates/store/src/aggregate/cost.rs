@@ -58,7 +58,10 @@ impl Question {
     /// What it takes to aggregate rows, given what it takes to read them one by one.
     pub(super) fn cost_of_rows(&self, cost: Cost) -> Cost {
         let Grouping { measures, formulas, row_keys, .. } = self.grouping();
-        let is_outlined = |formula: usize| self.aggregate.formulas[formula].outline().is_some();
+        let is_outlined = |formula: usize| {
+            let compiled = &self.aggregate.formulas[formula];
+            compiled.outline().is_some() || compiled.picks_by().is_some()
+        };
         let in_strips = self.suits_strips();
         // Those that are worked out row by row, in simple operations.
         let is_dear = |it: &&Measure| matches!((it.function, it.of), (Function::Call { .. }, Operand::Formula(at)) if !(in_strips && is_outlined(at)));

@@ -231,6 +231,11 @@ fn finish(
             let part = |&at: &usize| postcard::to_stdvec(&(count(at), &sums[at])).ok();
             Arc::new(cells.iter().map(part).collect::<arrow::array::LargeBinaryArray>())
         }
+        // The last field is how often the sum has wrapped around.
+        (Function::PartOfSum, Some(Column::IntegerSums(sums))) => {
+            let part = |&at: &usize| postcard::to_stdvec(&(count(at), sums[at], 0i64)).ok();
+            Arc::new(cells.iter().map(part).collect::<arrow::array::LargeBinaryArray>())
+        }
         (_, Some(Column::Sums(sums))) => {
             // Only the query knows whether an overflow is an error or an infinity.
             let value =

@@ -12,6 +12,7 @@ use arrow::datatypes::DataType;
 use trefoil_kernels::lanes::Arithmetic;
 use trefoil_model::{Error, ErrorKind, Grouping, Result, TimeRange};
 
+use super::constants::Chain;
 use super::known::Known;
 use super::shortening::Shortening;
 
@@ -69,11 +70,13 @@ pub enum Outline {
     Moments(Arithmetic),
     /// The same for a [`Sketch`](trefoil_exact::Sketch).
     Sketch(Arithmetic),
+    /// As [`Value`](Self::Value) or [`Moments`](Self::Moments), for a formula that also reads constants.
+    WithConstants(Chain),
     /// A call to which a value that it has had already makes no difference.
     OfDifferent,
 }
 
-/// One formula. It is given the [columns that it reads](trefoil_model::Formula::columns), in order.
+/// One formula. It is given the [columns that it reads](trefoil_model::Formula::columns), in order, and then its constants.
 pub trait Compiled: Send + Sync {
     /// The type of its result.
     fn data_type(&self) -> &DataType;
@@ -83,6 +86,12 @@ pub trait Compiled: Send + Sync {
 
     /// How the store can work it out by itself, if it can.
     fn outline(&self) -> Option<&Outline> {
+        None
+    }
+
+    /// If it is a call that picks a row by the greatest or the least value of one of its columns: which of those, and whether by the greatest.
+    /// Of a group's other rows, only those in which that is null can matter.
+    fn picks_by(&self) -> Option<(usize, bool)> {
         None
     }
 

@@ -4,17 +4,19 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray};
+use arrow::array::{ArrayRef, AsArray, TimestampMicrosecondArray};
 use arrow::row::{RowConverter, SortField};
 use foldhash::HashMap;
 use trefoil_kernels::prefetch::prefetch;
-use trefoil_model::{ColumnRole, Operand, Result, ShardKey, Tag};
+use trefoil_model::{ColumnRole, ColumnType, Operand, Result, ShardKey, Tag};
 
+use super::constants::Constants;
 use super::formulas::declined;
 use super::names::Names;
 use super::parts::{Kind, Part};
 use super::question::Question;
 use super::scope::Scope;
+use super::spans::SpanIndex;
 use crate::read::scan::bug;
 use crate::series::Selection;
 use crate::version::Version;
@@ -34,6 +36,9 @@ pub struct Resolved {
     pub groups: Arc<Groups>,
     /// For each of the measures' conditions, its part on tags.
     pub tests: Arc<[Option<TagMask>]>,
+    /// One for each of the grouping's.
+    pub constants: Arc<[Constants]>,
+    pub spans: Option<Arc<SpanIndex>>,
     /// Those of its outer aggregate, if it has one.
     pub outer: Option<Arc<Groups>>,
     /// For each part that counts the values of a tag, those values.
@@ -65,8 +70,12 @@ impl Resolved {
             Arc::make_mut(&mut groups).join_by_keys(question)?;
         }
         let outer = grouping.outer.as_ref().map(|it| scope.groups(version, &it.grouping.tags));
+        let constants = grouping.constants.iter().map(|&it| Constants::new(question, scope, it));
+        let constants = constants.collect();
+        let spans = grouping.spans.as_ref().map(|it| SpanIndex::new(question, scope, it));
+        let spans = spans.transpose()?.map(Arc::new);
         groups.warm();
-        Ok(Self { series: scope.series.clone(), groups, tests, outer, members })
+        Ok(Self { series: scope.series.clone(), groups, tests, constants, spans, outer, members })
     }
 
     /// The same, for only some of its series.
@@ -279,12 +288,19 @@ impl Groups {
     }
 
     /// A formula of the tags, for each group.
-    fn evaluate(&self, question: &Question, formula: usize) -> Result<ArrayRef> {
+    pub fn evaluate(&self, question: &Question, formula: usize) -> Result<ArrayRef> {
+        self.evaluate_at(question, formula, 0)
+    }
+
+    /// The same for one that may read the time too.
+    pub fn evaluate_at(&self, question: &Question, formula: usize, time: i64) -> Result<ArrayRef> {
         let version = &question.version;
-        let tag = |column: &usize| {
-            let tag = version.table.tags.iter().position(|tag| tag == column);
-            let tag = tag.expect("it was checked to read only tags");
-            version.dictionary.gather(tag, &self.leaders, false).map_err(bug)
+        let tag = |column: &usize| match version.table.tags.iter().position(|tag| tag == column) {
+            Some(tag) => version.dictionary.gather(tag, &self.leaders, false).map_err(bug),
+            None => {
+                let times = TimestampMicrosecondArray::from_value(time, self.len());
+                Ok(Arc::new(times.with_data_type(ColumnType::Timestamp.arrow())) as ArrayRef)
+            }
         };
         let columns = question.grouping().formulas[formula].columns.iter().map(tag);
         question.aggregate.formulas[formula].evaluate(columns.collect::<Result<_>>()?, self.len())

@@ -28,6 +28,7 @@ mod bands;
 mod branch;
 mod cache;
 mod calls;
+mod constants;
 mod core;
 mod cost;
 mod deleted;
@@ -55,6 +56,7 @@ mod sheet;
 mod shortening;
 mod slices;
 mod sources;
+mod spans;
 mod stretches;
 mod strips;
 mod subtotals;
@@ -78,6 +80,7 @@ use crate::version::Version;
 pub use branch::Branch;
 pub use cache::Cache;
 use cache::{Entry, Key};
+pub use constants::{Chain, ranks_equal_to};
 pub use formulas::{Accumulator, Aggregate, Compiled, Outline, declined};
 use groups::Resolved;
 pub use known::Known;
@@ -99,6 +102,11 @@ const MAX_BYTES: usize = 64 << 20;
 const QUERIES_SHARE: u64 = 6;
 /// Most of so many buckets would be empty, and a scan pays nothing for those.
 const MAX_INTERVALS: u64 = 1 << 18;
+/// A group with row keys costs as much as so many rows do in a scan, which also finishes groups on the replica. So a
+/// question that would make very many such groups is declined. Each of its rows counts for several in a [`Cost`].
+const TINY_GROUP: u64 = 32;
+const MAX_TINY_GROUPS: u64 = 1 << 15;
+const OPERATIONS_BY_ROW_KEYS: u64 = 8;
 /// Finishing an inner group and adding it to an outer one takes as long as so many rows.
 const ROWS_PER_FOLDED_CELL: u64 = 4;
 /// The time that each round of a search backwards takes in. If those do not find every group, some
@@ -292,6 +300,11 @@ impl Aggregation {
             let (sweep, strategy) = plan(question, searches)?;
             (Arc::clone(&sweep.resolved), (sweep, strategy), None)
         };
+        if let Some(rows @ ..=TINY_GROUP) = question.rows_of_an_instant(&resolved)
+            && sweep.cost().rows > MAX_TINY_GROUPS * rows * OPERATIONS_BY_ROW_KEYS
+        {
+            return Err(declined("its groups have only a few rows each"));
+        }
         let changed = question.changed(resolved.series.as_ref());
         let mut aggregation = Self { sweep, strategy, nested, changed, blocks_before: 0 };
         aggregation.search_further();

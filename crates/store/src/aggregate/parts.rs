@@ -3,7 +3,8 @@
 //! Measures share what they can: `avg(value)` and `sum(value)` need the same count and the same sum.
 
 use trefoil_model::{
-    ColumnRole, ColumnType, ErrorKind, Function, Grouping, Measure, Operand, Result, Table,
+    ColumnRole, ColumnType, Condition, ErrorKind, Function, Grouping, Measure, Operand, Result,
+    Table,
 };
 
 use super::formulas::Aggregate;
@@ -121,7 +122,21 @@ fn is_well_formed(table: &Table, grouping: &Grouping) -> bool {
             && matches!(table.role(column), ColumnRole::Value(_))
             && table.columns[column].ty.arrow().is_numeric()
     };
+    let is_constant = |constant: &usize| *constant < grouping.constants.len();
+    let is_time = |column: &usize| *column == table.time;
     grouping.tags.iter().all(is_tag)
+        && grouping.formulas.iter().all(|formula| formula.constants.iter().all(is_constant))
+        && grouping.constants.iter().all(|constant| {
+            constant.grid.is_none_or(|grid| grid.width > 0)
+                && reads_only(&constant.formula, &|it| is_tag(it) || is_time(it))
+        })
+        && grouping.spans.iter().all(|spans| {
+            reads_only(&spans.owner, &is_tag)
+                && spans
+                    .key
+                    .iter()
+                    .all(|it| reads_only(it, &is_time) && grouping.row_keys.contains(it))
+        })
         && grouping.grid.map_or(grouping.time_keys.is_empty(), |grid| grid.width > 0)
         && grouping.conditions.len() <= Grouping::MAX_CONDITIONS
         && grouping.formulas.iter().all(|formula| formula.columns.iter().all(is_column))
@@ -131,6 +146,11 @@ fn is_well_formed(table: &Table, grouping: &Grouping) -> bool {
         && grouping.all_conditions().all(|condition| {
             condition.on_tags.iter().all(|it| reads_only(it, &is_tag))
                 && condition.on_values.iter().all(|set| is_number(set.column))
+                && condition.on_limits.iter().all(|it| {
+                    is_number(it.column)
+                        && table.columns[it.column].ty.arrow().is_floating()
+                        && is_constant(&it.constant)
+                })
                 && condition.on_rows.iter().all(|it| reads_only(it, &is_column))
         })
 }
@@ -141,7 +161,7 @@ pub fn values_read(table: &Table, grouping: &Grouping) -> Vec<usize> {
         Operand::Column(column) => Some(column),
         Operand::Row | Operand::Formula(_) => None,
     });
-    let tested = grouping.all_conditions().flat_map(|it| &it.on_values).map(|set| set.column);
+    let tested = grouping.all_conditions().flat_map(Condition::columns_tested);
     let computed = grouping.formulas.iter().flat_map(|formula| &formula.columns).copied();
     let value = |column| match table.role(column) {
         ColumnRole::Value(value) => Some(value),

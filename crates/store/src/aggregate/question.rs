@@ -2,10 +2,13 @@
 
 use std::sync::Arc;
 
-use trefoil_model::{ColumnSet, ColumnType, Filter, Grouping, Operand, Result, Stamp, TimeRange};
+use trefoil_model::{
+    ColumnSet, ColumnType, Condition, Filter, Grouping, Operand, Result, Stamp, TimeRange,
+};
 
 use super::cache::Cache;
 use super::formulas::Aggregate;
+use super::groups::Resolved;
 use super::known::{Known, united};
 use super::parts::{self, Kind, Part};
 use crate::series::{Selection, Tags, bit_of};
@@ -125,6 +128,19 @@ impl Question {
             .fold(0, |all, tag| all | bit_of(tag))
     }
 
+    /// If it has a group for each instant, and no condition that would leave few of those: about the rows of each.
+    pub fn rows_of_an_instant(&self, resolved: &Resolved) -> Option<u64> {
+        let grouping @ Grouping { row_keys, formulas, condition, .. } = self.grouping();
+        let is_time = |&key: &usize| {
+            formulas[key].columns == [self.version.table.time]
+                && self.aggregate.formulas[key].data_type().is_temporal()
+        };
+        let is_by_instants = row_keys.iter().any(is_time)
+            && grouping.spans.is_none()
+            && !(condition.tests_values() || condition.on_rows.is_some());
+        is_by_instants.then(|| resolved.len().div_ceil(resolved.groups.len().max(1)) as u64)
+    }
+
     /// Whether it may be answered from [strips](crate::strip), which takes that a row has its cell before
     /// any formula has seen it, or else that it is [of one double](Self::is_of_one_double).
     pub fn suits_strips(&self) -> bool {
@@ -141,7 +157,8 @@ impl Question {
 
     /// Whether it takes a formula to tell whether a row counts, or in which cell.
     pub fn sorts_rows_by_formulas(&self) -> bool {
-        !self.grouping().row_keys.is_empty() || self.grouping().condition.on_rows.is_some()
+        let Grouping { row_keys, condition, spans, .. } = self.grouping();
+        !row_keys.is_empty() || condition.on_rows.is_some() || spans.is_some()
     }
 
     /// Whether one value of doubles is all that tells the rows of a place apart for it, and those may come in any order.
@@ -160,6 +177,8 @@ impl Question {
         };
         table.columns[column].ty == ColumnType::Float64
             && !grouping.needs_only_latest()
+            && grouping.constants.is_empty()
+            && grouping.spans.is_none()
             && grouping.row_keys.iter().all(reads_it)
             && grouping.all_conditions().all(|it| it.on_rows.iter().all(reads_it))
             && grouping.conditions.iter().all(|it| it.on_tags.is_none())
@@ -169,11 +188,13 @@ impl Question {
     pub fn shortcuts(&self) -> Shortcuts {
         let (table, grouping) = (&*self.version.table, self.grouping());
         let fits = grouping.fits_summaries_but_for_ends();
-        let tests_values = grouping.all_conditions().any(|it| !it.on_values.is_empty());
+        let tests_values =
+            grouping.all_conditions().any(Condition::tests_values) || grouping.spans.is_some();
+        let rules_out = grouping.condition.tests_values()
+            || grouping.spans.as_ref().is_some_and(|it| it.are_required);
         // Whatever is asked of the rows that pass, summaries can show that a series has none.
         // What they leave in doubt is read last, which is too late for a walk.
-        let summaries = self.cache.is_some()
-            && (fits || !grouping.condition.on_values.is_empty() && !self.aggregate.has_walk());
+        let summaries = self.cache.is_some() && (fits || rules_out && !self.aggregate.has_walk());
         let tags = ColumnSet::from_iter(
             self.filter.tag_columns().chain(parts::tags_read(table, grouping)),
         );

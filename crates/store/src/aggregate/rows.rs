@@ -8,13 +8,17 @@ use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, TimestampMicrosecondArray};
+use arrow::array::{
+    Array, ArrayRef, AsArray, Float64Array, TimestampMicrosecondArray, UInt32Array,
+};
+use arrow::compute::take;
 use arrow::row::{RowConverter, SortField};
-use trefoil_exact::Sum;
+use trefoil_exact::{Sum, unrank};
 use trefoil_kernels::scale::float;
-use trefoil_model::{ColumnRole, ColumnType, Condition, Operand, Result, ValueSet};
+use trefoil_model::{ColumnRole, ColumnType, Condition, Formula, Operand, Result, ValueSet};
 
 use super::calls::Running;
+use super::constants::{ranks_equal_to, ranks_within};
 use super::formulas::declined;
 use super::groups::{Resolved, TagMask};
 use super::partial::Partial;
@@ -24,7 +28,7 @@ use super::sheet::{Column, Latest, Sheet};
 use super::stretches::Stretches;
 use crate::read::scan::bug;
 use crate::rowset::{RowSet, runs};
-use crate::value_column::{ValueColumn, key};
+use crate::value_column::{ValueColumn, is_float, key};
 
 /// A stretch of at least so many rows is summed with vector instructions.
 const LONG_STRETCH: usize = 48;
@@ -74,15 +78,43 @@ impl Adder {
     ) -> Result<()> {
         let question = &Arc::clone(&self.question);
         let grouping = &*question.aggregate.grouping;
-        let all = Batch { question, rows, picks: None, stretches };
+        let resolved = &Arc::clone(&self.resolved);
+        let mut all = Batch { question, resolved, rows, picks: None, stretches };
+        let spans = resolved.spans.as_ref().map(|it| (it, it.of_rows(&rows.series, &rows.times)));
+        if let Some((spans, positions)) = &spans {
+            all = all.only(|row| spans.wants(positions[row] as usize)).unwrap_or(all);
+        }
         let mut all = all.passing(&grouping.condition, None)?.unwrap_or(all);
-        if !grouping.row_keys.is_empty() && all.len() > 0 {
-            let keys = grouping.row_keys.iter().map(|&key| all.evaluate(key));
-            let keys = keys.collect::<Result<Vec<_>>>()?;
-            let keys = key_converter(question)?.convert_columns(&keys).map_err(declined)?;
-            let mut cells = all.stretches.cells();
-            partial.find_cells(&mut cells, keys.iter().map(|key| key.data()));
-            all.stretches = Stretches::of_cells(cells.into_iter());
+        let spans = spans.as_ref().map(|(spans, positions)| (&***spans, all.picked(positions)));
+        match (&grouping.row_keys[..], spans) {
+            ([], _) => {}
+            _ if all.len() == 0 => {}
+            (&[key], Some((spans, positions))) if grouping.is_span_key(key) => {
+                let mut cells = Stretches::default();
+                for (place, rows) in all.stretches.iter() {
+                    for run in runs(&positions[rows.clone()]) {
+                        let key = spans.key(positions[rows.start + run.start] as usize);
+                        let mut cell = [place as u32];
+                        partial.find_cells(&mut cell, key.into_iter());
+                        cells.extend(cell[0], rows.start + run.end);
+                    }
+                }
+                all.stretches = cells;
+            }
+            (keys, spans) => {
+                let of = |&key: &usize| match spans.as_ref().filter(|_| grouping.is_span_key(key)) {
+                    Some((spans, positions)) => {
+                        let positions = UInt32Array::from(positions.to_vec());
+                        take(spans.keys().expect("it has a key"), &positions, None).map_err(bug)
+                    }
+                    None => all.evaluate(key),
+                };
+                let keys = keys.iter().map(of).collect::<Result<Vec<_>>>()?;
+                let keys = key_converter(question)?.convert_columns(&keys).map_err(declined)?;
+                let mut cells = all.stretches.cells();
+                partial.find_cells(&mut cells, keys.iter().map(|key| key.data()));
+                all.stretches = Stretches::of_cells(cells.into_iter());
+            }
         }
         if let Some(repeats) = repeats {
             all = all.repeated(repeats);
@@ -104,7 +136,8 @@ impl Adder {
         partial: &mut Partial,
         parts: &[usize],
     ) -> Result<()> {
-        let all = Batch { question: &Arc::clone(&self.question), rows, picks: None, stretches };
+        let (question, resolved) = (&Arc::clone(&self.question), &Arc::clone(&self.resolved));
+        let all = Batch { question, resolved, rows, picks: None, stretches };
         self.add_batch(&all, &mut partial.sheet, |at| parts.contains(&at))
     }
 
@@ -116,10 +149,10 @@ impl Adder {
         partial: &mut Partial,
         parts: Range<usize>,
     ) -> Result<()> {
-        let question = &Arc::clone(&self.question);
+        let (question, resolved) = (&Arc::clone(&self.question), &Arc::clone(&self.resolved));
         let numbered = Vec::from_iter(parts.map(|at| (at, &question.parts[at])));
         self.add_operand(
-            &Batch { question, rows, picks: None, stretches },
+            &Batch { question, resolved, rows, picks: None, stretches },
             &numbered,
             &mut partial.sheet,
         )
@@ -131,7 +164,7 @@ impl Adder {
         sheet: &mut Sheet,
         is_wanted: impl Fn(usize) -> bool,
     ) -> Result<()> {
-        let (question, resolved) = (all.question, Arc::clone(&self.resolved));
+        let Batch { question, resolved, .. } = all;
         let grouping = question.grouping();
         let numbered: Vec<_> =
             question.parts.iter().enumerate().filter(|it| is_wanted(it.0)).collect();
@@ -175,7 +208,9 @@ impl Adder {
                     Some(running) => running,
                     none => none.insert(Running::new(&*question.aggregate.formulas[call])?),
                 };
-                let lengths = stretches.iter().map(|(cell, rows)| (cell, rows.len()));
+                let best = batch.best_for(call);
+                let batch = best.as_ref().unwrap_or(batch);
+                let lengths = batch.stretches.iter().map(|(cell, rows)| (cell, rows.len()));
                 running.add(batch.columns_of(call)?, lengths)?;
             }
             _ => batch.add_values(parts, &mut sheet.columns)?,
@@ -207,6 +242,7 @@ fn key_converter(question: &Question) -> Result<RowConverter> {
 /// Some of the rows of a set, each with its cell.
 struct Batch<'a> {
     question: &'a Question,
+    resolved: &'a Resolved,
     rows: &'a RowSet,
     /// Their positions, unless they are all.
     picks: Option<Vec<u32>>,
@@ -218,7 +254,7 @@ impl<'a> Batch<'a> {
         self.stretches.rows()
     }
 
-    fn picked<T: Copy>(&self, all: &'a [T]) -> Cow<'a, [T]> {
+    fn picked<'b, T: Copy>(&self, all: &'b [T]) -> Cow<'b, [T]> {
         match &self.picks {
             None => all.into(),
             Some(picks) => picks.iter().map(|&row| all[row as usize]).collect(),
@@ -255,7 +291,15 @@ impl<'a> Batch<'a> {
             }
             ColumnRole::Value(_) => self.value(column).into_owned().into_arrow(),
         };
-        self.question.aggregate.grouping.formulas[formula].columns.iter().map(column).collect()
+        let Formula { columns, constants, .. } = &self.question.grouping().formulas[formula];
+        let constant = |&at: &usize| Ok(Arc::new(self.constant(at)?) as ArrayRef);
+        columns.iter().map(column).chain(constants.iter().map(constant)).collect()
+    }
+
+    fn constant(&self, at: usize) -> Result<Float64Array> {
+        let has_grid = self.question.grouping().constants[at].grid.is_some();
+        let times = if has_grid { self.times() } else { Cow::default() };
+        self.resolved.constants[at].of_rows(self.question, &self.series(), &times)
     }
 
     fn evaluate(&self, formula: usize) -> Result<ArrayRef> {
@@ -277,6 +321,18 @@ impl<'a> Batch<'a> {
         }
         for set in &condition.on_values {
             some = some.as_ref().unwrap_or(self).within(set).or(some);
+        }
+        for &limit in &condition.on_limits {
+            let so_far = some.as_ref().unwrap_or(self);
+            let (values, constants) =
+                (so_far.value(limit.column), so_far.constant(limit.constant)?);
+            let keeps = |row: usize| {
+                let constant = constants.is_valid(row).then(|| constants.value(row));
+                let [least, greatest] = ranks_within(limit, constant);
+                (least..=greatest).contains(&key(values.ty, values.bits[row]))
+                    & !values.is_null(row)
+            };
+            some = so_far.only(keeps).or(some);
         }
         let so_far = some.as_ref().unwrap_or(self);
         if let Some(formula) = condition.on_rows.filter(|_| so_far.len() > 0) {
@@ -308,6 +364,32 @@ impl<'a> Batch<'a> {
                 range.is_some_and(|range| range[0] <= key) & !values.is_null(row)
             }),
         }
+    }
+
+    /// The rows of each stretch that a call [may pick](super::Compiled::picks_by), unless all may be.
+    fn best_for(&self, call: usize) -> Option<Self> {
+        let (at, is_greatest) = self.question.aggregate.formulas[call].picks_by()?;
+        let (table, flip) = (&self.question.version.table, i64::from(is_greatest) - 1);
+        let column = *self.question.grouping().formulas[call].columns.get(at)?;
+        let is_number =
+            table.values.contains(&column) && table.columns[column].ty.arrow().is_numeric();
+        let values = is_number.then(|| self.value(column))?;
+        let (ty, has_nulls) = (values.ty, values.has_nulls());
+        let is_null = |row: usize| has_nulls && values.is_null(row);
+        let (mut picks, mut stretches) = (Vec::new(), Stretches::default());
+        for (cell, rows) in self.stretches.iter() {
+            let keys =
+                rows.clone().filter(|&row| !is_null(row)).map(|row| key(ty, values.bits[row]));
+            let best = keys.map(|key| key ^ flip).max().unwrap_or(0) ^ flip;
+            let [least, greatest] =
+                if is_float(ty) { ranks_equal_to(unrank(best)) } else { [best; 2] };
+            let kept = rows.filter(|&row| {
+                (least..=greatest).contains(&key(ty, values.bits[row])) || is_null(row)
+            });
+            picks.extend(kept.map(|row| self.picks.as_ref().map_or(row as u32, |all| all[row])));
+            stretches.extend(cell as u32, picks.len());
+        }
+        Some(Self { picks: Some(picks), stretches, ..*self })
     }
 
     /// With each row as many times as `repeats` has for it.

@@ -9,11 +9,12 @@ use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
 
-use trefoil_exact::Moments;
+use trefoil_exact::{Moments, unrank};
 use trefoil_kernels::lanes::{Arithmetic, Isa, LANES, Order, Reduction, Row, lanes_in};
 use trefoil_model::{ColumnType, Condition, Operand, Result, TimeRange};
 
 use super::bands::Bands;
+use super::constants::{Chain, ranks_equal_to};
 use super::feed::Feed;
 use super::formulas::Outline;
 use super::groups::{Groups, Resolved};
@@ -46,6 +47,8 @@ enum Input {
     Keys,
     /// One of the values that are read, after some arithmetic.
     Value(usize, Arithmetic),
+    /// The same, with the constants of the formula at the second position.
+    WithConstants(usize, usize, Chain),
     /// One of the values that are read, which is all that some other formula reads.
     Formula(usize, Box<Feed>),
     /// What only [`Adder`] can work out.
@@ -137,9 +140,13 @@ impl StripAdder {
                     Some(Outline::Value(it) | Outline::Moments(it)) => {
                         Input::Value(value, it.clone())
                     }
-                    None if parts.iter().any(|it| matches!(it.kind, Kind::First | Kind::Last)) => {
+                    None | Some(Outline::WithConstants(_))
+                        if parts.iter().any(|it| matches!(it.kind, Kind::First | Kind::Last)) =>
+                    {
                         Input::Rows
                     }
+                    Some(Outline::WithConstants(it)) => Input::WithConstants(value, at, it.clone()),
+                    _ if !grouping.formulas[at].constants.is_empty() => Input::Rows,
                     outline => Input::Formula(value, Feed::of_parts(positions, outline, value)),
                 }
             }
@@ -238,15 +245,17 @@ impl StripAdder {
         };
         bands.find((strip, time_of), time, (partial, &resolved.groups), settle);
         let mut present = std::mem::take(&mut strip.present);
-        keep_passing(question, &grouping.condition, strip, &mut present);
+        let kept =
+            keep_passing((question, strip, time_of), resolved, &grouping.condition, &mut present);
         strip.present = present;
+        kept?;
         let (strip, len) = (&*strip, strip.present.len());
         if strip.present.iter().all(|&mask| mask == 0) {
             return Ok(());
         }
         if let (Some(feed), [numbers]) = (whole, &strip.columns[..]) {
             if !numbers.nulls.is_empty() {
-                return self.add_by_rows((strip, time_of), &[], (partial, adder));
+                return self.add_by_rows((strip, time_of, &strip.present), &[], (partial, adder));
             }
             *slow_rows += feed.add(
                 bands,
@@ -282,7 +291,12 @@ impl StripAdder {
                 }
                 masks.clear();
                 masks.extend(passing.iter().map(|mask| mask & lanes));
-                keep_passing(question, &grouping.conditions[at], strip, masks);
+                keep_passing(
+                    (question, strip, time_of),
+                    resolved,
+                    &grouping.conditions[at],
+                    masks,
+                )?;
                 passing = masks;
             }
             if let Input::Formula(at, feed) = input {
@@ -317,7 +331,23 @@ impl StripAdder {
                     rows = &computed[..len];
                 }
             }
-            if !nulls.is_empty() {
+            if let Input::WithConstants(at, formula, chain) = input {
+                let (numbers, own) = (&strip.columns[*at], &grouping.formulas[*formula].constants);
+                not_null.clear();
+                not_null.extend_from_slice(passing);
+                not_null.iter_mut().zip(&numbers.nulls).for_each(|(mask, nulls)| *mask &= !nulls);
+                computed.resize(computed.len().max(len), Row::default());
+                computed[..len].copy_from_slice(&numbers.rows[..len]);
+                let (of, constant) =
+                    ((&**question, strip, time_of), |it| &resolved.constants[own[it]]);
+                if !((numbers.are_decimals || isa.are_usual(&computed[..len], not_null))
+                    && chain.apply(of, constant, (&mut computed[..len], &mut not_null[..]))?)
+                {
+                    left.extend(parts);
+                    continue;
+                }
+                (rows, ty, portions.masks) = (&computed[..len], numbers.ty, &not_null[..]);
+            } else if !nulls.is_empty() {
                 not_null.clear();
                 not_null.extend(passing.iter().zip(nulls).map(|(mask, nulls)| mask & !nulls));
                 portions.masks = not_null;
@@ -366,7 +396,9 @@ impl StripAdder {
             }
         }
         if !left.is_empty() {
-            self.add_by_rows((strip, time_of), left, (partial, adder))?;
+            masks.clone_from(&strip.present);
+            keep_best(question, (strip, bands), left, (masks, computed));
+            self.add_by_rows((strip, time_of, masks), left, (partial, adder))?;
         }
         Ok(())
     }
@@ -374,7 +406,7 @@ impl StripAdder {
     /// Adds a strip to the parts that are left, or else as a whole, with each cell's rows together.
     fn add_by_rows(
         &mut self,
-        (strip, time_of): (&Strip, TimeOf),
+        (strip, time_of, masks): (&Strip, TimeOf, &[u16]),
         left: &[usize],
         (partial, adder): (&mut Partial, &mut Adder),
     ) -> Result<()> {
@@ -387,7 +419,7 @@ impl StripAdder {
         let mut all = Vec::new();
         if let Some(Held { bands, .. }) = self.held.as_deref() {
             let pick = |cell, row, lane| all.push((cell as u32, row as u32, lane as u8));
-            bands.for_each_reading(&strip.present, pick);
+            bands.for_each_reading(masks, pick);
         }
         for picks in all.chunks(BATCH_ROWS) {
             let each =
@@ -439,7 +471,12 @@ impl StripAdder {
 }
 
 /// Leaves in `masks` only the readings that pass a condition's tests of values.
-fn keep_passing(question: &Question, condition: &Condition, strip: &Strip, masks: &mut [u16]) {
+fn keep_passing(
+    of @ (question, strip, _): (&Question, &Strip, TimeOf),
+    resolved: &Resolved,
+    condition: &Condition,
+    masks: &mut [u16],
+) -> Result<()> {
     for set in &condition.on_values {
         let numbers = &strip.columns[question.position_of(set.column)];
         Isa::chosen().keep_within(
@@ -450,6 +487,43 @@ fn keep_passing(question: &Question, condition: &Condition, strip: &Strip, masks
         );
         masks.iter_mut().zip(&numbers.nulls).for_each(|(mask, nulls)| *mask &= !nulls);
     }
+    let mut limits = condition.on_limits.iter();
+    limits.try_for_each(|&limit| resolved.constants[limit.constant].keep_within(limit, of, masks))
+}
+
+/// If some parts are all calls that [pick a row](super::Compiled::picks_by) by one float, leaves in `masks` only the readings
+/// that may be picked.
+fn keep_best(
+    question: &Question,
+    (strip, bands): (&Strip, &Bands),
+    parts: &[usize],
+    (masks, best): (&mut [u16], &mut Vec<Row>),
+) -> Option<()> {
+    let way = |&at: &usize| {
+        let Part { kind: Kind::Call(call), only: None, .. } = question.parts[at] else {
+            return None;
+        };
+        let (column, is_greatest) = question.aggregate.formulas[call].picks_by()?;
+        Some((*question.grouping().formulas[call].columns.get(column)?, is_greatest))
+    };
+    let first @ (column, is_greatest) = way(parts.first()?)?;
+    let is_of_floats = is_float(question.version.table.columns[column].ty);
+    (is_of_floats && parts.iter().all(|it| way(it) == Some(first))).then_some(())?;
+    let numbers =
+        Some(&strip.columns[question.position_of(column)]).filter(|it| it.nulls.is_empty())?;
+    let (isa, flip, rows) =
+        (Isa::chosen(), i64::from(is_greatest) - 1, &numbers.rows[..masks.len()]);
+    best.clear();
+    isa.greatest(Order::new(true), flip, rows, bands.portions(masks), best);
+    for ((band, _), best) in bands.iter().zip(&*best).filter(|it| it.0.0.lanes == u16::MAX) {
+        let ranks = best.0.map(|key| ranks_equal_to(unrank(key as i64 ^ flip)));
+        let (ends, own) = (
+            [0, 1].map(|end| Row(ranks.map(|it| it[end] as u64))),
+            band.rows.start as usize..band.rows.end as usize,
+        );
+        isa.keep_between(&ends, &rows[own.clone()], &mut masks[own]);
+    }
+    Some(())
 }
 
 /// The lanes that have any reading in some rows.

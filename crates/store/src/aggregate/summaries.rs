@@ -13,13 +13,14 @@
 //! A summary's least and greatest value also say whether all of its rows pass a condition on the value,
 //! or none. Where they leave that open, the series' rows are read instead.
 
-use std::cell::LazyCell;
+use std::cell::{LazyCell, RefCell};
 use std::ops::Range;
 
 use trefoil_kernels::bitset::BitSet;
 use trefoil_kernels::scale::float;
 use trefoil_model::{Condition, Operand, Result, TimeRange};
 
+use super::constants::{Bucket, ranks_within};
 use super::groups::{Resolved, TagMask};
 use super::partial::Partial;
 use super::parts::{Kind, Part};
@@ -181,8 +182,9 @@ impl Skim {
         summariser: &Summariser,
     ) -> Result<(Unsettled, bool)> {
         let (mut unsettled, mut useful) = (Unsettled::default(), Vec::new());
+        let periods = self.tier.periods;
         self.visit(segment, wanted, |it| {
-            match summariser.judge(it.series, it.rows, it.summaries) {
+            match summariser.judge((it.series, || periods.time(it.period)), it.rows, it.summaries) {
                 Verdict::Unsettled => unsettled.add(it.series, it.period),
                 Verdict::Passes(_) => useful.push((it.series, it.period)),
                 Verdict::Fails => {}
@@ -228,7 +230,8 @@ impl Skim {
 
         let (mut doubts, mut interval) = (Vec::new(), (usize::MAX, 0));
         let add = |Skimmed { series, period, mut rows, summaries }: Skimmed| {
-            let Verdict::Passes(passed) = summariser.judge(series, rows, summaries) else { return };
+            let verdict = summariser.judge((series, || periods.time(period)), rows, summaries);
+            let Verdict::Passes(passed) = verdict else { return };
             if unsettled.has(series, period) {
                 return;
             }
@@ -236,7 +239,13 @@ impl Skim {
                 let time = periods.time(period).first.max(segment.time.first);
                 interval = (period, partial.interval_at(time));
             }
-            let cell = interval.1 * partial.groups + resolved.groups.of(series) as usize;
+            let mut cell = [(interval.1 * partial.groups) as u32 + resolved.groups.of(series)];
+            if let Some(spans) = &resolved.spans
+                && let Some(key) = spans.key(spans.find(series, periods.time(period).first).0)
+            {
+                partial.find_cells(&mut cell, std::iter::once(key));
+            }
+            let cell = cell[0] as usize;
             if marked.contains(series) {
                 let from =
                     &replacements[replacements.partition_point(|it| it.0 < (series, period))..];
@@ -329,6 +338,8 @@ pub struct Summariser<'a> {
     fits: bool,
     /// Of each part's value among those that are read, if it is of one.
     positions: Vec<Option<usize>>,
+    /// For each of the question's constants, the bucket that was last needed.
+    buckets: RefCell<Vec<Option<Bucket>>>,
 }
 
 impl<'a> Summariser<'a> {
@@ -345,22 +356,36 @@ impl<'a> Summariser<'a> {
             resolved,
             fits: question.grouping().fits_summaries_but_for_ends(),
             positions,
+            buckets: vec![None; resolved.constants.len()].into(),
         }
     }
 
+    /// For so many rows of a series, which lie within the time that is given with it.
     #[inline]
-    pub fn judge(&self, series: u32, rows: u32, summaries: &[Summary]) -> Verdict {
-        let grouping = self.question.grouping();
-        match self.settle(&grouping.condition, None, (series, rows, summaries)) {
+    pub fn judge(
+        &self,
+        of @ (series, time): (u32, impl Fn() -> TimeRange + Copy),
+        rows: u32,
+        summaries: &[Summary],
+    ) -> Verdict {
+        let (grouping, mut is_in_one_span) = (self.question.grouping(), true);
+        if let Some(spans) = &self.resolved.spans {
+            let (position, around) = spans.find(series, time().first);
+            is_in_one_span = time().last <= around.last;
+            if is_in_one_span && !spans.wants(position) {
+                return Verdict::Fails;
+            }
+        }
+        match self.settle(&grouping.condition, None, (of, rows, summaries)) {
             Some(false) => return Verdict::Fails,
-            Some(true) if self.fits => {}
+            Some(true) if self.fits && is_in_one_span => {}
             _ => return Verdict::Unsettled,
         }
         let mut passed = 0;
         for (at, (condition, test)) in
             grouping.conditions.iter().zip(&*self.resolved.tests).enumerate()
         {
-            match self.settle(condition, test.as_ref(), (series, rows, summaries)) {
+            match self.settle(condition, test.as_ref(), (of, rows, summaries)) {
                 Some(passes) => passed |= u64::from(passes) << at,
                 None => return Verdict::Unsettled,
             }
@@ -374,7 +399,7 @@ impl<'a> Summariser<'a> {
         &self,
         condition: &Condition,
         test: Option<&TagMask>,
-        (series, rows, summaries): (u32, u32, &[Summary]),
+        ((series, time), rows, summaries): ((u32, impl Fn() -> TimeRange), u32, &[Summary]),
     ) -> Option<bool> {
         if test.is_some_and(|test| !test.passes(series)) {
             return Some(false);
@@ -389,6 +414,20 @@ impl<'a> Summariser<'a> {
                 }
                 _ => return Some(false),
             }
+        }
+        for &limit in &condition.on_limits {
+            let (constants, time) = (&self.resolved.constants[limit.constant], time());
+            let current = &mut self.buckets.borrow_mut()[limit.constant];
+            // If the constant fails, reading the rows will say so.
+            let bucket = constants.seek(self.question, current, time.first).ok();
+            let bucket = bucket.filter(|it| time.last <= it.time.last)?;
+            let [low, high] = ranks_within(limit, constants.of(bucket, series));
+            let Summary { count, least, greatest, .. } =
+                summaries[self.question.position_of(limit.column)];
+            if count == 0 || low.max(least) > high.min(greatest) {
+                return Some(false);
+            }
+            all_pass &= count == rows && low <= least && greatest <= high;
         }
         all_pass.then_some(true)
     }

@@ -650,7 +650,10 @@ impl Sweep {
         let (summariser, mut interval) = (Summariser::new(question, resolved), 0);
         let add = |time, id, rows| {
             // Stems are used only where no value is.
-            let Verdict::Passes(passed) = summariser.judge(id, rows, &[]) else { return };
+            let Verdict::Passes(passed) = summariser.judge((id, TimeRange::default), rows, &[])
+            else {
+                return;
+            };
             if !partial.intervals[interval].contains(time) {
                 interval = partial.interval_at(time);
             }

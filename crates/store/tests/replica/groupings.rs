@@ -101,7 +101,13 @@ pub fn by(tags: Vec<usize>, grid: Option<Grid>, measures: Vec<Measure>) -> Group
 
 fn formula(grouping: &mut Grouping, name: &str, column: usize) -> usize {
     let (code, zone) = Default::default();
-    grouping.formulas.push(Formula { columns: vec![column], code, zone, text: name.into() });
+    grouping.formulas.push(Formula {
+        columns: vec![column],
+        constants: Vec::new(),
+        code,
+        zone,
+        text: name.into(),
+    });
     grouping.formulas.len() - 1
 }
 

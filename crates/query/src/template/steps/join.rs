@@ -17,6 +17,8 @@ use super::{Formula, batch, evaluate, too_large};
 
 /// A join may have so many times as many pairs as its sides have rows, or else only few.
 const MAX_GROWTH: usize = 2;
+/// Its condition may be tried on so many times as many. Each of a machine's spans matches only a few of its events.
+const MAX_TRIES: usize = 8;
 
 pub(super) struct Join {
     kind: JoinType,
@@ -72,7 +74,8 @@ impl Join {
         let sides = [left, right];
         let row_bytes = sides.map(bounded::widest_row).iter().sum::<usize>().max(1);
         let most = (MAX_GROWTH * (left.num_rows() + right.num_rows())).max(FEW_GROUPS);
-        let mut pairs = self.pairs(sides, most.min(room / row_bytes))?;
+        let tried = if self.condition.is_some() { MAX_TRIES * most } else { most };
+        let mut pairs = self.pairs(sides, tried.min(room / row_bytes))?;
         if let Some((condition, schema)) = &self.condition {
             let both = batch(schema, gather(&sides, &pairs)?, pairs[0].len())?;
             if footprint.work_for(&both) > room {
@@ -83,6 +86,9 @@ impl Join {
                 let mut passes = passes.as_boolean_opt().into_iter().flatten();
                 rows.retain(|_| passes.next() == Some(Some(true)));
             }
+        }
+        if pairs[0].len() > most {
+            return too_large();
         }
         let matched = |side: usize| {
             let mut matched = vec![false; sides[side].num_rows()];
