@@ -57,8 +57,8 @@ def small_tables(turbines: Rows, end: datetime, random: Random) -> Iterator[tupl
             start, length = end - span * random.random(), timedelta(seconds=5 + random.expovariate(1 / 180))
             kind = random.choice(["fault", "fault", "service", "curtailed"])
             ended = start + length if start + length < end else None
-            events.append((len(events), random.choice(turbines)[0], start, ended, kind, random.randrange(20), 0))
-    yield "events", events
+            events.append((random.choice(turbines)[0], start, ended, kind, random.randrange(20), 0))
+    yield "events", [(number, *it) for number, it in enumerate(sorted(events, key=lambda it: it[1]))]
     hour = end.replace(minute=0, second=0, microsecond=0)
 
     def times(minutes: int) -> list[datetime]:
@@ -160,7 +160,7 @@ class Comparison:
         firsts, refreshes = [self.ours(query, it, self.end) for it in SENSORS[1:]], []
         for number in range(1, REFRESHES + 1):
             if "events" in query.sql:
-                self.connection.execute(f"UPDATE events SET notes = notes + 1 WHERE id = {number}")
+                self.connection.execute(f"UPDATE events SET notes = notes + 1 WHERE id = (SELECT max(id) - {number} FROM events)")
             refreshes.append(self.ours(query, SENSORS[1], self.end + number * REFRESH))
         sql = filled(query.sql, SENSORS[1], self.end, self.site)
         answers = [repr(self.cluster.node(1).sql(sql, shortcuts=it)) for it in ("on", "off")]

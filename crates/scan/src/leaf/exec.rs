@@ -40,6 +40,7 @@ const LEAST_SHIPPED: u64 = 1 << 20;
 pub struct Source {
     stamp: Stamp,
     branches: Branches,
+    user: trefoil_model::UserId,
     /// Which rows to read.
     pub filter: Filter,
     /// Which of the table's columns to read.
@@ -55,6 +56,7 @@ impl Source {
         Self {
             stamp: route.stamp,
             branches: route.branches.clone(),
+            user: route.user,
             filter,
             columns,
             zone,
@@ -208,7 +210,7 @@ impl LeafExec {
         if let Some(shipping) = self.shipping() {
             targets.iter_mut().for_each(|it| it.avoid_shipping(self.replicas.node(), shipping));
         }
-        let Source { stamp, branches, filter, columns, zone, excerpts } = &*self.source;
+        let Source { stamp, branches, user, filter, columns, zone, excerpts } = &*self.source;
         // Names are no part of a footprint, and a query can repeat a long one.
         let operators = fragment::encode(&self.fragment)?;
         if operators.len() > MAX_FRAGMENT_BYTES {
@@ -224,7 +226,13 @@ impl LeafExec {
             local: self.local.clone(),
             excerpts: excerpts.clone(),
         });
-        let scan = Scan { stamp: *stamp, filter: filter.clone(), work, branches: branches.clone() };
+        let scan = Scan {
+            stamp: *stamp,
+            filter: filter.clone(),
+            work,
+            branches: branches.clone(),
+            user: *user,
+        };
         let batches = self.replicas.clone().fetch(scan, targets, self.stats.clone());
         let batches = batches.map(move |batch| relabel(&batch.map_err(into_datafusion)?, &schema));
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))

@@ -8,6 +8,7 @@
 //! A query over many days reads a dictionary for each, and needs little of it. So one that is read from its [file](stored) has
 //! only the codes. Each of its indexes is made when it is first used, and is kept up from then on.
 
+mod cardinalities;
 mod cohorts;
 mod differences;
 mod handle;
@@ -43,7 +44,7 @@ pub use renumbering::Renumbering;
 pub use selection::{ListedSelection, SelectedRanks, Selection};
 use stems::{Stems, UNKNOWN};
 use trefoil_exact::Digest;
-use trefoil_model::{ColumnSet, ColumnType, Result, Rows, Table, Tag, TagColumn};
+use trefoil_model::{ColumnSet, ColumnType, Keys, Result, Rows, Table, Tag, TagColumn};
 
 use crate::rowset::runs;
 
@@ -82,6 +83,7 @@ pub struct Dictionary {
     /// The latest ranking in each order that has been asked for.
     rankings: Mutex<Vec<Arc<Ranking>>>,
     outlines: Mutex<Vec<Arc<Outline>>>,
+    cardinalities: Mutex<Option<Arc<trefoil_model::Cardinalities>>>,
     /// Its weight in the cache of dormant ones, if it has been put there.
     weighed: AtomicU64,
     /// Its part of [`written_series_bytes`].
@@ -129,6 +131,7 @@ impl Dictionary {
             series,
             rankings,
             outlines,
+            cardinalities: Mutex::default(),
             weighed,
             counted,
         }
@@ -408,6 +411,14 @@ impl Series {
             telling.iter().all(|&id| self.code(id, tag) == code).then_some(code)
         };
         (0..self.tags.len()).map(shared).collect()
+    }
+
+    /// The series of one row of a burst, if it is known.
+    pub fn find_one(&self, keys: &Keys, place: (usize, usize)) -> Option<u32> {
+        let code = |(at, tag): (usize, &TagValues)| tag.code(keys.tag(at, place));
+        let codes = Vec::from_iter(self.tags.iter().enumerate().map(code));
+        let (&last, stem) = codes.split_last()?;
+        Some(self.stems.members(stem)?.find(last)).filter(|&id| id != UNKNOWN)
     }
 
     /// The series of each row, or [`UNKNOWN`].
