@@ -134,6 +134,11 @@ class Maker:
             if name in self.joined:
                 continue
             table, on = self.link(name)
+            if name in "ce" and self.chance(0.25):
+                # Its key repeats, and still decides some of its columns.
+                own = {"c": "c.site, c.crew, a.rated AS share", "e": "a.size AS id, e.site, e.unit, e.started, e.ended, e.kind"}[name]
+                unit = {"c": "2", "e": "e.unit"}[name]
+                table = f"(SELECT {own} FROM {table} JOIN assets a ON a.site = {name}.site AND a.unit = {unit}) {name}"
             on += f" AND {self.one_of(*COLUMNS[name][2])}" * self.chance(0.2)
             if self.chance(0.15):
                 conditions = [*conditions, f"{self.one_of('', 'NOT ')}EXISTS (SELECT 1 FROM {table} WHERE {on})"]

@@ -61,3 +61,10 @@ def test_the_store_begins_an_aggregate_over_joined_rows(db, sql, sign):
     (rows, plan), (expected, plain) = (answer_and_plan(db, sql, it) for it in ("on", "off"))
     assert rows == expected
     assert "Totals" not in plain and sign in re.search("Totals: .*", plan)[0], plan
+
+
+def test_the_store_works_out_a_formula_of_the_time_in_any_zone(db):
+    sql = "SELECT turbine, regr_slope(value, extract(epoch FROM time)::float8) FROM readings GROUP BY 1 ORDER BY 1"
+    with db.transaction():
+        db.execute("SET LOCAL TimeZone = 'Europe/Berlin'")
+        assert "Totals" in answer_and_plan(db, sql, "on")[1]

@@ -48,12 +48,12 @@ pub enum Purpose {
     /// The values in its only row.
     Value,
     /// Each column as an array, in the order of the first `keys` of them. Rows with a null key are
-    /// left out. A key that is there twice counts once, unless it `must_be_unique`.
+    /// left out. A key that is there twice counts once.
     Lookup {
         /// How many columns make the key.
         keys: usize,
-        /// Whether the rewrite holds only if no key is there twice.
-        must_be_unique: bool,
+        /// Those with which the rewrite holds.
+        repeats: Repeats,
     },
     /// For each column, a bound on the rows that can match it.
     Bounds(Vec<Bound>),
@@ -64,6 +64,17 @@ pub enum Purpose {
         /// What each further column is.
         ends: Vec<End>,
     },
+}
+
+/// The rows that a lookup's key may have besides its first.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Repeats {
+    /// It must be unique.
+    None,
+    /// Only rows that are the same in every column.
+    Alike,
+    /// Any rows.
+    Any,
 }
 
 /// What is taken from a column of a join's small side, to prune the large one.
@@ -122,10 +133,12 @@ impl Purpose {
     pub fn outcome(&self, rows: &RecordBatch) -> Result<Outcome> {
         Ok(match self {
             Self::Value => Ok(rows.columns().iter().map(only_value).collect::<Result<_>>()?),
-            &Self::Lookup { keys, must_be_unique } => {
-                let (rows, has_repeats) = by_keys(rows, keys)?;
-                if must_be_unique && has_repeats {
-                    return Ok(Err(Rewrites::Filters));
+            &Self::Lookup { keys, repeats } => {
+                let (rows, has_repeats) = by_keys(rows, keys, repeats == Repeats::Alike)?;
+                match repeats {
+                    Repeats::None if has_repeats => return Ok(Err(Rewrites::Constants)),
+                    Repeats::Alike if has_repeats => return Ok(Err(Rewrites::Filters)),
+                    _ => {}
                 }
                 if rows.columns().iter().map(compact_bytes).sum::<usize>() > MAX_LOOKUP_BYTES {
                     return Ok(Err(Rewrites::Bounds));
@@ -153,7 +166,7 @@ impl Purpose {
 
 impl Bound {
     fn of(self, column: &RecordBatch) -> Result<ScalarValue> {
-        let values = by_keys(column, 1)?.0.column(0).clone();
+        let values = by_keys(column, 1, false)?.0.column(0).clone();
         let is_few =
             || values.len() <= MAX_PRUNING_KEYS && compact_bytes(&values) <= MAX_LOOKUP_BYTES / 4;
         match self {
@@ -179,8 +192,8 @@ pub fn too_many_rows() -> trefoil_model::Error {
     ErrorKind::Cardinality.error("a subquery that is used as a value returned more than one row")
 }
 
-/// One row for each key that is not null, in their order, and whether any key had several.
-fn by_keys(rows: &RecordBatch, keys: usize) -> Result<(RecordBatch, bool)> {
+/// One row for each key that is not null, in their order, and whether any key had several. Those may have to `differ` to count.
+fn by_keys(rows: &RecordBatch, keys: usize, differ: bool) -> Result<(RecordBatch, bool)> {
     let mut rows = rows.clone();
     for key in 0..keys {
         if rows.column(key).logical_null_count() > 0 {
@@ -192,7 +205,11 @@ fn by_keys(rows: &RecordBatch, keys: usize) -> Result<(RecordBatch, bool)> {
     let sorted = rows.columns()[..keys].iter().map(|values| take(values, &order, None));
     let runs = partition(&sorted.collect::<Result<Vec<_>, _>>()?)?.ranges();
     let firsts = UInt32Array::from_iter_values(runs.iter().map(|run| order.value(run.start)));
-    Ok((take_record_batch(&rows, &firsts)?, runs.len() < rows.num_rows()))
+    let distinct = match differ {
+        true => partition(take_record_batch(&rows, &order)?.columns())?.len(),
+        false => rows.num_rows(),
+    };
+    Ok((take_record_batch(&rows, &firsts)?, runs.len() < distinct))
 }
 
 /// About the bytes that a column takes as an array.

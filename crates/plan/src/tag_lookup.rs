@@ -11,7 +11,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use trefoil_dialect::POSITION;
 use trefoil_scan::serve::tag_tests::tags_read;
 
-use super::inputs::{Input, Purpose, array_of, reference};
+use super::inputs::{Input, Purpose, Repeats, array_of, reference};
 use super::table::UserTable;
 
 const MAX_INPUTS: usize = 8;
@@ -48,7 +48,7 @@ pub fn rewrite(plan: LogicalPlan, inputs: &mut Vec<Input>) -> Result<Transformed
             .build()?;
         inputs.push(Input {
             plan,
-            purpose: Purpose::Lookup { keys: tags.len(), must_be_unique: false },
+            purpose: Purpose::Lookup { keys: tags.len(), repeats: Repeats::Any },
         });
 
         all.retain(|predicate| !unsent.contains(predicate));

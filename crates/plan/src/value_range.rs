@@ -3,6 +3,7 @@
 //! A value range may be wider than its condition, which is checked again. So it takes in its own ends, and
 //! both zeros.
 
+use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 use trefoil_dialect::CANONICAL;
@@ -16,11 +17,12 @@ pub(super) fn of(table: &Table, predicate: &Expr) -> Option<ValueRange> {
         Expr::ScalarFunction(call) if call.func == *CANONICAL => &call.args[0],
         other => other,
     };
-    // A `real` is compared with most constants as a double.
+    // A `real` is compared with most constants as a double, and a time outside the key is stored as an integer.
+    let keeps_order = |ty: &DataType| {
+        matches!(ty, DataType::Float64 | DataType::Timestamp(TimeUnit::Microsecond, _))
+    };
     let column = match column {
-        Expr::Cast(cast) if *cast.field.data_type() == arrow::datatypes::DataType::Float64 => {
-            cast.expr.try_as_col()?
-        }
+        Expr::Cast(cast) if keeps_order(cast.field.data_type()) => cast.expr.try_as_col()?,
         other => other.try_as_col()?,
     };
     let column = table.column(&column.name)?;
@@ -38,7 +40,11 @@ fn keys_equal_to(ty: ColumnType, constant: &ScalarValue) -> Option<(i64, i64)> {
     let float = match (ty, constant) {
         (ColumnType::Float32 | ColumnType::Float64, &ScalarValue::Float64(Some(float))) => float,
         (ColumnType::Float32, &ScalarValue::Float32(Some(float))) => float.into(),
-        (ColumnType::Int64, &ScalarValue::Int64(Some(integer))) => return Some((integer, integer)),
+        (
+            ColumnType::Int64,
+            &ScalarValue::Int64(Some(integer))
+            | &ScalarValue::TimestampMicrosecond(Some(integer), _),
+        ) => return Some((integer, integer)),
         (ColumnType::Int32, &ScalarValue::Int32(Some(it))) => return Some((it.into(), it.into())),
         _ => return None,
     };

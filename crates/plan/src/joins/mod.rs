@@ -7,10 +7,13 @@
 //!
 //! Any other join stays, but its large side is pruned by the small one's keys and times. This is
 //! known as sideways information passing. A join to `max(time)` needs only the `latest` rows.
+//! One by time narrows its small side to the query's `window`, and one on `ranges` is cut into spans. Columns that are
+//! `mixed` with the large side's values are looked up, so that an aggregate can be begun below the join.
 //! Estimates only choose among these plans, which all give the same rows.
 
 mod keys;
 mod latest;
+mod mixed;
 pub(crate) mod path;
 pub(crate) mod ranges;
 mod sizes;
@@ -34,7 +37,7 @@ use trefoil_cluster::{Distribute, Settings};
 use trefoil_dialect::{ELEMENT, POSITION, bounded};
 
 use super::aggregate_pushdown::inline;
-use super::inputs::{self, Bound, Input, Purpose, array_of, reference};
+use super::inputs::{self, Bound, Input, Purpose, Repeats, array_of, reference};
 use super::origin::{self, Origin};
 use super::table::{UserTable, scans_of};
 use uses::Uses;
@@ -55,6 +58,8 @@ pub enum Rewrites {
     Bounds,
     /// Tests for a match, which need its keys to be few enough to send.
     Filters,
+    /// Lookups of some columns beside a join, which need each key to have one value of those.
+    Constants,
     /// Inner and outer joins, which also need its keys to be unique.
     Lookups,
 }
@@ -195,10 +200,10 @@ impl Rewriter<'_> {
                 is_changed = true;
             }
             let sides = Sides::of(&join, is_left_small);
-            if let Some(plan) = self.by_spans(&sides)? {
+            if let Some(plan) = self.with_lookups(&sides)? {
                 return Ok(Transformed::yes(plan));
             }
-            if let Some(plan) = self.with_lookups(&sides)? {
+            if let Some(plan) = self.by_spans(&sides)? {
                 return Ok(Transformed::yes(plan));
             }
             break;
@@ -296,7 +301,8 @@ impl Rewriter<'_> {
         if !has_few_keys && self.sizes.rows(small) > inputs::MAX_ROWS as u64 {
             return Ok(None);
         }
-        let purpose = Purpose::Lookup { keys: keys.len(), must_be_unique: adds_columns };
+        let repeats = if adds_columns { Repeats::None } else { Repeats::Any };
+        let purpose = Purpose::Lookup { keys: keys.len(), repeats };
         let input = self.add(Input { plan, purpose });
 
         let large = &self.pruned(sides, false)?.unwrap_or_else(|| Arc::clone(large));
@@ -329,56 +335,6 @@ impl Rewriter<'_> {
             }
             None => plan,
         }))
-    }
-
-    /// The same join, but with lookups by the large side's keys for the small side's [mixed](Uses::mixed) columns.
-    fn with_lookups(&mut self, sides: &Sides) -> Result<Option<LogicalPlan>> {
-        let Sides { join, small, large, keys, kind } = sides;
-        let mut mixed = small.schema().columns();
-        mixed.retain(|column| self.uses.mixed.contains(column));
-        let columns =
-            keys.iter().map(|it| it.1.clone()).chain(mixed.iter().cloned().map(Expr::from));
-        let columns = Vec::from_iter(columns);
-        let types =
-            columns.iter().map(|it| it.get_type(small.schema())).collect::<Result<Vec<_>>>()?;
-        let is_time =
-            |key: &Expr| matches!(key.get_type(large.schema()), Ok(DataType::Timestamp(..)));
-        let qualifies = self.allowed >= Rewrites::Lookups
-            && (*kind == JoinType::Inner || *kind == JoinType::Left && join.filter.is_none())
-            && join.null_equality == NullEquality::NullEqualsNothing
-            && !(keys.is_empty() || mixed.is_empty())
-            && keys.iter().all(|it| is_plain_key(it.0, large) || is_time(it.0))
-            && types.iter().all(bounded::is_plain);
-        if !qualifies {
-            return Ok(None);
-        }
-        if let Some(without_join) = self.as_lookup(sides)? {
-            return Ok(Some(without_join));
-        }
-        let purpose = Purpose::Lookup { keys: keys.len(), must_be_unique: true };
-        let input = self.add(Input { plan: select(small, columns)?, purpose });
-        let array = |at: usize| reference(input, at, array_of(&types[at]));
-        let own_keys = keys.iter().map(|it| it.0.clone());
-        let position = POSITION.call(own_keys.chain((0..keys.len()).map(array)).collect());
-        let value = |column: Column| match mixed.iter().position(|it| *it == column) {
-            Some(at) => {
-                let value = ELEMENT.call(vec![position.clone(), array(keys.len() + at)]);
-                let value = value.cast_to(&types[keys.len() + at], large.schema())?;
-                Ok(value.alias_qualified(column.relation, column.name))
-            }
-            None => Ok(column.into()),
-        };
-        let values = join.schema.columns().into_iter().map(value).collect::<Result<_>>()?;
-        let rows = self.pruned(sides, true)?.unwrap_or_else(|| Arc::clone(large));
-        let bare =
-            path::with_sides(&Join { filter: None, ..(*join).clone() }, sides.with_large(rows))?;
-        let plan = Arc::new(LogicalPlan::Projection(Projection::try_new(
-            values,
-            LogicalPlan::Join(bare).into(),
-        )?));
-        Ok(Some(Arc::unwrap_or_clone(
-            join.filter.clone().map_or(Ok(plan.clone()), |it| filter(&plan, it))?,
-        )))
     }
 
     /// The large side with only the rows that are within the small side's times, and perhaps its keys.

@@ -61,7 +61,14 @@ impl Uses {
                 Ok(TreeNodeRecursion::Continue)
             }
             _ => {
-                columns.extend(part.column_refs());
+                let (table, read) = (&path.table.entry.table, part.column_refs());
+                if read
+                    .iter()
+                    .filter_map(|it| table.column(&it.name))
+                    .any(|it| table.values.contains(&it))
+                {
+                    columns.extend(read);
+                }
                 Ok(TreeNodeRecursion::Jump)
             }
         });

@@ -22,7 +22,7 @@ use trefoil_model::{Formula, Grouping, Result, TimeRange};
 use trefoil_resources::{Cache, Share};
 use trefoil_store::{Accumulator, Aggregate, Compiled, Outline, declined};
 
-use super::morsels::{ScanExec, relabel};
+use super::morsels::{ScanExec, in_zone_of};
 use super::{footprint, fragment, outline};
 use crate::operators::coded;
 use crate::states::{States, ZoneStates};
@@ -173,8 +173,9 @@ impl Decoded {
 
     /// The store's times are in UTC, and a formula's in the zone of its session.
     fn batch(&self, columns: Vec<ArrayRef>, rows: usize) -> PlanResult<RecordBatch> {
-        let batch = coded::batch(&self.input, columns, rows)?;
-        if batch.schema_ref() == &self.input { Ok(batch) } else { relabel(&batch, &self.input) }
+        let columns =
+            columns.iter().zip(self.input.fields()).map(|(it, field)| in_zone_of(field, it));
+        Ok(coded::batch(&self.input, columns.collect(), rows)?)
     }
 
     fn call(&self) -> Result<&Arc<AggregateFunctionExpr>> {

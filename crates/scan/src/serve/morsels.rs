@@ -312,16 +312,19 @@ impl Reader {
 /// The same rows under `schema`, which may differ in its names and in the zone of its times.
 /// Columns that are [`coded`] stay so.
 pub(crate) fn relabel(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
-    let column = |(column, field): (&ArrayRef, &FieldRef)| -> ArrayRef {
-        match (column.as_primitive_opt::<TimestampMicrosecondType>(), field.data_type()) {
-            (Some(times), ty @ DataType::Timestamp(_, zone)) if ty != column.data_type() => {
-                Arc::new(times.clone().with_timezone_opt(zone.clone()))
-            }
-            _ => column.clone(),
+    let columns =
+        batch.columns().iter().zip(schema.fields()).map(|(it, field)| in_zone_of(field, it));
+    Ok(coded::batch(schema, columns.collect(), batch.num_rows())?)
+}
+
+/// A column, in the zone that its field has if it is of times.
+pub(super) fn in_zone_of(field: &FieldRef, column: &ArrayRef) -> ArrayRef {
+    match (column.as_primitive_opt::<TimestampMicrosecondType>(), field.data_type()) {
+        (Some(times), ty @ DataType::Timestamp(_, zone)) if ty != column.data_type() => {
+            Arc::new(times.clone().with_timezone_opt(zone.clone()))
         }
-    };
-    let columns = batch.columns().iter().zip(schema.fields()).map(column).collect();
-    Ok(coded::batch(schema, columns, batch.num_rows())?)
+        _ => column.clone(),
+    }
 }
 
 impl fmt::Debug for ScanExec {

@@ -11,7 +11,7 @@ use datafusion::logical_expr::execution_props::ExecutionProps;
 use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
 use datafusion::logical_expr::{Aggregate, EmitTo, Expr};
 use datafusion::physical_expr::aggregate::{LoweredAggregate, LoweredAggregateBuilder};
-use datafusion::physical_expr::create_physical_expr;
+use datafusion::physical_expr::{GroupsAccumulatorAdapter, create_physical_expr};
 use datafusion::physical_plan::aggregates::group_values::new_group_values;
 use datafusion::physical_plan::aggregates::order::GroupOrdering;
 use datafusion::physical_plan::filter::batch_filter;
@@ -45,7 +45,9 @@ impl Regroup {
             call.build().ok().filter(|LoweredAggregate { aggregate, .. }| {
                 let order = aggregate.order_sensitivity();
                 (order.is_insensitive() || order.is_beneficial())
-                    && (plan.group_expr.is_empty() || aggregate.groups_accumulator_supported())
+                    && (plan.group_expr.is_empty()
+                        || aggregate.groups_accumulator_supported()
+                        || aggregate.fun().name() == "count")
             })
         };
         let keys: Vec<_> = plan.group_expr.iter().map(key).collect::<Option<_>>()?;
@@ -77,7 +79,10 @@ impl Regroup {
         for call in &self.calls {
             let filter = call.filter.as_ref().map(|it| evaluate(it, batch)).transpose()?;
             let filter = filter.as_deref().map(as_boolean_array).transpose()?;
-            let mut states = call.aggregate.create_groups_accumulator()?;
+            let mut states = match call.aggregate.clone() {
+                own if own.groups_accumulator_supported() => own.create_groups_accumulator()?,
+                own => Box::new(GroupsAccumulatorAdapter::new(move || own.create_accumulator())),
+            };
             let (arguments, name) = (arguments(call, batch)?, call.aggregate.fun().name());
             let is_statistic = STATISTICS.iter().any(|it| name.starts_with(it));
             let weight = if is_statistic { STATISTIC_WORK } else { 1 };
