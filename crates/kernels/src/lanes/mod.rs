@@ -42,10 +42,10 @@ mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod avx512;
 mod decode;
+mod digits;
 mod fold;
 mod gather;
 mod heads;
-mod narrowed;
 mod page;
 mod places;
 mod portable;
@@ -60,9 +60,9 @@ use std::sync::OnceLock;
 
 pub use arithmetic::Arithmetic;
 pub use decode::{Sequences, Take, number};
+pub use digits::{DigitRow, DigitScale, Digits, Extremes};
 pub use fold::{Band, INTEGER_PARTS, Order, Portions, Reduction};
 pub use heads::Heads;
-pub use narrowed::Narrowed;
 pub use page::{PAGE_ROWS, Page};
 pub use places::Places;
 pub use stretch::Stretch;

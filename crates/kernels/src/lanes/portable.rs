@@ -177,6 +177,11 @@ impl Simd for Portable {
     }
 
     #[inline(always)]
+    fn single_quotients(self, a: Self::Narrow, divisor: f32) -> Self::Narrow {
+        a.map(|it| ((f64::from(it) / f64::from(divisor)) as f32).to_bits() as i32)
+    }
+
+    #[inline(always)]
     fn lower(self, a: Self::Wide) -> Self::Narrow {
         a.map(|bits| bits as i32)
     }
@@ -199,6 +204,15 @@ impl Simd for Portable {
     #[inline(always)]
     fn select32(self, mask: u16, a: Self::Narrow, b: Self::Narrow) -> Self::Narrow {
         from_fn(|lane| std::hint::select_unpredictable(mask >> lane & 1 == 1, a[lane], b[lane]))
+    }
+
+    #[inline(always)]
+    fn compress32(self, mask: u16, a: Self::Narrow, out: &mut [i32; LANES]) {
+        let mut len = 0;
+        for (lane, &own) in a.iter().enumerate() {
+            out[len % LANES] = own;
+            len += usize::from(mask >> lane & 1);
+        }
     }
 
     #[inline(always)]

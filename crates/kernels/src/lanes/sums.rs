@@ -4,8 +4,9 @@
 //! rounded off is added to a smaller constant in the same way. If nothing is left of any value after the
 //! last, then each total less its constant is exact, and so is the sum of that over the lanes.
 
+use super::digits::{SINGLES, WHOLE, by_way};
 use super::simd::Simd;
-use super::{Isa, LANES, Portions, Row};
+use super::{Digits, Isa, LANES, Portions, Row};
 
 /// The doubles that make up a sum of values, and a sum of their squares.
 pub const SUM_PARTS: usize = 2;
@@ -78,6 +79,7 @@ impl Sums {
                     isa.sum_surely(self, rows, portions)
                 }
                 false => isa.sum(self, rows, portions),
+                true if portions.are_short => isa.sum_short_squares(self, rows, portions),
                 true => isa.sum_squares(self, rows, portions),
             };
         if is_added {
@@ -87,13 +89,44 @@ impl Sums {
         is_added
     }
 
-    /// The same on new grids, for one that has no totals. It is false if the values are not all finite, or their
+    /// The same for the numbers that some digits stand for. It begins new grids if it has no totals.
+    #[inline]
+    pub fn add_digits(&mut self, isa: Isa, digits: Digits, portions: Portions) -> bool {
+        let Magnitudes { least, most } = digits.scale.magnitudes(digits.most.max(1));
+        // Whole numbers and floats end in zeros, as doubles that are so much greater do not.
+        let coarseness = match digits.scale.way() {
+            WHOLE => 1u64 << 51,
+            SINGLES => 1 << 28,
+            _ => 1,
+        };
+        let magnitudes = Magnitudes { least: least * coarseness as f64, most };
+        let suits = |it: &Self| it.rows + portions.longest <= it.most_rows && it.suits(magnitudes);
+        if !suits(self) && self.totals.is_empty() {
+            // Each doubling of the rows takes two bits. Any strip with as many digits should suit the grids.
+            let spare_bits = 38 - digits.most.max(1).ilog2();
+            self.set_grids(most.to_bits(), (4.0, 1), portions);
+            self.most_rows = self.most_rows.max(1 << (spare_bits / 2));
+        }
+        let is_added = !self.are_of_squares && suits(self);
+        if is_added {
+            isa.sum_digits(self, digits, portions);
+            self.rows += portions.longest;
+        }
+        is_added
+    }
+
+    /// Has grids for values so many times larger than a magnitude, and so many times more rows than some portions have.
+    fn set_grids(&mut self, largest: u64, (larger, more): (f64, usize), portions: Portions) {
+        self.ceiling = 2.0 * larger * f64::from_bits(largest & f64::INFINITY.to_bits());
+        self.most_rows = more * portions.longest.next_power_of_two();
+    }
+
+    /// The same as [`add`](Self::add) on new grids, for one that has no totals. It is false if the values are not all finite, or their
     /// magnitudes are too far apart. Squares are only exact if the values themselves can be summed.
     pub fn begin(&mut self, isa: Isa, rows: &[Row], portions: Portions) -> bool {
         let largest = isa.largest(rows, portions.masks);
-        let mut with = |(larger, more): (f64, usize)| {
-            self.ceiling = 2.0 * larger * f64::from_bits(largest & f64::INFINITY.to_bits());
-            self.most_rows = more * portions.longest.next_power_of_two();
+        let mut with = |margin| {
+            self.set_grids(largest, margin, portions);
             self.add(isa, rows, portions)
         };
         largest <= RANGE.to_bits() && MARGINS.into_iter().any(&mut with)
@@ -142,13 +175,14 @@ fn largest<S: Simd>(simd: S, rows: &[Row], masks: &[u16]) -> u64 {
     simd.greatest(largest) as u64
 }
 
-kernel!(fn sum(sums: &mut Sums, rows: &[Row], portions: Portions) -> bool = sum::<_, SUM_PARTS, false>);
-kernel!(fn sum_surely(sums: &mut Sums, rows: &[Row], portions: Portions) -> bool = sum::<_, SUM_PARTS, true>);
-kernel!(fn sum_squares(sums: &mut Sums, rows: &[Row], portions: Portions) -> bool = sum::<_, SQUARE_PARTS, false>);
+kernel!(fn sum(sums: &mut Sums, rows: &[Row], portions: Portions) -> bool = sum::<_, SUM_PARTS, false, false>);
+kernel!(fn sum_surely(sums: &mut Sums, rows: &[Row], portions: Portions) -> bool = sum::<_, SUM_PARTS, true, false>);
+kernel!(fn sum_squares(sums: &mut Sums, rows: &[Row], portions: Portions) -> bool = sum::<_, SQUARE_PARTS, false, false>);
+kernel!(fn sum_short_squares(sums: &mut Sums, rows: &[Row], portions: Portions) -> bool = sum::<_, SQUARE_PARTS, false, true>);
 
 /// Works out the next totals, and says whether they are exact. If that `IS_SURE`, half of the work is compiled away.
 #[inline(always)]
-fn sum<S: Simd, const PARTS: usize, const IS_SURE: bool>(
+fn sum<S: Simd, const PARTS: usize, const IS_SURE: bool, const ARE_SHORT: bool>(
     simd: S,
     sums: &mut Sums,
     rows: &[Row],
@@ -173,8 +207,10 @@ fn sum<S: Simd, const PARTS: usize, const IS_SURE: bool>(
             largest = simd.larger(simd.and(terms, magnitude), largest);
             if PARTS == SQUARE_PARTS {
                 let squares = simd.mul(terms, terms);
-                let errors = simd.mul_add(terms, terms, simd.xor(squares, simd.splat(1 << 63)));
-                left = simd.or(left, add(simd, errors, &mut totals[1..]));
+                if !ARE_SHORT {
+                    let errors = simd.mul_add(terms, terms, simd.xor(squares, simd.splat(1 << 63)));
+                    left = simd.or(left, add(simd, errors, &mut totals[1..]));
+                }
                 left = simd.or(left, add(simd, squares, &mut totals[..PARTS - 1]));
             } else {
                 left = simd.or(left, add(simd, terms, &mut totals));
@@ -188,6 +224,43 @@ fn sum<S: Simd, const PARTS: usize, const IS_SURE: bool>(
     IS_SURE
         || simd.above(simd.and(left, magnitude), zero) == 0
             && simd.above(simd.splat(sums.ceiling.to_bits()), largest) == u16::MAX
+}
+
+kernel!(fn sum_digits(sums: &mut Sums, digits: Digits, portions: Portions) = sum_digits);
+
+/// Adds to totals whose grids are known to suit the digits.
+#[inline(always)]
+fn sum_digits<S: Simd>(simd: S, sums: &mut Sums, digits: Digits, portions: Portions) {
+    let (Digits { rows, scale, most }, constants) = (digits, sums.constants::<SUM_PARTS>());
+    while sums.totals.len() < SUM_PARTS * portions.bands.len() {
+        sums.totals.extend(constants.map(|it| Row([it.to_bits(); LANES])));
+    }
+    // A band's whole numbers then add up in 32 bits, and its floats in one double, with nothing lost.
+    let is_short = u64::from(most) * portions.longest as u64 <= 1 << 27;
+    let bands = portions.bands.iter().zip(sums.totals.as_chunks_mut::<SUM_PARTS>().0);
+    by_way!(WAY = scale => for (band, own) in bands {
+        let mut totals = [simd.load(&own[0]), simd.load(&own[1])];
+        if WAY == WHOLE && is_short {
+            let mut sum = simd.splat32(0);
+            for (row, mask) in band.of(rows, portions.masks) {
+                sum = simd.plus32(sum, simd.keep32(mask, simd.load32(&row.0)));
+            }
+            add(simd, simd.doubles(sum), &mut totals);
+        } else if WAY == SINGLES && is_short {
+            let mut sum = simd.splat(0);
+            for (row, mask) in band.of(rows, portions.masks) {
+                let terms = scale.numbers::<S, WAY>(simd, simd.keep32(mask, simd.load32(&row.0)));
+                sum = simd.add(sum, terms);
+            }
+            add(simd, sum, &mut totals);
+        } else {
+            for (row, mask) in band.of(rows, portions.masks) {
+                let terms = scale.numbers::<S, WAY>(simd, simd.keep32(mask, simd.load32(&row.0)));
+                add(simd, terms, &mut totals);
+            }
+        }
+        *own = [simd.store(totals[0]), simd.store(totals[1])];
+    });
 }
 
 /// Adds as much of each term to each total in turn as its grid takes, and gives what is left.

@@ -53,19 +53,19 @@ impl Bands {
         &mut self,
         (strip, time_of): (&mut Strip, TimeOf),
         time: TimeRange,
-        (partial, groups): (&mut Partial, &Groups),
+        (partial, groups, is_one_group): (&mut Partial, &Groups, bool),
         settle: impl FnOnce(&Self, &mut Partial),
     ) {
         let first = strip.spans.first().filter(|_| strip.step > 0);
         let pattern = first.map(|&first| (time, first, strip.step, strip.spans.len()));
-        let repeats = strip.repeats_spans || pattern.is_some() && pattern == self.pattern;
+        let repeats = pattern.is_some() && pattern == self.pattern;
         let has_other_cuts = !(repeats && self.is_by_spans);
         if has_other_cuts {
             self.is_by_spans = self.next.find((strip, time_of), time, partial);
             self.pattern = pattern;
         }
         let mut own = self.groups;
-        match strip.is_stack {
+        match is_one_group {
             true => own.fill(groups.of(strip.series[0])),
             false => groups.of_all(&strip.series, &mut own),
         }
@@ -119,7 +119,13 @@ impl Bands {
     /// How kernels are to divide the readings that `masks` has.
     #[inline]
     pub fn portions<'a>(&'a self, masks: &'a [u16]) -> Portions<'a> {
-        Portions { masks, bands: &self.cuts.bands, longest: self.cuts.longest, magnitudes: None }
+        Portions {
+            masks,
+            bands: &self.cuts.bands,
+            longest: self.cuts.longest,
+            magnitudes: None,
+            are_short: false,
+        }
     }
 
     /// Adds to totals the count of some readings.
