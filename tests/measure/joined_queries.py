@@ -158,7 +158,7 @@ QUERIES = [
     ),
 ]
 
-#: No rule was made or tuned with these.
+#: These mix the kinds above.
 ASIDE = [
     rolled_up(
         "cheap_power",

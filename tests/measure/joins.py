@@ -186,7 +186,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
     parser.add_argument("pattern", nargs="?", default="", help="picks queries by their names")
     parser.add_argument("--turbines", type=int, default=200)
-    parser.add_argument("--aside", action="store_true", help="run the queries that are kept only to confirm")
+    parser.add_argument("--aside", action="store_true", help="run the queries that mix the kinds")
     parser.add_argument("--dir", type=Path, help="where the nodes' data are kept from run to run [a temporary folder]")
     parser.add_argument("--port", type=int, help="the first port of kept nodes, which know one another by it")
     options = parser.parse_args()
