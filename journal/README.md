@@ -153,6 +153,7 @@ Why things are as they are, with what was tried and what failed.
 - [The tail on small machines](tails.md)
 - [A heap in huge pages](huge-pages.md)
 - [Who gets the cores](who-gets-the-cores.md)
+- [One scheduler](one-scheduler.md)
 
 ### Scale and zones
 

@@ -1,5 +1,7 @@
 # One rule for overload
 
+[A simpler rule](one-scheduler.md#the-shedder) has since replaced this one.
+
 ## The problem
 
 With varied panels on the whole fleet, half of the single turbines' panels were refused along with the fleet's, and `system.nodes` stopped answering. There were three mechanisms, with over thirty constants between them:

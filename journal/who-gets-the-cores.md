@@ -1,5 +1,7 @@
 # Who gets the cores
 
+[One scheduler](one-scheduler.md) has since replaced the tiers of scans.
+
 ## The problem
 
 With the whole fleet on 32 saturated cores, a turbine's panel of 2 ms had a p50 of 52 to 74 ms and a p99 of 1.2 to 2.4 s. Writes had a p50 of 50 to 60 ms and a p99 of about 200.
