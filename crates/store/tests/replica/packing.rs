@@ -146,7 +146,7 @@ fn files(replica: &Replica, extension: &str) -> Vec<PathBuf> {
 #[test]
 fn packed_rows_answer_as_the_model_does_whatever_has_happened_to_them() {
     let mut checks_of_packed = 0;
-    for seed in seeds(0..12) {
+    for seed in seeds(0..40) {
         println!("seed {seed}");
         let mut site = Site::new(seed, [3, 21, 40][seed as usize % 5 % 3], seed % 4 == 3);
         let (dirs, cache) = ([(); 2].map(|()| tempfile::tempdir().unwrap()), Cache::new(16 << 20));

@@ -95,9 +95,9 @@ impl PageReader {
         let (rows, width) = (&self.rows, self.stack.len());
         let (len, (_, first, lanes)) = (width * rows.len(), self.stack[0]);
         strip.is_stack = width > 1;
-        // A lane that is not wanted has the series of one that is.
+        // Each lane that any row uses needs a series. One that the first strip does not want has that of one that it does.
         let mut slot = first + lanes.trailing_zeros() as usize;
-        let end = LANES - lanes.leading_zeros() as usize;
+        let end = LANES - self.stack.iter().fold(0, |all, it| all | it.2).leading_zeros() as usize;
         let are_alike = slot + packed.roster.alike_from(slot as u32, telling) >= first + end;
         strip.shared_tags = if are_alike { telling } else { 0 };
         strip.series.clear();
