@@ -18,7 +18,7 @@ const BYTES_PER_HEARTBEAT: usize = 4 << 20;
 /// A follower that lacks no more entries than this could stand in for another almost at once.
 const TOLERATED_LAG: u64 = 64;
 /// A follower that needs a checkpoint counts as answering for so long, so that a short pause does not void its copy.
-const COPY_PATIENCE: usize = 16 * ELECTION_TICKS;
+pub(crate) const COPY_PATIENCE: usize = 16 * ELECTION_TICKS;
 
 /// The entry by which a leader vouches for a member in doubt.
 #[derive(Clone, Copy)]

@@ -36,7 +36,7 @@ use crate::detector::Detector;
 use crate::disk::{Ballot, Update};
 use crate::doubt::{Doubt, Reboots, reaches};
 use crate::election::{ELECTION_TICKS, HEARTBEAT_TICKS, NEVER, Patience};
-use crate::followers::everyone_has;
+use crate::followers::{COPY_PATIENCE, everyone_has};
 use crate::gate::{Gate, Saved, is_acknowledgement};
 use crate::health::{Condition, Health};
 use crate::lead::{Lead, Request};
@@ -117,6 +117,8 @@ pub(crate) struct Member {
     /// So does the log of every member, as the leader last said.
     everyone_has: u64,
     everyone_answering_has: u64,
+    /// For how many ticks it has been awake without a leader. What the last one said does not hold for ever.
+    leaderless_ticks: usize,
     /// For how many ticks it has held more for the state machine than it may.
     clogged: Option<usize>,
     /// The latest entry that is said to be committed. It may not have arrived yet.
@@ -181,6 +183,7 @@ impl Member {
             released: 0,
             everyone_has: 0,
             everyone_answering_has: 0,
+            leaderless_ticks: 0,
             clogged: None,
             announced: LogPosition::default(),
             leaders_base: None,
@@ -322,6 +325,10 @@ impl Member {
                 self.call_out(context);
             }
             self.stand(context);
+        }
+        self.leaderless_ticks = if self.has_leader() { 0 } else { self.leaderless_ticks + 1 };
+        if self.leaderless_ticks > COPY_PATIENCE {
+            self.everyone_answering_has = u64::MAX;
         }
         self.truncate(context);
     }
