@@ -187,3 +187,6 @@ Copies take turns by their most wanted segment, so the last hour of each comes b
 
 **Not done.** The sort itself is no cheaper: 16 to 22 ns a row within a grain, and about 80 from `by_sensor` to `by_time`. By the model of the write path, reading runs back and moving them coded would take about 3.
 The whole fleet also built 44 replicas for 32 that it had lost. The planner's own cluster on paper makes 197 moves for 192, so the cause lies in something that it lacks, such as real sizes. That is untraced.
+
+On the whole fleet with six minutes of history, 2.9 and 4.2% of the panels were missed after a loss, against 8 to 9% before. That is together with a new scheduler and new segments, so it is not the gain of these changes alone.
+The last replica was in its own order after 41 to 43 s, as before, and sorting still took 2 cores. The new order has a price too: by the router's model, 50 minutes of one turbine are 1,417 blocks in `by_region` and 190 in `by_time`, where `by_region` had been the cheapest.
