@@ -95,14 +95,14 @@ In the trace, scans' threads blocked in the kernel for up to 177 ms, and some tu
 
 ## The shedder
 
-It had a dozen constants, and excuses for stalls and lost replicas, during which dear panels took all the clients' connections. It now counts only the dearer half of the work, since to refuse the rest would not help, and since the rate
+It had a dozen constants, and an excuse for lost replicas, during which dear panels took all the clients' connections. It now counts only the dearer half of the work, since to refuse the rest would not help, and since the rate
 of cheap answers trebles in an overload while the clients' pools stay as they are. One integral of that count over its places says whether the node is overloaded. Refused queries count in it for a second, so it needs no rule for calm.
 A waiting query can lose its place to a cheaper one.
 
 | tried in the model | what happened |
 | --- | --- |
 | Taking a waiting query's place as soon as a cheaper one comes | A quarter of the refusals came late. It now keeps its place until there are half as many again. |
-| No excuse for a stall | The backlog of 2 s is answered in full. After 5 s, 170 of 6,347 are refused, where none were. We kept that, since cheap panels would otherwise wait behind them. |
+| No excuse for a stall | The backlog of 2 s is answered in full. After 5 s, 170 of 6,347 are refused, where none were. That broke a promise of the old model, whose stall had been shortened to fit. So one rule came back: a stall of over a second gives its backlog four times as long to drain. All 6,347 are answered again. |
 | A fixed number of places | Reasoned only: one pool of 100 connections over six nodes would never fill them. |
 
 **The bar at three times the capacity is missed.** On the slice, at 1,650 panels a second, goodput was 1.28 of a guessed capacity of 550. Nothing was abandoned, 95% waited for no connection, and the next stage was clean.

@@ -29,6 +29,9 @@ const BURST: Duration = Duration::from_secs(2);
 const RECENT: Duration = Duration::from_secs(1);
 /// A query is stuck after so long, if one that came half as long after it has been answered. So none is in a stall.
 const STUCK: Duration = Duration::from_secs(4);
+/// A *stall* is a time of over [`RECENT`] in which queries wait, none is answered, and the processors are idle.
+/// Nothing of its backlog is refused for so many times its length, up to a limit.
+const DRAIN: (u32, Duration) = (4, Duration::from_secs(20));
 /// Clients that are no dashboards wait for each answer, and so slow down by themselves. A node has these places
 /// if it has seen no refresh for so long, and its clients are not giving up.
 const PATIENT: (usize, Duration) = (256, Duration::from_secs(60));
@@ -97,6 +100,9 @@ pub struct Shedder {
     now: Instant,
     /// When the latest of the queries came that have been answered.
     answered_up_to: Instant,
+    last_answer: Instant,
+    /// Until when it may still be working off the backlog of a stall.
+    drains_until: Instant,
     last_impatient: Option<Instant>,
     is_busy: bool,
     /// For how long it has had too many dear queries, weighted by how many. At a [`BURST`] it is overloaded.
@@ -113,6 +119,8 @@ impl Shedder {
             recent: Recent::default(),
             now,
             answered_up_to: now,
+            last_answer: now,
+            drains_until: now,
             last_impatient: None,
             is_busy: false,
             arrears: Duration::ZERO,
@@ -140,6 +148,7 @@ impl Shedder {
         if is_answered {
             answered[usize::from(demand.cost.0)] += 1.0;
             self.answered_up_to = self.answered_up_to.max(came);
+            self.last_answer = now;
             return;
         }
         *abandoned += 1.0;
@@ -157,7 +166,16 @@ impl Shedder {
     /// queries that are refused, which have then left.
     pub fn tick(&mut self, period: Duration, is_busy: bool, now: Instant) -> Vec<QueryId> {
         self.advance(now);
-        self.is_busy = is_busy;
+        let oldest = self.queries.values().next().map_or(now, |(_, came)| *came);
+        let silence = now.saturating_duration_since(oldest.max(self.last_answer));
+        if !is_busy && silence > RECENT {
+            self.drains_until = now + DRAIN.1.min(DRAIN.0 * silence);
+        }
+        self.is_busy = is_busy && now >= self.drains_until;
+        if now < self.drains_until {
+            self.arrears = self.arrears.saturating_sub(period);
+            return Vec::new();
+        }
         // Those that were refused count as if they had stayed, or refusing would end the overload.
         let (dear, places) = self.dear();
         let demand = if is_busy { dear.len() as f64 + self.recent.refused } else { 0.0 };

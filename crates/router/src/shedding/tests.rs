@@ -179,7 +179,7 @@ fn a_flood_of_equal_panels_keeps_its_goodput_and_its_end_ends_the_refusals() {
 fn a_burst_a_stall_and_a_slow_network_are_answered_in_full() {
     for (case, other, stall) in [
         ("a burst", (query(200), 25, 1_000..2_000), 0..0),
-        ("a stall", (query(200), 100, ALWAYS), 1_000..3_000),
+        ("a stall", (query(200), 100, ALWAYS), 1_000..6_000),
         ("a slow network", (Query { delay: 300, ..query(2) }, 10, ALWAYS), 0..0),
         ("a few slow ones", (query(1_900), 900, ALWAYS), 0..0),
     ] {

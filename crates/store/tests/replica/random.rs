@@ -59,11 +59,14 @@ impl Random {
 
     pub fn options(&mut self) -> Options {
         let mut one_of = |sizes: &[usize]| *sizes.choose(&mut self.rng).unwrap();
+        let block_rows = one_of(&[3, 16, 100, 4096]);
+        let segment_bytes = one_of(&[20_000, 300_000, 80 << 20]);
         Options {
-            block_rows: one_of(&[3, 16, 100, 4096]),
-            segment_bytes: one_of(&[20_000, 300_000, 80 << 20]),
+            block_rows,
+            segment_bytes,
             buffer_bytes: 10_000,
-            page_lanes: 0,
+            // Few of these tables have enough like series for the default to give them pages.
+            page_lanes: if segment_bytes == 300_000 { Options::default().page_lanes } else { 0 },
             ..Options::default()
         }
     }
