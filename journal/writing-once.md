@@ -3,7 +3,7 @@
 ## The problem
 
 A replica wrote a row twice. It flushed its memtable every 30 seconds, in runs of 30 readings, and five minutes later merged those files into one with runs of 300.
-The two took 138 of the 184 ns that one replica spent on a row. Until the merge, a panel paid some 9 ns a row for the short runs.
+The two took 133 of the 178 ns that one replica spent on a row. Until the merge, a panel paid some 9 ns a row for the short runs.
 
 The flushes came so often for two reasons. A memtable held a cell in 8 bytes, so five minutes of a node's share of the fleet would take over 5 GB. And the log can let go only
 of what is in a file.
@@ -29,28 +29,40 @@ So what was a flush is now a *packing*. The frames of the frozen memtable become
 
 ## What it gave
 
-`partition --turbines 625 --uneven-clocks --load-only`, in ns of CPU a row for one replica, beside eade15ee. The host had AVX-512, and a load of 75 to 240 on 32 cores.
+`partition --turbines 625 --uneven-clocks --load-only`, in ns of CPU a row for one replica, beside eade15ee. The host had AVX-512, and a load of 40 to 240 on 32 cores.
 
-Each is one run, before segments had pages. The later ones include the framing by bursts that is described below.
+These are the medians of three runs of 600 s each, taken in turns on one core. *After* includes the framing by bursts that is described below, and [pages](pages.md) in the segments of the last two layouts.
 
-| | decode | apply | pack | flush or settle | merge | in all |
-| --- | --- | --- | --- | --- | --- | --- |
-| by sensor, live, before (300 s) | 6.1 | 40.0 | | 86.2 | 51.6 | 184 |
-| after (660 s) | 5.6 | 24.7 | 9.6 | 42.2 | 1.2 | 83 |
-| by sensor, in bulk, before | | 63.2 | | 74.6 | 52.3 | 190 |
-| after | | 25.6 | 7.8 | 36.8 | | 70 |
-| by time, in bulk, before | | 56.3 | | 73.0 | 57.6 | 187 |
-| after | | 35.9 | 8.3 | 57.4 | 0 | 102 |
+| | decode | apply | pack | flush or settle | merge | in all | its range |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| by time, before | 5.9 | 37.2 | | 90.2 | 76.6 | 211 | 196 to 212 |
+| after | 5.8 | 22.7 | 8.3 | 56.0 | 0 | 92 | 90 to 104 |
+| by region, before | 5.9 | 38.2 | | 88.3 | 54.6 | 189 | 168 to 189 |
+| after | 5.9 | 22.4 | 8.0 | 46.3 | 0 | 82 | 80 to 87 |
+| by sensor, before | 5.8 | 38.4 | | 72.5 | 60.7 | 178 | 178 to 183 |
+| after | 5.8 | 22.7 | 8.3 | 46.3 | 0 | 83 | 83 to 89 |
 
-So writing once, by itself, took flushing and merging from 138 ns to 53 by sensor, and from 131 to 66 by time. A layout by time still merges when a slice ends, if several spells fit one segment:
-that was 35 ns a row in a load of 900 s.
+So three replicas take 257 ns where they took 578. Of that, bursts gave 46 and writing once 275.
 
-Three nodes with 1,875 turbines and 15 minutes of history loaded 2.10 million rows a CPU-second before, and 2.75 and 2.77 after. The fullest node's peak went from 659 MiB to 686 and 723.
+**The runs end with two segments where the old code ended with one.** A slice whose spells fit one segment is still merged when it ends: that was 35 ns a row in a load of 900 s by time.
+
+Three nodes with 1,875 turbines and 15 minutes of history, in rows a CPU-second. The live figures are of 5 s between two `CHECKPOINT`s, so they say little about spells.
+
+| | in bulk | live | the fullest node's peak |
+| --- | --- | --- | --- |
+| eade15ee, one run | 2.10 million | 370,000 | 659 MiB |
+| with bursts and packs, two runs | 2.75; 2.77 | 489,000; 500,000 | 686; 723 |
+| later, on a busier host: ac9bf817, which has bursts and pages, one run | 1.55 | 391,000 | 826 |
+| with packs as well, one run | 2.03 | 545,000 | 790 |
+
+`tests/measure/shapes.py`, in one pair of runs, was 0 to 20% cheaper in eleven of its twelve shapes. **Bulk rows that come series by series went from 1,476 ns to 1,968.** That was not repeated or profiled.
+
+What packs do for panels was not measured by itself.
 
 ## The way from the log to the memtable
 
 [Frames](frames.md) left each row to find its series, and to look at that series' last time. Now a *burst* (one turbine at one time) finds its line, and its cells are copied by the codes of its sensors.
-A roster keeps a last time for each line, and the hashes for the digest in the order of its slots. Only what is irregular goes the old way. This is the step from 40 to 25 ns for applying.
+A roster keeps a last time for each line, and the hashes for the digest in the order of its slots. Only what is irregular goes the old way. This is the step from 38 to 23 ns for applying.
 
 The log's entry was left as it was, so there is no old form to replay. An entry that names its roster by a hash and carries packed cells is **not built**. By the profile it would save a replica
 some 12 ns more: decoding (4.3), planning the bursts (3.6), the tally (1.4) and the scatter (2.2).
@@ -60,6 +72,9 @@ some 12 ns more: decoding (4.3), planning the bursts (3.6), the tally (1.4) and 
 - **Turning frames on their side with vectors** took reading the memtable from 33% of a flush to 26%. The flush as a whole did not move beyond the noise: 35.3 ns before, 31.6 and 36.8 after.
 - **The rest of a write,** such as its corrections, could make a roster of its own. That took series from the source's roster, whose writes then all went the slow way. It now makes none.
 - **A pack that could not be read at the start** stayed unread, even when the error had passed. A replica with no peer never came back. It is read again now, as segments are.
+- **Twelve seeds of the model test were too few.** A stack of packed strips had series only for the lanes of its first strip, so with a filter on turbines `last` and `count(DISTINCT)` could be wrong. Seed 37 was the first
+  to show it, and the test now runs 40. With that mended, 440 seeds pass.
+- **Packed and plain frames are read into one `Strip`,** and the plain ones did not reset a field that pages brought. Whoever adds a field to it must see to all its makers.
 
 ## What it costs
 
@@ -73,9 +88,10 @@ A prototype applies a row in 2.3 ns and flushes it in 3.3. **The aim of a third 
 
 | | ns | of which |
 | --- | --- | --- |
-| decoding | 5.6 | steps 1.9, narrowing 1.3, tags 1.1 |
-| applying | 25 | late rows and look-ups 4.5, the digest 3.9, planning 3.6, the first rosters 3, the scatter 2.2 |
+| decoding | 5.8 | steps 1.9, narrowing 1.3, tags 1.1 |
+| applying | 23 | late rows and look-ups 4.5, the digest 3.9, planning 3.6, the first rosters 3, the scatter 2.2 |
 | packing | 8 | pages 35%, the file 25% |
-| settling | 32 to 42 | the writer 35 to 47%, reading back and summaries 33 to 37%, reading the memtable 20 to 26% |
+| settling | 46 to 56 | before pages: the writer 35 to 47%, reading back and summaries 33 to 37%, reading the memtable 20 to 26% |
 
-Settling unpacks pages to integers, for the writer to plan and code again. Where the segment is in pages too, they could be copied.
+Settling unpacks pages to integers, for the writer to plan and code again. Where the segment is in pages too, they could be copied, or at least handed over as cells (`Stock::add_cells`).
+Settling by sensor took 32 to 42 ns in single runs before segments had pages.
