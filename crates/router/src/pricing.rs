@@ -459,7 +459,10 @@ mod tests {
         let time = TimeRange { first: 3_590 * SECOND - seconds * SECOND, last: 3_590 * SECOND - 1 };
         let wish = Wish::new(&table, &Filter { time, ..Filter::default() }, grouping, true);
         let shares = Vec::from_iter(tags.iter().map(|&tag| (tag, 1.0 / counts.values[tag])));
-        [(&[0, 2][..], 30), (&[1, 3, 0], 300), (&[5, 3, 0], 300)].map(|(named, grain)| {
+        // Each order is written out, so that the prices do not depend on how a layout's ties are broken.
+        let orders =
+            [([0, 2, 1, 3, 4, 5], 30), ([1, 3, 0, 2, 4, 5], 300), ([5, 3, 0, 1, 2, 4], 300)];
+        orders.map(|(order, grain)| {
             let rows = 72_000.0 * 3_600.0;
             let stretch = Stretch {
                 time: TimeRange { first: 0, last: 3_600 * SECOND - 1 },
@@ -473,7 +476,7 @@ mod tests {
                 series_period: 300 * SECOND,
                 ..Stretch::default()
             };
-            let orders = vec![table.order_beginning(named)];
+            let orders = vec![order.to_vec()];
             let profile = Profile { orders, stretches: vec![stretch], ..Profile::default() };
             Pricer::new(&table, &profile, &counts, Duration::ZERO).quote(
                 &wish,
