@@ -63,6 +63,7 @@ Why things are as they are, with what was tried and what failed.
 - [Pages: storing what the vector kernels want](pages.md)
 - [What a first sight costs, and why it is not less](first-sights.md)
 - [What is pushed down, and what tiles keep](what-tiles-keep.md)
+- [Who should keep a panel's states](who-keeps-the-states.md)
 - [What replicas send at a refresh](what-replicas-send.md)
 - [Aggregates of aggregates](outer-aggregates.md)
 - [The first and last rows](first-and-last-rows.md)

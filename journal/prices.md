@@ -1,5 +1,7 @@
 # Prices, queues and shedding
 
+Quotes have since been replaced by [profiles](prices-from-profiles.md).
+
 ## The problem
 
 The router had three measures of a query. Replicas were chosen by blocks, a query was admitted by the processor time of the last ones with the

@@ -23,6 +23,9 @@ Planning can take long in three ways, and [`simple.rs`](../crates/query/src/temp
 
 A view could stand for anything, so this planner refuses views. Whatever fails in the node, for any reason, is given to a worker, which reports the error as before.
 
+**A wrong guess** was that the text alone bounds the work. We nested 36 kinds of expression, and 16 other forms, as far as the node would take them. No expression took it over 60 ms. But `SELECT DISTINCT *` from three
+joined tables of 242 columns took 590 ms, and 120 sorted outputs 200. So the tables may now have 192 columns in all, and a query 32 outputs. That trial was not run again with those limits.
+
 ## What it is worth
 
 These are 300 varied panels on 64 thin shards, asked one at a time of three nodes on one Intel core. A comment made each a new shape, so the difference from its warm run is all planning.
@@ -34,6 +37,7 @@ The versions took turns. The new one also has [prices from profiles](prices-from
 | extended protocol | 6.7, 7.2, 6.1 | **4.2, 3.4, 4.3** |
 
 On six nodes of a host with a load of 100 to 170, the median wait for planning a new panel went from 20 ms to 6.6, in one run each.
+On the whole fleet, with the new scheduler and other changes, the mean went from 18 to 33 ms to 9 or 10. Most of that is still a wait for a core.
 
 ## The distance to the floor
 
