@@ -51,6 +51,10 @@ pub fn measure(arguments: &Arguments, seconds: i64) -> Result<()> {
     let grammar = &Grammar::new(fleet.clone(), seed, START * SECOND);
     for (own, layout) in table.layouts.iter().zip(Layout::ALL) {
         if arguments.layout.as_ref().is_none_or(|name| *name == own.name) {
+            let named = |name: &String| table.layouts.iter().position(|it| it.name == *name);
+            let favoured =
+                arguments.panels_of.as_ref().map(|it| named(it).context("no such layout"));
+            let layout = favoured.transpose()?.map_or(layout, |at| Layout::ALL[at]);
             let (dirs, sites) =
                 ([tempfile::tempdir()?, tempfile::tempdir()?], first..first + sites);
             let history = arguments.history.as_deref().unwrap_or(dirs[0].path()).join(&own.name);

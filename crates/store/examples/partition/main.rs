@@ -61,6 +61,9 @@ struct Arguments {
     /// Measure only the layout of this name
     #[arg(long)]
     layout: Option<String>,
+    /// With `--live`, ask the panels that favour the layout of this name, and not the measured one
+    #[arg(long)]
+    panels_of: Option<String>,
     /// Measure only the queries whose names begin so
     #[arg(long, default_value = "")]
     query: String,

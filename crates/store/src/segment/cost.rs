@@ -13,6 +13,8 @@ use super::{Segment, Tier};
 const KEY: f64 = 3.0;
 /// Setting out to decode a run.
 const RUN: f64 = 24.0;
+/// Reading a value from a page, which takes no other.
+const PAGED_VALUE: f64 = 0.5;
 /// Decoding a summary and adding it to a total.
 const SUMMARY: f64 = 24.0;
 /// About the size of a summary on disk, and the pieces that one read takes in.
@@ -46,11 +48,13 @@ impl Segment {
             (all / f64::from(index.series.ranks.max(1)) * one_period.min(1.0)).max(1.0);
         // A run is decoded from its start.
         let decoded = wanted(TimeRange { first: around.first, ..time });
+        let of_runs = decoded + (RUN * wanted(around) + KEY * all * part) / run_length;
+        let paged = index.paged_rows as f64 / all.max(1.0);
         Cost {
             blocks,
             bytes: (self.index_extent.offset as f64 * part) as u64,
             requests: blocks.div_ceil(PIECES_PER_REQUEST),
-            values: (decoded + (RUN * wanted(around) + KEY * all * part) / run_length) as u64,
+            values: ((1.0 - paged) * of_runs + paged * PAGED_VALUE * wanted(time)) as u64,
             rows: wanted(time) as u64,
         }
     }
