@@ -2,6 +2,7 @@
 //!
 //! Time is cut into *stretches* wherever no segment of either side crosses. The replica keeps a stretch in which
 //! the peer's manifest shows no change since the replica's last write, and fetches the peer's segments of all others.
+//! It keeps none in which either side has packed chunks.
 //!
 //! That is right for every snapshot that can still be read. The peer has the stamp of each change above its
 //! horizon, and for earlier snapshots the replica's own segments have the versions and the deletions. A change below
@@ -13,6 +14,7 @@ use foldhash::HashSet;
 use trefoil_model::{Content, ErrorKind, Result, Stamp, TimeRange};
 
 use crate::audit::content_of_segments;
+use crate::predicate::Predicate;
 use crate::replacements::WithReplacements;
 use crate::segment::Segment;
 use crate::version::Version;
@@ -45,8 +47,13 @@ impl<'a> Difference<'a> {
             time.last = time.last.max(segment.time.last);
             sides[side].push(segment);
         }
-        stretches.retain(|(_, [own, peers])| {
-            !own.is_empty()
+        let packed = [own, peer].map(|it| {
+            it.packed().iter().map(|chunk| chunk.time).chain(it.unread.iter().map(|it| it.time))
+        });
+        let packed = Vec::from_iter(packed.into_iter().flatten());
+        stretches.retain(|(time, [own, peers])| {
+            !packed.iter().any(|it| it.overlaps(*time))
+                && !own.is_empty()
                 && !peers.is_empty()
                 && peers.iter().all(|segment| last_change(segment) <= since)
                 && live_rows(own).zip(live_rows(peers)).is_none_or(|(own, peers)| own == peers)
@@ -74,7 +81,11 @@ impl<'a> Difference<'a> {
         let own = Arc::new(self.own.clone()).awake()?;
         match rows(&kept) < rows(&others) {
             true => content_of_segments(&own, kept),
-            false => Ok(own.content() - content_of_segments(&own, others)?),
+            false => {
+                let memtable = Version { segments: Arc::default(), ..Version::clone(&own) };
+                let packed = memtable.content_of(&Predicate::ALL, || true)?;
+                Ok(own.content() - packed - content_of_segments(&own, others)?)
+            }
         }
     }
 
