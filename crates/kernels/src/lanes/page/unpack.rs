@@ -5,7 +5,7 @@ use std::ops::Range;
 use trefoil_model::ColumnType;
 
 use super::{Form, PAGE_ROWS, PLANE_HEADER_BYTES, Page, magnitudes, powers};
-use crate::lanes::digits::MAX_DIGITS;
+use crate::lanes::digits::{MAX_DIGITS, by_way};
 use crate::lanes::simd::Simd;
 use crate::lanes::{DigitRow, DigitScale, LANES, Magnitudes, Row};
 use crate::scale::ROUNDER;
@@ -151,27 +151,22 @@ fn unpack_numbers<S: Simd>(
         }
         return None;
     };
-    let powers = powers(simd, places);
-    if places == 0 && rounded == 0 {
-        for at in 0..count {
-            out[at * step] = simd.store(simd.doubles(lower.next(simd)));
-        }
+    let (scale, most) = (DigitScale { places, rounded }, lower.most(simd, page.lanes));
+    if most <= MAX_DIGITS.into() {
+        by_way!(WAY = scale => for at in 0..count {
+            out[at * step] = simd.store(scale.numbers::<S, WAY>(simd, lower.next(simd)));
+        });
     } else {
         for at in 0..count {
             let wholes = simd.doubles(lower.next(simd));
-            out[at * step] = simd.store(decimals(simd, wholes, powers, rounded));
+            out[at * step] = simd.store(decimals(simd, wholes, powers(simd, places), rounded));
         }
     }
-    Some(magnitudes(places, lower.most(simd, page.lanes) as f64))
+    Some(magnitudes(places, most as f64))
 }
 
 #[inline(always)]
-pub(super) fn decimals<S: Simd>(
-    simd: S,
-    wholes: S::Wide,
-    powers: [S::Wide; 3],
-    rounded: u16,
-) -> S::Wide {
+fn decimals<S: Simd>(simd: S, wholes: S::Wide, powers: [S::Wide; 3], rounded: u16) -> S::Wide {
     let numbers = simd.over_power(wholes, powers);
     match rounded {
         0 => numbers,
