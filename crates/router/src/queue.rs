@@ -4,7 +4,7 @@
 //! fraction of a millisecond. A free thread takes a task of the smallest request, and the oldest
 //! among those of about one size. A request's size is its price, or the work that it has really done
 //! if that is far more. So a cheap panel waits for no dear one, a wrong price is soon put right, and
-//! nothing has to be guessed from what a statement cost before. Analysts' requests come after panels'.
+//! nothing has to be guessed from what a statement cost before. An analyst's request counts as sixteen times its size.
 //!
 //! By that order alone, a stream of small requests could keep a larger one waiting for ever. So one turn in
 //! [`FAIR_TURN`] goes round the [accounts](Account), to the oldest request of each.
@@ -21,13 +21,15 @@ use crate::Class;
 pub const SMALL: Duration = Duration::from_millis(2);
 /// From this level on, which begins at 8 ms, a request is *large*.
 const LARGE: usize = 3;
-/// From this one on, which begins at two seconds, a panel's request is among the analysts'.
+/// From this one on, which begins at two seconds, a panel's request is no load for other panels, as no analyst's is.
 const LOW: usize = 11;
+/// So many levels later than a panel's comes an analyst's request of the same size.
+const ANALYSTS_BEHIND: usize = 4;
 /// A request keeps its place until it has done so many times its price. If each fell behind the newcomers
 /// as soon as it passed its price, then under overload all would be begun and none finished.
 const OVERRUN: u32 = 4;
 /// One turn in so many is given out fairly, and not by size.
-const FAIR_TURN: u64 = 8;
+const FAIR_TURN: u64 = 4;
 /// Each gateway bounds only what it sends itself, and a thousand of them may all want one node.
 const MAX_REQUESTS_PER_THREAD: usize = 256;
 /// A panel's request that would wait for longer is refused.
@@ -116,7 +118,12 @@ struct Request<Task> {
 impl<Task> Request<Task> {
     fn level(&self) -> usize {
         let size = if self.done / OVERRUN > self.price { self.done } else { self.price };
-        level_of(size) + if self.account.class == Class::Analyst { LOW } else { 0 }
+        level_of(size) + if self.account.class == Class::Analyst { ANALYSTS_BEHIND } else { 0 }
+    }
+
+    /// The level at which it counts in the [`Load`].
+    fn load_level(&self) -> usize {
+        if self.account.class == Class::Analyst { LOW } else { self.level().min(LOW) }
     }
 
     fn is_large(&self) -> bool {
@@ -152,7 +159,7 @@ impl Index {
             self.by_account.insert((request.account, id));
         }
         self.ready[usize::from(request.is_large())] += request.ready.len();
-        self.work_left[request.level().min(LOW)] += request.work_left();
+        self.work_left[request.load_level()] += request.work_left();
     }
 
     fn remove<Task>(&mut self, id: RequestId, request: &Request<Task>) {
@@ -161,7 +168,7 @@ impl Index {
             self.by_account.remove(&(request.account, id));
         }
         self.ready[usize::from(request.is_large())] -= request.ready.len();
-        self.work_left[request.level().min(LOW)] -= request.work_left();
+        self.work_left[request.load_level()] -= request.work_left();
     }
 }
 
@@ -171,6 +178,7 @@ pub struct Queue<Task> {
     last_id: u64,
     requests: BTreeMap<RequestId, Request<Task>>,
     index: Index,
+    /// Since the last fair one.
     turns: u64,
     /// The account that had the last fair turn.
     last_served: Account,
@@ -235,10 +243,13 @@ impl<Task> Queue<Task> {
     ///
     /// Of one request's tasks, it is the one that ran last. So if they are more than the threads, they end one after
     /// another, and a request that is given up half way has cached half of its partitions instead of none.
-    pub fn pop(&mut self, now: Instant) -> Option<Turn<Task>> {
+    ///
+    /// A fair turn is put off until the caller `has_room_for_large` ones, since it is likely to be one.
+    pub fn pop(&mut self, has_room_for_large: bool, now: Instant) -> Option<Turn<Task>> {
         let &(_, mut id) = self.index.by_level.first()?;
         self.turns += 1;
-        if self.turns.is_multiple_of(FAIR_TURN) {
+        if self.turns >= FAIR_TURN && has_room_for_large {
+            self.turns = 0;
             let all = &self.index.by_account;
             let later = all.range((self.last_served, RequestId(u64::MAX))..);
             (self.last_served, id) = *later.chain(all).next()?;
@@ -275,7 +286,7 @@ impl<Task> Queue<Task> {
         self.stalls_noted = Some(now);
         for request in self.requests.values_mut() {
             if request.idle_since.is_some_and(|since| now - since > STALLED_AFTER) {
-                self.index.work_left[request.level().min(LOW)] -= request.work_left();
+                self.index.work_left[request.load_level()] -= request.work_left();
                 request.is_stalled = true;
             }
         }
@@ -325,7 +336,7 @@ mod tests {
         let id = queue.enter(PANELS, 4 * SMALL);
         (0..3).for_each(|task| _ = queue.push(id, task, now));
         let turns = [true, false, true, false, true, false].map(|goes_on| {
-            let task = queue.pop(now).unwrap().task;
+            let task = queue.pop(true, now).unwrap().task;
             queue.end_turn(id, Duration::ZERO, now);
             goes_on.then(|| queue.push(id, task, now));
             task
@@ -338,7 +349,7 @@ mod tests {
         let (now, mut queue) = (Instant::now(), Queue::new(1));
         let id = queue.enter(STUDIES, MS * 5000);
         queue.push(id, (), now);
-        queue.pop(now).unwrap();
+        queue.pop(true, now).unwrap();
         queue.end_turn(id, MS, now);
         let mut is_saturated_at = |ms, goes_on: bool| {
             goes_on.then(|| queue.push(id, (), now + MS * ms));
@@ -357,11 +368,11 @@ mod tests {
         let (now, mut queue) = (Instant::now(), Queue::new(1));
         let liar = queue.enter(PANELS, MS * 3);
         queue.push(liar, "liar", now);
-        let task = queue.pop(now).unwrap().task;
+        let task = queue.pop(true, now).unwrap().task;
         queue.end_turn(liar, MS * 200, now);
         queue.push(liar, task, now);
         for (name, account, price) in [
-            ("study", STUDIES, 1),
+            ("study", STUDIES, 20),
             ("dear", PANELS, 900),
             ("older", PANELS, 40),
             ("newer", PANELS, 35),
@@ -369,8 +380,8 @@ mod tests {
             let id = queue.enter(account, MS * price);
             queue.push(id, name, now);
         }
-        let order = std::iter::from_fn(|| queue.pop(now)).map(|turn| turn.task);
-        assert_eq!(Vec::from_iter(order), ["older", "newer", "liar", "dear", "study"]);
+        let order = std::iter::from_fn(|| queue.pop(true, now)).map(|turn| turn.task);
+        assert_eq!(Vec::from_iter(order), ["older", "newer", "liar", "study", "dear"]);
         assert_eq!(
             [1, 50, 1_000].map(|ms| queue.load().wait_for(MS * ms).as_millis()),
             [0, 75, 1_172]
@@ -388,12 +399,23 @@ mod tests {
         }
         let mut turns = [0; 5];
         for _ in 0..240 {
-            let Turn { request, task, .. } = queue.pop(now).unwrap();
+            let Turn { request, task, .. } = queue.pop(true, now).unwrap();
             turns[task] += 1;
             queue.end_turn(request, Duration::ZERO, now);
             queue.push(request, task, now);
         }
-        assert_eq!(turns, [10, 0, 10, 10, 210]);
+        assert_eq!(turns, [20, 0, 20, 20, 180]);
+    }
+
+    #[test]
+    fn a_fair_turn_waits_for_a_thread_that_large_requests_may_have() {
+        let (now, mut queue) = (Instant::now(), Queue::new(1));
+        for (name, account, tasks) in [("study", STUDIES, 1), ("panel", PANELS, 20)] {
+            let id = queue.enter(account, MS);
+            (0..tasks).for_each(|_| _ = queue.push(id, name, now));
+        }
+        assert!((0..10).all(|_| queue.pop(false, now).unwrap().task == "panel"));
+        assert!((0..=FAIR_TURN).any(|_| queue.pop(true, now).unwrap().task == "study"));
     }
 
     #[test]
@@ -405,7 +427,7 @@ mod tests {
             id
         });
         assert_eq!(queue.ready(), [1, 1]);
-        assert_eq!(queue.pop(now + MS).unwrap().request, panel);
+        assert_eq!(queue.pop(true, now + MS).unwrap().request, panel);
         queue.end_turn(panel, 3_000 * MS, now + 9 * MS);
         queue.push(panel, (), now + 9 * MS);
         assert_eq!(queue.ready(), [0, 2]);

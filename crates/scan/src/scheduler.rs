@@ -11,16 +11,21 @@
 //! waiting for it. If one takes it, large requests get a thread fewer, and otherwise one more. They thus
 //! fill the cores that are idle, and leave the others within a turn (journal/one-scheduler.md).
 
+use std::future::poll_fn;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::task::Poll;
 use std::thread::Thread;
 use std::time::{Duration, Instant};
 
 use async_task::Runnable;
-use futures::FutureExt;
+use futures::future::FusedFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::runtime::Handle;
-use trefoil_model::{ErrorKind, Result};
+use trefoil_model::{Error, ErrorKind, Result};
 use trefoil_resources::Priority;
 use trefoil_router::{Account, Class, Load, Queue, RequestId, Starvation, Turn};
 use trefoil_sql::failure::contain;
@@ -32,8 +37,9 @@ use crate::pools::{self, spawn_detached};
 pub(crate) const TURN: Duration = Duration::from_micros(500);
 /// A scan gets a thread for each so much of its price.
 const PRICE_PER_LANE: Duration = Duration::from_millis(4);
-/// Large requests of each class keep so many threads, which are their claim to cores that other programs want too.
-const FEWEST_FOR_LARGE: [usize; 2] = [4, 1];
+/// Large requests keep so many threads, and one for each so many cores. Those are their claim to cores that other
+/// programs want too, and an offer may be taken although other cores are idle.
+const FEWEST_FOR_LARGE: (usize, usize) = (4, 3);
 
 pub(crate) struct Scheduler {
     cores: usize,
@@ -77,12 +83,13 @@ impl Threads {
         small + large.min(left.saturating_sub(self.busy[1]))
     }
 
-    fn note_offer(&mut self, class: Class, was_taken: bool) {
+    fn note_offer(&mut self, was_taken: bool) {
         let most = match was_taken {
             true => self.most_for_large.min(self.busy[1]) - 1,
             false => self.most_for_large + 1,
         };
-        self.most_for_large = most.max(FEWEST_FOR_LARGE[class as usize]).min(self.cores);
+        let fewest = FEWEST_FOR_LARGE.0.max(self.cores / FEWEST_FOR_LARGE.1);
+        self.most_for_large = most.max(fewest).min(self.cores);
     }
 }
 
@@ -114,7 +121,7 @@ impl Scheduler {
         let mut state = self.state.lock();
         state.is_stopping = true;
         state.asleep.iter().for_each(Thread::unpark);
-        let left = Vec::from_iter(std::iter::from_fn(|| state.queue.pop(Instant::now())));
+        let left = Vec::from_iter(std::iter::from_fn(|| state.queue.pop(true, Instant::now())));
         let left = (left, std::mem::take(&mut state.unwanted));
         drop(state);
         drop(left);
@@ -181,7 +188,8 @@ impl Scheduler {
                 continue;
             }
             let may_work = state.threads.wanted(state.queue.ready()) > 0;
-            match may_work.then(|| state.queue.pop(Instant::now())).flatten() {
+            let has_room = state.threads.busy[1] < state.threads.most_for_large;
+            match may_work.then(|| state.queue.pop(has_room, Instant::now())).flatten() {
                 Some(turn) => state = self.take(turn, state),
                 None => Self::sleep(&mut state),
             }
@@ -215,7 +223,7 @@ impl Scheduler {
         if is_large && small == 0 && state.threads.wanted(ready) > 0 {
             state.threads.busy[1] += 1;
             MutexGuard::unlocked(&mut state, std::thread::yield_now);
-            state.threads.note_offer(class, now.elapsed() > TURN / 2);
+            state.threads.note_offer(now.elapsed() > TURN / 2);
             state.threads.busy[1] -= 1;
         }
         state
@@ -241,13 +249,22 @@ impl Drop for Alive {
 
 impl Request {
     /// Gives it its price. Returns how many threads it is worth, unless it is refused.
-    pub fn priced_at(&self, price: Duration) -> Result<usize> {
+    pub async fn priced_at(&self, price: Duration) -> Result<usize> {
         if !self.scheduler.state.lock().queue.set_price(self.id, price, Instant::now()) {
             return Err(ErrorKind::Overloaded
                 .error("a node has more scans than it can run")
                 .with_hint("Try again in a moment, or ask about fewer rows."));
         }
-        Ok((price.div_duration_f64(PRICE_PER_LANE) as usize).clamp(1, self.scheduler.cores))
+        let threads = self.threads_for(price);
+        if price >= 2 * PRICE_PER_LANE {
+            // This turn was given to it as a small request, and its first step may be long.
+            tokio::task::yield_now().await;
+        }
+        Ok(threads)
+    }
+
+    fn threads_for(&self, work: Duration) -> usize {
+        (work.div_duration_f64(PRICE_PER_LANE) as usize).clamp(1, self.scheduler.cores)
     }
 
     /// How many threads any request could have.
@@ -255,9 +272,12 @@ impl Request {
         self.scheduler.cores
     }
 
-    /// How many it is likely to get.
-    pub fn likely_threads(&self) -> usize {
-        (2 * self.scheduler.state.lock().threads.most_for_large).min(self.scheduler.cores)
+    /// Among how many threads to divide a `piece` of the `whole` of its work, so that it ends no later than the rest.
+    pub fn threads_for_piece(&self, piece: Duration, whole: Duration) -> usize {
+        let worth @ 2.. = self.threads_for(piece) else { return 1 };
+        let likely = 2 * self.scheduler.state.lock().threads.most_for_large;
+        let share = piece.div_duration_f64(whole.max(piece).max(self.meter.total()));
+        ((share * likely.min(self.scheduler.cores) as f64).round() as usize).clamp(1, worth)
     }
 
     /// Starts a task, which runs until it ends or the future is dropped. Its timers, and any tasks that it spawns
@@ -270,7 +290,7 @@ impl Request {
         scheduler.tasks.fetch_add(1, Relaxed);
         let (alive, runtime) = (Alive(scheduler.tasks.clone()), Handle::current());
         let (own, mut work) = (meter.clone(), (Box::pin(contain(work)), alive));
-        let work = std::future::poll_fn(move |context| {
+        let work = poll_fn(move |context| {
             let (_entered, (work, _alive)) = (runtime.enter(), &mut work);
             own.measure(|| work.as_mut().poll(context))
         });
@@ -282,18 +302,43 @@ impl Request {
         task.fallible().map(|outcome| outcome.unwrap_or_else(pools::stopping))
     }
 
-    /// Runs some pieces of work side by side: the first in the caller's task, and each other in a new one.
-    pub async fn join<T: Send + 'static, E: From<trefoil_model::Error> + Send + 'static>(
+    /// Runs some pieces of work side by side, and gives their outcomes in any order.
+    pub async fn join<T: Send + 'static, E: From<Error> + Send + 'static>(
         &self,
         all: Vec<impl Future<Output = Result<T, E>> + Send + 'static>,
     ) -> Result<Vec<T>, E> {
-        let spawned = |work| self.spawn(FutureExt::map(work, Ok)).map(|it| it?).right_future();
-        let each = |(number, work)| match number {
-            0 => FutureExt::left_future(work),
-            _ => spawned(work),
-        };
-        let all = Vec::from_iter(all.into_iter().enumerate().map(each));
-        futures::future::try_join_all(all).await
+        self.widen(usize::MAX, all).await
+    }
+
+    /// The same for lanes that share one list of work, of which the `first` few begin. Its price may be far too
+    /// low, so the others begin only as it turns out to be worth them. One lane runs in the caller's task.
+    pub async fn widen<T: Send + 'static, E: From<Error> + Send + 'static>(
+        &self,
+        first: usize,
+        lanes: Vec<impl Future<Output = Result<T, E>> + Send + 'static>,
+    ) -> Result<Vec<T>, E> {
+        let (mut lanes, mut others, mut ends) =
+            (lanes.into_iter(), FuturesUnordered::new(), Vec::new());
+        let Some(own) = lanes.next() else { return Ok(ends) };
+        let mut own = pin!(own.fuse());
+        poll_fn(|context| {
+            let worth = first.max(self.threads_for(2 * self.meter.total()));
+            let more = worth.saturating_sub(1 + others.len() + ends.len());
+            if !own.is_terminated() {
+                others.extend(lanes.by_ref().take(more).map(|lane| self.spawn(lane.map(Ok))));
+            }
+            if let Poll::Ready(end) = own.poll_unpin(context) {
+                ends.push(end?);
+            }
+            while let Poll::Ready(Some(end)) = others.poll_next_unpin(context) {
+                ends.push(end??);
+            }
+            match own.is_terminated() && others.is_empty() {
+                true => Poll::Ready(Ok(std::mem::take(&mut ends))),
+                false => Poll::Pending,
+            }
+        })
+        .await
     }
 
     /// Leaves the queue. Says for how long it has wanted a thread there and had none, and whether it was large.

@@ -64,13 +64,13 @@ async fn tasks_have_their_requests_class_and_their_callers_timers_and_may_panic(
     assert_eq!(error.kind, ErrorKind::Unavailable);
 }
 
-#[test]
-fn a_request_that_would_wait_for_minutes_is_refused_at_once() {
+#[tokio::test]
+async fn a_request_that_would_wait_for_minutes_is_refused_at_once() {
     let scheduler = Scheduler::new(1);
     let requests = [(); 60].map(|()| request(&scheduler, Duration::ZERO));
-    let refusal = requests.iter().find_map(|it| it.priced_at(1000 * MS).err());
-    assert_eq!(refusal.map(|error| error.kind), Some(ErrorKind::Overloaded));
-    assert_eq!(request(&scheduler, Duration::ZERO).priced_at(3 * MS), Ok(1));
+    let priced = futures::future::try_join_all(requests.iter().map(|it| it.priced_at(1000 * MS)));
+    assert_eq!(priced.await.unwrap_err().kind, ErrorKind::Overloaded);
+    assert_eq!(request(&scheduler, Duration::ZERO).priced_at(3 * MS).await, Ok(1));
 }
 
 #[test]
@@ -91,8 +91,28 @@ fn large_requests_get_the_threads_that_small_ones_leave() {
 fn large_requests_leave_the_cores_that_others_take_and_come_back() {
     let mut threads = Threads { cores: 8, busy: [0, 6], coming: 0, most_for_large: 8 };
     let most = [true, true, true, false, false, false, false, false].map(|was_taken| {
-        threads.note_offer(Class::Panel, was_taken);
+        threads.note_offer(was_taken);
         threads.most_for_large
     });
     assert_eq!(most, [5, 4, 4, 5, 6, 7, 8, 8]);
+}
+
+#[tokio::test]
+async fn more_lanes_begin_only_once_a_request_has_outrun_its_price() {
+    let scheduler = Scheduler::new(4);
+    for (is_dear, expected) in [(false, 1), (true, 4)] {
+        let (request, begun) = (Arc::new(request(&scheduler, MS)), Arc::<AtomicUsize>::default());
+        let lane = |begun: Arc<AtomicUsize>| async move {
+            begun.fetch_add(1, Relaxed);
+            while is_dear && begun.load(Relaxed) < 4 {
+                tokio::task::yield_now().await;
+            }
+            Ok::<_, Error>(())
+        };
+        let (own, lanes) =
+            (request.clone(), Vec::from_iter((0..9).map(|_| Box::pin(lane(begun.clone())))));
+        let ends = request.spawn(async move { own.widen(1, lanes).await }).await;
+        assert_eq!(ends.unwrap().len(), expected);
+    }
+    scheduler.stop();
 }
