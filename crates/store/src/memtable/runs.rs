@@ -57,7 +57,8 @@ pub fn read_runs(
             reel.order.extend(0..reel.ticks.len() as u16);
             reel.order.sort_by_key(|&row| reel.ticks[usize::from(row)].time.first);
             let runs = reel.runs(|tick| Some(tick.time.first.max(time.first)));
-            if reel.ticks.len() < MIN_FRAMES * runs.len() {
+            // The wanted times may all lie between two frames of a pack.
+            if reel.ticks.len() < MIN_FRAMES * runs.len().max(1) {
                 loose.extend(reel.chunks.iter().map(|it| it.0));
             } else if !reel.read(predicate, &strips, out, most_bytes)? {
                 return Ok(false);
