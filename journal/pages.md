@@ -68,11 +68,13 @@ Each change by itself. These are single runs, in turn and not side by side, so o
 **The whole fleet gained nothing** from an early state (8e79844c), with six minutes of history and without AVX-512: 24.9 and 29.2 cores, against 25.7 and 27.1. Only `by_sensor` had pages then, and nearly all rows were in flushes of 30 s.
 Rice decoding still took 2.2 cores, and unpacking pages 0.1. So most reading was of the other two layouts, where plates had served as well, and of flushed blocks that corrections had made too empty.
 Merging took more. In the second run it fell 174 segments behind, and a node peaked at 10.3 GiB of its 8. **That peak was not traced.** The store alone, merges included, takes less memory than before.
+Nor did it gain from the state that landed, with pages in two layouts: 26.8 and 27.5 cores, against 25.7 and 28.9, and against 22.7 and 28.1 with only the new scheduler. Nodes peaked at 5.6 to 6.2 GiB.
+Strips of packed runs still took 3.9 cores, and those of pages 2.8, each with what was done to them. **So pages are shown to pay on merged files only, and the fleet was never run for long enough to have many.**
 
 ### Size
 
 A settled row of `by_sensor` takes 1.03 bytes as pages, and 0.55 packed. With two such layouts, three replicas take about 2.8 for 26 hours, and 1.85 after that. Over 90 days that is **1.86**.
-Pages of a 30 s flush take about 1.6, so a run of minutes shows 3 or more. Packing writes each row of two layouts once more, a day later. Its cost was not measured.
+Pages of a 30 s flush take about 1.6, and the whole fleet took **3.9** in its first minutes, for 2.5 before. The 1.86 is worked out, not observed. Packing writes each row of two layouts once more, a day later. Its cost was not measured.
 
 ### The distance to the roofline
 
@@ -91,6 +93,9 @@ Of a refresh, the edge in files is two fifths, the frames a sixth, planning a fi
 
 ## What is left
 
+- **Run the whole fleet with an hour of history or more,** with pages and without. If it gains nothing there either, page only what merges write.
+- The node's timer that has old pages packed has no test of its own. The store's side of it has.
+- Two commits on the branch `pages` were not measured, and so are not in: 53006b30 keeps buffers for reading, and prices pages for the planner; e5ada40a hands a flush's cells to the writer unscaled.
 - **Wide tables and 64-bit values were tested, but not timed.** Nor was a day of history.
 - **Stacks for edges.** Frames make one strip of several blocks' few rows, and pages do not yet.
 - **A merge does not only join pages.** It decodes them to runs and codes them again, and reads the new file back row by row. Digests and summaries could be worked out in the lanes.
