@@ -24,6 +24,7 @@ Why things are as they are, with what was tried and what failed.
 - [The segment format](segment-format.md)
 - [Series in runs](runs.md)
 - [A source's batch as a frame](frames.md)
+- [Writing each row once](writing-once.md)
 - [Merging](merging.md)
 - [Merging, checking and rebuilding by coded runs](merging-by-runs.md)
 - [Gathering an hour into one file](gathering.md)
@@ -86,6 +87,7 @@ Why things are as they are, with what was tried and what failed.
 - [The analysts' queries](analysts.md)
 - [Joins by time, and joins that do not fit](joins-by-time.md)
 - [Joins and windows on the replicas](local-plans.md)
+- [Aggregates below joins](aggregates-below-joins.md)
 - [Ordinary tables, views and updates, on the store as it is](ordinary-tables.md)
 - [Real transactions, as a connection sees them](real-transactions.md)
 - [Committing a transaction in the catalog](commit-protocol.md)
@@ -99,6 +101,7 @@ Why things are as they are, with what was tried and what failed.
 
 - [Ingest](ingest.md)
 - [What a small write costs, and what did not help](cheap-writes.md)
+- [Fewer threads and fewer stamps for each write](one-thread-for-writes.md)
 - [The doors: PostgreSQL, Flight SQL, and one way to write](client-protocols.md)
 - [Prepared statements by Flight SQL, and writes and SQL by HTTP](flight-and-http.md)
 - [Drivers' batches, and large answers](batches-and-large-answers.md)
@@ -155,6 +158,7 @@ Why things are as they are, with what was tried and what failed.
 - [The tail on small machines](tails.md)
 - [A heap in huge pages](huge-pages.md)
 - [Who gets the cores](who-gets-the-cores.md)
+- [One scheduler](one-scheduler.md)
 
 ### Scale and zones
 

@@ -7,11 +7,18 @@
 //!
 //! Any other join stays, but its large side is pruned by the small one's keys and times. This is
 //! known as sideways information passing. A join to `max(time)` needs only the `latest` rows.
+//! One by time narrows its small side to the query's `window`, and one on `ranges` is cut into spans. Columns that are
+//! `mixed` with the large side's values are looked up, so that an aggregate can be begun below the join.
 //! Estimates only choose among these plans, which all give the same rows.
 
 mod keys;
 mod latest;
+mod mixed;
+pub(crate) mod path;
+pub(crate) mod ranges;
 mod sizes;
+mod uses;
+mod window;
 
 use std::sync::Arc;
 
@@ -21,6 +28,7 @@ use datafusion::common::{Column, JoinType, NullEquality, Result};
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{
     Aggregate, BinaryExpr, Expr, ExprSchemable, Filter, Join, LogicalPlan, Operator, Projection,
+    TableScan,
 };
 pub use keys::with_distinct_keys;
 use serde::{Deserialize, Serialize};
@@ -29,9 +37,10 @@ use trefoil_cluster::{Distribute, Settings};
 use trefoil_dialect::{ELEMENT, POSITION, bounded};
 
 use super::aggregate_pushdown::inline;
-use super::inputs::{self, Bound, Input, Purpose, array_of, reference};
+use super::inputs::{self, Bound, Input, Purpose, Repeats, array_of, reference};
 use super::origin::{self, Origin};
-use super::table::scans_of;
+use super::table::{UserTable, scans_of};
+use uses::Uses;
 
 /// A query runs at most so many inputs, one after the other.
 const MAX_INPUTS: usize = 16;
@@ -49,6 +58,8 @@ pub enum Rewrites {
     Bounds,
     /// Tests for a match, which need its keys to be few enough to send.
     Filters,
+    /// Lookups of some columns beside a join, which need each key to have one value of those.
+    Constants,
     /// Inner and outer joins, which also need its keys to be unique.
     Lookups,
 }
@@ -80,7 +91,8 @@ pub fn rewrite(
     if allowed == Rewrites::None || !has_any(&plan) {
         return Ok(Transformed::no(plan));
     }
-    let mut rewriter = Rewriter { sizes, allowed, inputs };
+    let plan = sizes.noted_in(plan)?;
+    let mut rewriter = Rewriter { sizes, allowed, inputs, uses: Uses::of(&plan) };
     plan.transform_up(|node| match node {
         LogicalPlan::Join(join) if rewriter.inputs.len() < MAX_INPUTS => rewriter.join(join),
         other => Ok(Transformed::no(other)),
@@ -91,6 +103,7 @@ struct Rewriter<'a> {
     sizes: &'a Sizes,
     allowed: Rewrites,
     inputs: &'a mut Vec<Input>,
+    uses: Uses,
 }
 
 /// A join as seen with one of its sides for the small one.
@@ -112,6 +125,29 @@ impl<'a> Sides<'a> {
             false => (right, left, pairs.map(|(a, b)| (a, b)).collect(), join.join_type),
         };
         Self { join, small, large, keys, kind }
+    }
+
+    /// The join's two sides, with other rows for the large one.
+    fn with_large(&self, rows: Arc<LogicalPlan>) -> [Arc<LogicalPlan>; 2] {
+        let small = Arc::clone(self.small);
+        if std::ptr::eq(self.small, &self.join.left) { [small, rows] } else { [rows, small] }
+    }
+
+    /// Whether the small side limits the large one's time, and its table's key does not rule out several rows for a match.
+    fn may_be_of_events(&self) -> bool {
+        let Self { join, small, large, keys, .. } = self;
+        let limits_time =
+            |part| ranges::end_in(part, self).is_some_and(|it| origin::is_time(it.0, large));
+        let is_key = |scan: &TableScan| {
+            let (table, others) =
+                (&UserTable::of(scan)?.entry.table, keys.iter().map(|it| it.1.clone()));
+            let others = inline::all(&Vec::from_iter(others), small)?;
+            let is_joined =
+                |at: usize| others.contains(&Column::from_name(&table.columns[at].name).into());
+            Some(table.hides(table.time) && table.tags.iter().all(|&tag| is_joined(tag)))
+        };
+        join.filter.iter().flat_map(split_conjunction).any(limits_time)
+            && inline::scan_under(small).and_then(is_key) != Some(true)
     }
 
     fn only_tests(&self) -> bool {
@@ -151,6 +187,28 @@ impl Rewriter<'_> {
                 return Ok(Transformed::yes(plan));
             }
         }
+        for is_left_small in [false, true] {
+            let sides = Sides::of(&join, is_left_small);
+            if !self.sizes.is_smaller(sides.small, sides.large)
+                || scans_of(sides.small).len() > MAX_SMALL_SCANS
+            {
+                continue;
+            }
+            if let Some(test) = window::test_of_small(&sides) {
+                let rows = filter(sides.small, test)?;
+                *(if is_left_small { &mut join.left } else { &mut join.right }) = rows;
+                is_changed = true;
+            }
+            let sides = Sides::of(&join, is_left_small);
+            if let Some(plan) = self.with_lookups(&sides)? {
+                return Ok(Transformed::yes(plan));
+            }
+            if let Some(plan) = self.by_spans(&sides)? {
+                return Ok(Transformed::yes(plan));
+            }
+            break;
+        }
+        let mut is_pruned = false;
         // The left side comes first, since a subquery that it has pruned may still become a filter.
         for is_left_small in [true, false] {
             let sides = Sides::of(&join, is_left_small);
@@ -169,11 +227,11 @@ impl Rewriter<'_> {
                 .any(|(key, _)| origin::of(key, sides.large) == Some(Origin::Time));
             if is_much_smaller
                 && self.sizes.repays_pruning(sides.small, sides.large, is_on_time)
-                && !is_changed
+                && !is_pruned
                 && let Some(pruned) = self.pruned(&sides, true)?
             {
                 *(if is_left_small { &mut join.right } else { &mut join.left }) = pruned;
-                is_changed = true;
+                (is_changed, is_pruned) = (true, true);
             }
         }
         Ok(Transformed::new_transformed(LogicalPlan::Join(join), is_changed))
@@ -224,6 +282,7 @@ impl Rewriter<'_> {
         } && !keys.is_empty()
             && keys.iter().all(|(key, _)| is_tag(key, large))
             && (join.filter.is_none() || *kind == JoinType::Inner)
+            && !sides.may_be_of_events()
             && join.null_equality == NullEquality::NullEqualsNothing;
         let mut columns: Vec<Expr> = keys.iter().map(|&(_, key)| key.clone()).collect();
         let all = small.schema().columns().into_iter().map(Expr::Column).filter(|_| adds_columns);
@@ -242,7 +301,8 @@ impl Rewriter<'_> {
         if !has_few_keys && self.sizes.rows(small) > inputs::MAX_ROWS as u64 {
             return Ok(None);
         }
-        let purpose = Purpose::Lookup { keys: keys.len(), must_be_unique: adds_columns };
+        let repeats = if adds_columns { Repeats::None } else { Repeats::Any };
+        let purpose = Purpose::Lookup { keys: keys.len(), repeats };
         let input = self.add(Input { plan, purpose });
 
         let large = &self.pruned(sides, false)?.unwrap_or_else(|| Arc::clone(large));
@@ -320,7 +380,7 @@ impl Rewriter<'_> {
             }
         }
         let Some(test) = conjunction(tests).filter(|_| sides.may_prune()) else { return Ok(None) };
-        self.add(Input { plan: select(small, columns)?, purpose: Purpose::Bounds(bounds) });
+        self.add(Input { plan: select_beside(small, columns)?, purpose: Purpose::Bounds(bounds) });
         filter(large, test).map(Some)
     }
 
@@ -357,6 +417,13 @@ pub(crate) fn comparison<'a>(
 fn select(plan: &Arc<LogicalPlan>, columns: Vec<Expr>) -> Result<LogicalPlan> {
     let named = columns.into_iter().enumerate().map(|(at, it)| it.alias(format!("input#{at}")));
     Projection::try_new(named.collect(), plan.clone()).map(LogicalPlan::Projection)
+}
+
+/// The same, followed by all the plan's own columns. The input then has the very scan that the join has, whose rows are kept.
+fn select_beside(plan: &Arc<LogicalPlan>, mut columns: Vec<Expr>) -> Result<LogicalPlan> {
+    let own = plan.schema().columns().into_iter().map(Expr::from);
+    columns.extend(own.filter(|_| origin::is_rows_of_scan(plan)));
+    select(plan, columns)
 }
 
 fn filter(plan: &Arc<LogicalPlan>, test: Expr) -> Result<Arc<LogicalPlan>> {

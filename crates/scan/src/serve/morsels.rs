@@ -1,5 +1,6 @@
 //! The bottom of a fragment: threads that take morsels from one queue until it is empty.
 
+use std::borrow::Cow;
 use std::collections::VecDeque;
 use std::fmt;
 use std::sync::Arc;
@@ -28,7 +29,7 @@ use trefoil_store::{Morsel, View};
 use super::loans::{Loan, Loans};
 use super::read_ahead::ReadAhead;
 use super::tag_tests;
-use crate::messages::{Failure, Scan};
+use crate::messages::{Failure, Fragment, Scan, Work};
 use crate::operators::coded;
 use crate::pools;
 pub(super) use crate::scheduler::TURN;
@@ -118,8 +119,22 @@ impl Morsels {
         loan: Loan,
     ) -> trefoil_model::Result<()> {
         tag_tests::evaluate(filter, view).await;
-        let plan = || view.scan(self.scan.stamp_of(partition, view), filter, &self.columns);
-        let morsels = ReadAhead::new(view.has_buffered_rows()).plan(plan).await?.into_iter();
+        let parts = match &self.scan.work {
+            Work::Fragment(Fragment { excerpts: Some(it), .. }) => {
+                it.of(filter).map(Cow::Owned).collect()
+            }
+            _ => vec![Cow::Borrowed(filter)],
+        };
+        let (mut morsels, mut turn_began) = (Vec::new(), Instant::now());
+        for part in parts {
+            if turn_began.elapsed() > TURN {
+                tokio::task::yield_now().await;
+                turn_began = Instant::now();
+            }
+            let plan = || view.scan(self.scan.stamp_of(partition, view), &part, &self.columns);
+            morsels.extend(ReadAhead::new(view.has_buffered_rows()).plan(plan).await?);
+        }
+        let morsels = morsels.into_iter();
         self.waiting.lock().extend(morsels.map(|morsel| (partition, morsel, loan.clone())));
         Ok(())
     }
@@ -297,16 +312,19 @@ impl Reader {
 /// The same rows under `schema`, which may differ in its names and in the zone of its times.
 /// Columns that are [`coded`] stay so.
 pub(crate) fn relabel(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
-    let column = |(column, field): (&ArrayRef, &FieldRef)| -> ArrayRef {
-        match (column.as_primitive_opt::<TimestampMicrosecondType>(), field.data_type()) {
-            (Some(times), ty @ DataType::Timestamp(_, zone)) if ty != column.data_type() => {
-                Arc::new(times.clone().with_timezone_opt(zone.clone()))
-            }
-            _ => column.clone(),
+    let columns =
+        batch.columns().iter().zip(schema.fields()).map(|(it, field)| in_zone_of(field, it));
+    Ok(coded::batch(schema, columns.collect(), batch.num_rows())?)
+}
+
+/// A column, in the zone that its field has if it is of times.
+pub(super) fn in_zone_of(field: &FieldRef, column: &ArrayRef) -> ArrayRef {
+    match (column.as_primitive_opt::<TimestampMicrosecondType>(), field.data_type()) {
+        (Some(times), ty @ DataType::Timestamp(_, zone)) if ty != column.data_type() => {
+            Arc::new(times.clone().with_timezone_opt(zone.clone()))
         }
-    };
-    let columns = batch.columns().iter().zip(schema.fields()).map(column).collect();
-    Ok(coded::batch(schema, columns, batch.num_rows())?)
+        _ => column.clone(),
+    }
 }
 
 impl fmt::Debug for ScanExec {

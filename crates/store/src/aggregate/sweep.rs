@@ -446,10 +446,7 @@ impl Sweep {
         match work {
             Work::Chunks(chunks) => {
                 for at in chunks {
-                    self.read_chunk(at);
-                    if self.rows.bytes() >= BATCH_BYTES {
-                        self.add_rows(false)?;
-                    }
+                    self.read_chunk(at)?;
                 }
                 self.blocks_read += 1;
             }
@@ -594,23 +591,34 @@ impl Sweep {
         Ok(())
     }
 
-    fn read_chunk(&mut self, at: usize) {
+    fn read_chunk(&mut self, at: usize) -> Result<()> {
         let Self { question, resolved, predicate, narrower, partial, .. } = self;
         let predicate = narrower.as_ref().unwrap_or(predicate);
         let chunk = &question.version.memtable[at];
         let (summariser, mut interval) = (Summariser::new(question, resolved), 0);
         let add = |time, id, rows| {
             // Stems are used only where no value is.
-            let Verdict::Passes(passed) = summariser.judge(id, rows, &[]) else { return };
+            let Verdict::Passes(passed) = summariser.judge((id, TimeRange::default), rows, &[])
+            else {
+                return;
+            };
             if !partial.intervals[interval].contains(time) {
                 interval = partial.interval_at(time);
             }
             let cell = interval * partial.groups + resolved.groups.of(id) as usize;
             summariser.add(partial, cell, (id, rows, passed), |_| unreachable!("no value is read"));
         };
-        if !(self.shortcuts.stems && chunk.count_by_stem(predicate, add)) {
-            chunk.read(predicate, &mut self.rows);
+        if self.shortcuts.stems && chunk.count_by_stem(predicate, add) {
+            return Ok(());
         }
+        for part in chunk.data.parts(predicate) {
+            let predicate = self.narrower.as_ref().unwrap_or(&self.predicate);
+            self.question.version.memtable[at].read((predicate, part), &mut self.rows);
+            if self.rows.bytes() >= BATCH_BYTES {
+                self.add_rows(false)?;
+            }
+        }
+        Ok(())
     }
 
     /// Drops the doubts that do not matter, and reads the rows of one period for the others there.

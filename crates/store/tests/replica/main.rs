@@ -15,6 +15,7 @@ mod histories;
 mod kept_text;
 mod layouts;
 mod model;
+mod packing;
 mod pages;
 mod parts;
 mod random;
