@@ -31,3 +31,18 @@ pub use queue::{Account, Load, Queue, RequestId, SMALL, Turn};
 pub use rank::{BUSY_PATIENCE, Candidate, Policy, Reason, rank};
 pub use shedding::{Demand, Magnitude, QueryId, Shedder};
 pub use starvation::Starvation;
+/// Temporary. KNOBS="0=1,2=0;;1=2" has the settings of each slot of 2.3 s.
+pub fn knob(n: usize, default: usize) -> usize {
+    static ALL: std::sync::LazyLock<Vec<[Option<usize>; 10]>> = std::sync::LazyLock::new(|| {
+        let slot = |text: &str| {
+            let mut all = [None; 10];
+            for (n, value) in text.split(',').filter_map(|it| it.split_once('=')) {
+                all[n.parse::<usize>().unwrap()] = value.parse().ok();
+            }
+            all
+        };
+        std::env::var("KNOBS").unwrap_or_default().split(';').map(slot).collect()
+    });
+    let slot = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as usize / 2300;
+    ALL[slot % ALL.len()][n].unwrap_or(default)
+}

@@ -99,6 +99,7 @@ pub struct Turn<Task> {
 }
 
 struct Request<Task> {
+    knob_large: usize,
     account: Account,
     price: Duration,
     done: Duration,
@@ -120,7 +121,7 @@ impl<Task> Request<Task> {
     }
 
     fn is_large(&self) -> bool {
-        self.level() >= LARGE
+        self.level() >= self.knob_large
     }
 
     /// What has outrun its price will, on average, go on for about as long again.
@@ -189,6 +190,7 @@ impl<Task> Queue<Task> {
         let (done, ready, running, waited, waiting_since, idle_since, is_stalled) =
             Default::default();
         let request = Request {
+            knob_large: crate::knob(0, LARGE),
             account,
             price,
             done,

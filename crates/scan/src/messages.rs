@@ -120,6 +120,7 @@ pub(crate) struct Summary {
     /// that waits does not show its replica to be late for cheap ones.
     pub fair_wait: Duration,
     pub load: Load,
+    pub trace: [u64; 4],
     /// Of all its partitions together, if they were asked for.
     pub totals: Option<Totals>,
 }
@@ -163,4 +164,28 @@ pub(crate) struct Listed {
 pub(crate) struct Answers<T> {
     pub replicas: Vec<Option<T>>,
     pub load: Load,
+}
+
+pub(crate) fn micros() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().unwrap().as_micros() as u64
+}
+pub(crate) fn trace(sent: u64, s: &Summary) {
+    use std::io::Write;
+    static OUT: std::sync::LazyLock<Option<parking_lot::Mutex<std::io::BufWriter<std::fs::File>>>> =
+        std::sync::LazyLock::new(|| {
+            let dir = std::env::var("TREFOIL_TRACE").ok()?;
+            Some(
+                std::io::BufWriter::new(
+                    std::fs::File::create(format!("{dir}/hops-{}", std::process::id())).ok()?,
+                )
+                .into(),
+            )
+        });
+    let [b, o, e, t] = s.trace;
+    if let Some(out) = &*OUT
+        && o > 0
+        && crate::pools::class() == trefoil_router::Class::Panel
+    {
+        let _ = writeln!(out.lock(), "{sent} {b} {o} {e} {} {} {t}", micros(), s.work.as_micros());
+    }
 }

@@ -27,7 +27,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::runtime::Handle;
 use trefoil_model::{Error, ErrorKind, Result};
 use trefoil_resources::Priority;
-use trefoil_router::{Account, Class, Load, Queue, RequestId, Starvation, Turn};
+use trefoil_router::{Account, Class, Load, Queue, RequestId, Starvation, Turn, knob};
 use trefoil_sql::failure::contain;
 
 use crate::meter::Meter;
@@ -77,7 +77,7 @@ struct Threads {
 impl Threads {
     /// How many more could begin a turn, if so many tasks of small and of large requests are ready.
     fn wanted(&self, [small, large]: [usize; 2]) -> usize {
-        let small = small.min(self.cores.saturating_sub(self.busy[0]));
+        let small = small.min(knob(3, self.cores).saturating_sub(self.busy[0]));
         let left = self.cores.saturating_sub(self.busy[0] + small).min(self.most_for_large);
         small + large.min(left.saturating_sub(self.busy[1]))
     }
@@ -87,7 +87,8 @@ impl Threads {
             true => self.most_for_large.min(self.busy[1]) - 1,
             false => self.most_for_large + 1,
         };
-        self.most_for_large = most.max(FEWEST_FOR_LARGE[class as usize]).min(self.cores);
+        self.most_for_large =
+            most.max(FEWEST_FOR_LARGE[class as usize].min(knob(1, 4))).min(self.cores);
     }
 }
 
@@ -197,7 +198,10 @@ impl Scheduler {
         let me = std::thread::current();
         state.asleep.push(me.clone());
         while !state.is_stopping && state.asleep.iter().any(|it| it.id() == me.id()) {
-            MutexGuard::unlocked(state, std::thread::park);
+            MutexGuard::unlocked(state, || {
+                knob_policy(false);
+                std::thread::park()
+            });
         }
         state.threads.coming = state.threads.coming.saturating_sub(1);
     }
@@ -212,12 +216,13 @@ impl Scheduler {
         self.wake(state, missing);
 
         pools::set_class(class);
+        knob_policy(is_large);
         task.runnable.run();
         let (mut state, now) = (self.state.lock(), Instant::now());
         state.queue.end_turn(request, task.meter.total(), now);
         state.threads.busy[usize::from(is_large)] -= 1;
         let ready @ [small, _] = state.queue.ready();
-        if is_large && small == 0 && state.threads.wanted(ready) > 0 {
+        if is_large && small == 0 && state.threads.wanted(ready) > 0 && knob(2, 1) == 1 {
             state.threads.busy[1] += 1;
             MutexGuard::unlocked(&mut state, std::thread::yield_now);
             state.threads.note_offer(class, now.elapsed() > TURN / 2);
@@ -352,6 +357,25 @@ impl Request {
 impl Drop for Request {
     fn drop(&mut self) {
         self.finish();
+    }
+}
+
+#[allow(unsafe_code)]
+fn knob_policy(is_large: bool) {
+    thread_local! { static LAST: std::cell::Cell<[usize; 3]> = const { std::cell::Cell::new([0, 6, 1500]) }; }
+    unsafe extern "C" {
+        fn syscall(n: i64, ...) -> i64;
+    }
+    let wanted = if is_large {
+        [knob(6, 0), knob(7, 6), knob(4, 1500)]
+    } else {
+        [0, knob(8, 6), knob(5, 1500)]
+    };
+    if LAST.replace(wanted) != wanted {
+        let attr: [u64; 6] =
+            [48 | (wanted[0] as u64) << 32, 0, wanted[1] as u64, wanted[2] as u64 * 1000, 0, 0];
+        // SAFETY: temporary
+        unsafe { syscall(314, 0, attr.as_ptr(), 0) };
     }
 }
 

@@ -155,6 +155,7 @@ impl Fetch {
             }
         };
         let (asked, began) = ([node], Instant::now());
+        let sent = crate::messages::micros();
         let (mut pieces, mut hedge) = (self.ask(node, targets), pin!(self.hedge(node, targets)));
         loop {
             let can_give_up = can_go_elsewhere && !held.is_streaming();
@@ -178,6 +179,7 @@ impl Fetch {
                     }
                 }
                 Some(Piece::End(end)) => {
+                    end.iter().for_each(|it| crate::messages::trace(sent, it));
                     match &end {
                         Ok(summary) if !held.is_streaming() => note_wait(
                             began.elapsed().saturating_sub(summary.fair_wait),

@@ -98,12 +98,13 @@ impl Scanner {
         let account = Account { user: read.scan.user, class: pools::class() };
         let request = Arc::new(self.pools.scheduler.request(account, Duration::ZERO));
         let (scanner, own) = (self.clone(), request.clone());
+        let b = crate::messages::micros();
         let start = move |pieces| {
             let work = async move { Ok(scanner.work(&read, &own, pieces).await) };
             let (work, began) = (request.spawn(work), Instant::now());
             // The task holds the request too, and may be far back in the queue.
             let request = Finishing(request);
-            async move { self.end(&request.0, work.await, began) }
+            async move { self.end(&request.0, work.await, began, b) }
         };
         match has_batches {
             true => pools::produce(|pieces| start(Some(pieces)).map(Some)),
@@ -147,6 +148,7 @@ impl Scanner {
         request: &Request,
         end: Result<Result<Summary, Failure>>,
         began: Instant,
+        b: u64,
     ) -> Piece {
         // This scan is over, and must not count in the load that its own reply reports.
         let ((queued, is_large), load) = (request.finish(), self.load());
@@ -154,7 +156,19 @@ impl Scanner {
         // What has given way by design does not show that its replicas would keep others waiting.
         let fair_wait = if is_large { began.elapsed() } else { queued.min(work * FAIR_STRETCH) };
         let end = end.unwrap_or_else(|panic| Err(panic.into()));
-        Piece::End(end.map(|summary| Summary { work, reads, fair_wait, load, ..summary }))
+        Piece::End(end.map(|summary| Summary {
+            work,
+            reads,
+            fair_wait,
+            load,
+            trace: [
+                b,
+                summary.trace[1],
+                crate::messages::micros(),
+                request.meter.took().as_micros() as u64,
+            ],
+            ..summary
+        }))
     }
 
     async fn total(
@@ -172,8 +186,9 @@ impl Scanner {
         let request = request.clone();
         let question = Question { scan, aggregate, cache, loans, single_flight, memory, request };
         let views = self.open(read).await?;
+        let o = crate::messages::micros();
         let (totals, blocks) = question.answer(views).await?;
-        Ok(Summary { blocks, totals: Some(totals), ..Summary::default() })
+        Ok(Summary { trace: [0, o, 0, 0], blocks, totals: Some(totals), ..Summary::default() })
     }
 
     async fn changes(
