@@ -5,8 +5,11 @@
 //! many groups or a formula has failed, no row has left yet, and the query can still be planned again without its help.
 
 use std::fmt;
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
+use arrow::array::{RecordBatch, RecordBatchOptions, UInt64Array};
+use arrow::compute::take_arrays;
 use arrow::datatypes::SchemaRef;
 use datafusion::common::internal_datafusion_err;
 use datafusion::common::stats::Precision;
@@ -20,6 +23,7 @@ use datafusion::physical_plan::{
 };
 use trefoil_model::{Condition, Function, Grouping, Measure, Operand, Result, Table};
 
+use crate::route::batches::compact;
 use crate::route::{FEW_GROUPS, Groups, Route, Routing, Steps};
 use crate::serve::unordered;
 
@@ -59,6 +63,17 @@ impl TotalsExec {
         let groups = self.route.groups(&self.grouping, (self.steps, None), &self.schema()).await?;
         Ok(groups.map(|groups| self.groups.get_or_init(|| groups).batch.num_rows()))
     }
+}
+
+/// Some rows in buffers of their own. A join that keeps slices would count the whole batch for each.
+fn part_of(all: &RecordBatch, rows: Range<usize>) -> PlanResult<RecordBatch> {
+    if rows.len() == all.num_rows() {
+        return Ok(all.clone());
+    }
+    let places = UInt64Array::from_iter_values(rows.map(|it| it as u64));
+    let columns = take_arrays(all.columns(), &places, None)?.iter().map(compact).collect();
+    let options = RecordBatchOptions::new().with_row_count(Some(places.len()));
+    Ok(RecordBatch::try_new_with_options(all.schema(), columns, &options)?)
 }
 
 impl DisplayAs for TotalsExec {
@@ -179,7 +194,7 @@ impl ExecutionPlan for TotalsExec {
         let unfetched = || internal_datafusion_err!("a plan was started before its totals came");
         let all = self.groups.get().ok_or_else(unfetched)?.batch.clone();
         let (rows, size) = (all.num_rows(), task.session_config().batch_size());
-        let batches = (0..rows).step_by(size).map(move |at| Ok(all.slice(at, size.min(rows - at))));
+        let batches = (0..rows).step_by(size).map(move |at| part_of(&all, at..rows.min(at + size)));
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), futures::stream::iter(batches))))
     }
 }
