@@ -18,7 +18,7 @@ SPILL = {
     "SELECT count(*) FROM generate_series(1, 300000000)": 300_000_000,
 }
 FAIL = [
-    "SELECT max(a.site || b.site), max(a.model || b.model) FROM readings a JOIN readings b USING (sensor, region)",
+    "SELECT max(a.site || b.site), max(a.model || b.model), max(a.value * b.value) FROM readings a JOIN readings b USING (sensor, region)",
     "SELECT max(concat(a.time, a.site, a.model, a.turbine, b.time, b.site, b.model, b.turbine)) FROM readings a, readings b",
     "SELECT array_agg(value ORDER BY turbine) FROM readings",
     "SELECT string_agg(turbine, ',') FROM readings",
