@@ -47,6 +47,8 @@ That lost a reading at `date_trunc('second', now())` or `now() - '1.5 s'`, whose
 | **Note the values that a write's time columns get from the clock.** | Built, in `write/computed_times.rs`. They count as the clock's for the rest of the transaction, so a staging table passes them on with no tracing. |
 
 Its cost is a second planning for an `INSERT ... SELECT` or an `UPDATE` that mentions the clock and is not its transaction's last statement.
+The last statement is spared that, so a lone `INSERT ... SELECT` can still give two readings one such time. To judge it too would slow every load that computes its times from the clock,
+and refuse one that has `coalesce(time, now())` and a correction. That has not been tried.
 A time that a client has fetched and sends back is the client's own, and is still judged by its value.
 
 Within a batch the values are compared by hash. A key that an earlier batch has had is marked as rounded, so the transaction judges it after any deletions and rollbacks.

@@ -30,7 +30,7 @@ const RECENT: Duration = Duration::from_secs(1);
 /// A query is stuck after so long, if one that came half as long after it has been answered. So none is in a stall.
 const STUCK: Duration = Duration::from_secs(4);
 /// A *stall* is a time of over [`RECENT`] in which queries wait, none is answered, and the processors are idle.
-/// Nothing of its backlog is refused for so many times its length, up to a limit.
+/// Nothing of its backlog is refused for so many times its length, up to a limit, unless the node is overloaded already.
 const DRAIN: (u32, Duration) = (4, Duration::from_secs(20));
 /// Clients that are no dashboards wait for each answer, and so slow down by themselves. A node has these places
 /// if it has seen no refresh for so long, and its clients are not giving up.
@@ -168,8 +168,8 @@ impl Shedder {
         self.advance(now);
         let oldest = self.queries.values().next().map_or(now, |(_, came)| *came);
         let silence = now.saturating_duration_since(oldest.max(self.last_answer));
-        if !is_busy && silence > RECENT {
-            self.drains_until = now + DRAIN.1.min(DRAIN.0 * silence);
+        if !is_busy && silence > RECENT && self.arrears < BURST {
+            self.drains_until = self.drains_until.max(now + DRAIN.1.min(DRAIN.0 * silence));
         }
         self.is_busy = is_busy && now >= self.drains_until;
         if now < self.drains_until {
