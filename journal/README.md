@@ -158,6 +158,7 @@ Why things are as they are, with what was tried and what failed.
 - [One rule for overload](shedding-by-cost.md)
 - [Failures under varied panels](failures-at-peak.md)
 - [The tail on small machines](tails.md)
+- [Where the time goes](where-the-time-goes.md)
 - [A heap in huge pages](huge-pages.md)
 - [Who gets the cores](who-gets-the-cores.md)
 - [One scheduler](one-scheduler.md)
