@@ -14,6 +14,8 @@ None of the 1,400 to 1,900 panels and about 260 studies checked in each run was 
 
 **`trefoil verify` failed after two of the three runs of 59645a67** (seeds 78501 and 78503), and after none of eade15ee. Its message was not kept, so the cause is not known.
 In just those two runs a 45th replica appeared 64 to 66 s after the loss, about when `verify` ran, and a replica with no result or no vote fails it. Digests that differ are not ruled out.
+It did not recur on a slower host, in a build of e001b171 with its assertions: once with the whole fleet on seed 78501, and on three slices. In two of those `verify` ran again and again from soon after the loss.
+It failed only during the rebuild, with "not compared" for the lost node's replicas, and every digest that it compared agreed. That whole fleet, at 600 panels a second after a warm-up of 10 s, had a p99 of 1,604 ms before its loss and 371 during it.
 
 ## The table
 
