@@ -2,6 +2,7 @@
 
 import contextlib
 import errno
+import re
 import shutil
 import signal
 import threading
@@ -192,7 +193,9 @@ def test_a_damaged_replica_with_the_last_copy_of_lost_writes_keeps_its_files(up)
     largest = max((it.read_bytes() for it in listing(holder.data, "replicas/*/*.segment")), key=len)
     damage_manifest(holder.data)
     holder.start()
-    wait_until(lambda: "has forked" in holder.log() or "copied partition" in holder.log(), "it has met its peers")
+    # The catalog may fork too, and say so before the partition has had time to replace its files.
+    outcome = r"has forked.* group=[1-9]|copied partition"
+    wait_until(lambda: re.search(outcome, holder.log()), "its partition has met its peers")
     holder.kill()
     assert largest in [it.read_bytes() for it in holder.data.glob("*/*/*.segment")]
 

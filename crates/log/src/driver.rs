@@ -67,6 +67,7 @@ pub(crate) enum Input {
     HasRoom(oneshot::Sender<Result<bool>>),
     Choked,
     Release(PartitionId, LogIndex),
+    SaveCommit(PartitionId, oneshot::Sender<Result<()>>),
     /// The group's entries keep old files of the write-ahead log from being deleted.
     Shorten(PartitionId),
     Restore(PartitionId, LogPosition, oneshot::Sender<Result<()>>),
@@ -327,6 +328,7 @@ impl Driver {
             Input::Release(group, index) => {
                 self.with(group, |it, context| it.release(index, context))
             }
+            Input::SaveCommit(group, reply) => self.save_commit(group, reply),
             Input::Shorten(group) => self.with(group, |it, context| it.shorten(context)),
             Input::Restore(group, position, reply) => {
                 let _ = reply.send(self.restore(group, position));
@@ -468,6 +470,19 @@ impl Driver {
         };
         member.restore(position).inspect_err(|error| self.stop_group(group, error.clone()))?;
         self.finish_group(group)
+    }
+
+    fn save_commit(&mut self, group: PartitionId, reply: oneshot::Sender<Result<()>>) {
+        let mut needs_batch = false;
+        self.with(group, |it, context| needs_batch = it.save_commit_of(u64::MAX, context));
+        let Health { writing, full, .. } = self.context.health;
+        if needs_batch {
+            self.awaiting_next.push(reply);
+        } else if writing.is_some() && full.is_none() {
+            self.awaiting_current.push(reply);
+        } else {
+            let _ = reply.send(Ok(()));
+        }
     }
 
     fn force_alone(&mut self, group: PartitionId, revision: u64) -> Result<()> {

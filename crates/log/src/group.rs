@@ -232,6 +232,11 @@ impl Group {
         self.hint(Input::Release(self.id, index));
     }
 
+    /// Resolves once the disk says how much has committed, or at once if the disk is full.
+    pub async fn save_commit(&self) -> Result<()> {
+        self.ask(|reply| Input::SaveCommit(self.id, reply)).await
+    }
+
     /// Says that the state machine has durably installed a checkpoint. Once this resolves, the log
     /// carries on after `position`, or else the status asks for a later checkpoint.
     pub async fn restore(&self, position: LogPosition) -> Result<()> {

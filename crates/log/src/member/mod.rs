@@ -337,11 +337,19 @@ impl Member {
     /// side of a [fork] without a word. So a commit that no later entry has taken along is saved by itself, unless
     /// the disk is full.
     fn save_commit(&mut self, context: &Context) {
+        let overdue = std::mem::replace(&mut self.commit_to_save, self.raft.raft_log.committed);
+        self.save_commit_of(overdue, context);
+    }
+
+    /// Has the next batch say that the entry at `index` has committed. Returns whether that needs a batch.
+    pub fn save_commit_of(&mut self, index: u64, context: &Context) -> bool {
         let log = &self.raft.raft_log;
-        let overdue = std::mem::replace(&mut self.commit_to_save, log.committed);
-        if log.store.record().commit < overdue && context.health.full.is_none() {
+        let is_due =
+            log.store.record().commit < index.min(log.committed) && context.health.full.is_none();
+        if is_due {
             self.raft.mut_store().amend();
         }
+        is_due
     }
 
     /// The bytes of entries that it holds only for other members.
@@ -401,6 +409,8 @@ impl Member {
 
     pub fn release(&mut self, index: LogIndex, context: &Context) {
         self.released = self.released.max(index.0);
+        // If the state machine's files are damaged later, only the log can tell how far they had got.
+        self.save_commit_of(index.0, context);
         if self.is_asleep() {
             self.truncate(context);
         }

@@ -316,6 +316,14 @@ async fn a_follower_saves_that_its_last_entry_has_committed_although_no_other_fo
 }
 
 #[tokio::test]
+async fn a_commit_is_on_the_disk_once_saving_it_has_returned() {
+    let (cluster, groups, term) = Cluster::of_three(Options::default()).await;
+    let last = write(&groups[0], term, 1, 10).await;
+    groups[0].save_commit().await.unwrap();
+    assert_eq!(cluster.logs[&1].fingerprint(GROUP).unwrap().unwrap().committed, last);
+}
+
+#[tokio::test]
 async fn a_group_that_has_forked_keeps_both_logs_and_stops_until_it_is_forced() {
     let (mut cluster, ignorant, common, saved) = fork(Options::default(), 1).await;
     let holder = cluster.start_at(2, saved).await;

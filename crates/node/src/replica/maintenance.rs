@@ -70,6 +70,7 @@ async fn tidy(local: Arc<LocalReplicas>, partition: PartitionId, fence: Fence) -
         return if serves { Err(error) } else { Ok(()) };
     }
     replica.flush(&local.context.flushes).await?;
+    replica.group.save_commit().await?;
     replica.come_to_rest().await;
     match replica.merge(&local.context, true).await {
         Err(error) if error.kind == ErrorKind::Corrupt => replica.quarantine(error),
