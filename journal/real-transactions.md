@@ -46,9 +46,9 @@ That lost a reading at `date_trunc('second', now())` or `now() - '1.5 s'`, whose
 | Have the optimiser report each constant that it folds from `now()`. | One place, but it misses `now() - i * '1.5 s'`, and must pass through workers and cached plans. |
 | **Note the values that a write's time columns get from the clock.** | Built, in `write/computed_times.rs`. They count as the clock's for the rest of the transaction, so a staging table passes them on with no tracing. |
 
-Its cost is a second planning for an `INSERT ... SELECT` or an `UPDATE` that mentions the clock and is not its transaction's last statement.
-The last statement is spared that, so a lone `INSERT ... SELECT` can still give two readings one such time. To judge it too would slow every load that computes its times from the clock,
-and refuse one that has `coalesce(time, now())` and a correction. That has not been tried.
+Its cost is a second planning for an `INSERT ... SELECT` or an `UPDATE` that mentions the clock. At first a transaction's last statement was spared that, and so a lone `INSERT ... SELECT` with an `ORDER BY`
+could still give two readings one such time. Now it is spared only if its own rows are not judged. A load with `coalesce(time, now())` and two values for one key is therefore refused,
+as in PostgreSQL, and needs `ON CONFLICT`.
 A time that a client has fetched and sends back is the client's own, and is still judged by its value.
 
 Within a batch the values are compared by hash. A key that an earlier batch has had is marked as rounded, so the transaction judges it after any deletions and rollbacks.

@@ -309,6 +309,17 @@ def test_a_second_reading_at_a_time_that_is_computed_from_now_is_refused_too(one
 
 
 @pytest.mark.parametrize("one", ["WITH (shards = 1)"], indirect=True)
+@pytest.mark.parametrize("time", COMPUTED)
+def test_a_lone_query_that_gives_two_readings_one_computed_time_is_refused(one, time):
+    insert = f"INSERT INTO t SELECT {time}, 'a', v FROM (VALUES (0), ({{}})) AS readings (v) ORDER BY v"
+    with pytest.raises(errors.UniqueViolation):
+        one.execute(insert.format(1))
+    assert values(one) == []
+    one.execute(insert.format(0))
+    assert values(one) == [0]
+
+
+@pytest.mark.parametrize("one", ["WITH (shards = 1)"], indirect=True)
 def test_a_transaction_that_reads_the_clock_for_something_else_corrects_its_readings(one):
     with one.transaction():
         one.execute("INSERT INTO t VALUES (date_trunc('second', now()), 'b', 9), ('2026-03-01Z', 'a', 0)")

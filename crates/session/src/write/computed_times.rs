@@ -83,14 +83,15 @@ impl Load {
         mentions_clock(text) || mentions(text, "select") && has_view_that_does()
     }
 
-    /// The positions of a query's outputs that come of the clock. There are none to note if the load ends its transaction.
+    /// The positions of a query's outputs that come of the clock. There are none to note if nothing will be checked
+    /// for ties: neither this load, nor a later one of its transaction.
     pub(super) async fn outputs_of_the_clock(
         &self,
         (engine, settings): (&Arc<Engine>, &Settings),
         (query, parameters): (&Query, &[ScalarValue]),
     ) -> Result<Vec<usize>> {
         let is_last = matches!(self.destination, Destination::Transaction { commits: true, .. });
-        if is_last || !self.may_read_clock(&query.text) {
+        if is_last && self.ties.is_none() || !self.may_read_clock(&query.text) {
             return Ok(Vec::new());
         }
         let types = Vec::from_iter(parameters.iter().map(|it| Some(it.data_type())));
