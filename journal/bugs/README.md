@@ -239,6 +239,7 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 
 ## Old disks and recoveries
 
+- [A damaged replica forgot how far it had got](recovery/a-damaged-replica-forgot-how-far-it-had-got.md)
 - [A log with a bad sector needed an operator](recovery/bad-sector-needs-an-operator.md)
 - [A DELETE that spanned a recovery ruined its partition](recovery/delete-spans-a-recovery.md)
 - [A disk that was displaced while it joined was turned down for good](recovery/disk-displaced-while-it-joined.md)

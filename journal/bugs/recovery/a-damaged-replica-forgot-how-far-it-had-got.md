@@ -14,6 +14,7 @@ Once it waited for the partition's own outcome, it failed 12 times of 12.
 | Accept the tail in the test | The rows are there, but nobody is told that they were confirmed. |
 | Ask the peers about the log's last entry, and not its last committed one | A peer that is behind a never-committed entry would hold the repair up for good. |
 | Save the commit before each flush | A full or hanging log would then stop the flushes that free it. |
-| **Save it as soon as a flush is reported, and have `CHECKPOINT` wait for that** | Chosen. A busy group has saved it by then, so it costs a batch only for a quiet one. |
+| Save it as soon as any flush is reported (ce3c6691) | Two simulations failed, which were not traced: a leader with a 4 s fsync lost its lead, and in 2 seeds of 50 one whose links lose entries held its group up for over 6 s. The extra batch may only have moved their timing, so the second is a lead. |
+| **Have `CHECKPOINT` wait until the commit is saved** | Chosen. A busy group has saved it by then, so it costs a batch only for a quiet one. |
 
-A crash within that one fsync after an automatic flush still leaves only the tail. That takes an old disk and a damaged manifest as well.
+A crash within the two ticks after an automatic flush still leaves only the tail, which `status` names. That takes an old disk and a damaged manifest as well.

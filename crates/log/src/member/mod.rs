@@ -409,8 +409,6 @@ impl Member {
 
     pub fn release(&mut self, index: LogIndex, context: &Context) {
         self.released = self.released.max(index.0);
-        // If the state machine's files are damaged later, only the log can tell how far they had got.
-        self.save_commit_of(index.0, context);
         if self.is_asleep() {
             self.truncate(context);
         }

@@ -70,6 +70,7 @@ async fn tidy(local: Arc<LocalReplicas>, partition: PartitionId, fence: Fence) -
         return if serves { Err(error) } else { Ok(()) };
     }
     replica.flush(&local.context.flushes).await?;
+    // If the files are damaged later, only the log can tell how far they had got.
     replica.group.save_commit().await?;
     replica.come_to_rest().await;
     match replica.merge(&local.context, true).await {
