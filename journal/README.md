@@ -168,6 +168,7 @@ Why things are as they are, with what was tried and what failed.
 - [A thousand nodes](scale.md)
 - [Taking the catalog's leader off the path of each request](stamp-proxies.md)
 - [The limit on replicas](replica-limit.md)
+- [Sizing the whole fleet](sizing.md)
 - [Losing a zone](zones.md)
 - [How many nodes share a partition](copysets.md)
 - [What more machines give](more-machines.md)
@@ -205,6 +206,7 @@ Why things are as they are, with what was tried and what failed.
 - [Measuring 0.2.0](measuring-the-release.md)
 - [New seeds of the simulations after 0.2.0](new-seeds-after-0.2.0.md)
 - [What the fixes after 0.2.0 cost the main job](cost-of-the-fixes.md)
+- [Figures of 0.2.0](figures-of-0.2.0.md)
 - [Figures of earlier versions](earlier-figures.md)
 
 ## Bugs

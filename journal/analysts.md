@@ -1,7 +1,7 @@
 # The analysts' queries
 
 The bar is to use no more CPU than DuckDB on its best order, as a geometric mean of the six studies
-([docs/benchmark.md](../docs/benchmark.md#the-analysts)), and never over twice as much. DuckDB is one thread of one process.
+([the benchmark](../crates/fleet/README.md#the-analysts)), and never over twice as much. DuckDB is one thread of one process.
 We pay for six nodes, a network and exact arithmetic.
 
 ```sh

@@ -93,5 +93,5 @@ plainly swamped, and the capacity is the highest rate that held at its one try. 
 ## Lag needs the server's help
 
 Stopping a process makes it silent, which is a lost node and not a lagging one, and slowing it slows everything.
-Nothing outside can hold back applying alone, so the node has [a small hook](../docs/recovery.md#rehearsing-lag). It is a
+Nothing outside can hold back applying alone, so the node has [a small hook](../crates/fleet/README.md#rehearsing-lag). It is a
 file and not a setting so that it can come and go within one run.

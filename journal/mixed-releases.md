@@ -13,5 +13,5 @@ mixed cluster, although no byte of any format has changed.
 | Have the leader log the resulting catalog. | 0.2.0 could not read it, and a catalog is too large to log for each change. Not built. |
 | Refuse only where one node decides, and put new effects behind the catalog's own version. | Chosen. Most fixes are refusals, which so help before `FINISH UPGRADE`. Its cost is that the old effects stay in the code for one release. |
 
-[upgrading.md](../docs/upgrading.md#changing-a-format) has the rule. The made-up version is gone, and the tests build the real 0.2.0 from the repository's history.
+[Changing a format](../crates/model/README.md) has the rule. The made-up version is gone, and the tests build the real 0.2.0 from the repository's history.
 They compare the nodes' saved catalogs byte for byte, since `system` tables show only a part of one.

@@ -27,7 +27,7 @@ for each machine and each sensor. Finding a place takes a search, so an outline 
 | a turbine's last reading | 82; 21 to 32 | 47; 14 to 25 |
 | dictionaries in one node's cache; MB for each | 137; 2.6 | all 225; 1.2 |
 
-[docs/sizing.md](../docs/sizing.md#queries-over-many-days) has the same at 4,032 partitions. Loading all 5,760 was stopped there, for want of the host's memory.
+[sizing.md](sizing.md#queries-over-many-days) has the same at 4,032 partitions. Loading all 5,760 was stopped there, for want of the host's memory.
 
 ## What is left
 

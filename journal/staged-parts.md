@@ -1,7 +1,7 @@
 # Staged parts, branches, and commits that are prepared
 
 A transaction's rows lie in each partition as *staged parts* until one change of the catalog commits them
-([the design](real-transactions.md), [the format](../docs/storage-format.md#transactions)). That left a replica with three questions, of which no cost had been measured:
+([the design](real-transactions.md), [the format](../crates/store/README.md#transactions)). That left a replica with three questions, of which no cost had been measured:
 how a transaction reads its own rows, how it learns that others have changed them, and how long queries wait while a large commit is applied.
 
 The figures are from `cargo run --release -p trefoil-store --example commits`, on cores 0 to 7 of a virtual Xeon whose other 24 cores were compiling. It ran twice,
