@@ -7,21 +7,21 @@ Why things are as they are, with what was tried and what failed.
 1. [What C-Store and heterogeneous replicas teach](prior-work.md): where the three sort orders come from
 2. [Snapshots](snapshots.md): why a query reads one cut without trusting a clock
 3. [Exact sums](exact-sums.md): why every layout gives the same bits
-4. [The segment format](segment-format.md): how a row comes to take under a byte
-5. [The router](router.md): which replica answers
+4. [Series in runs](runs.md): how a row comes to take under a byte
+5. [Real transactions](real-transactions.md): why the catalog is the only record of commits
 6. [Summaries, tiles and the search backwards](shortcuts.md): why a refreshed panel reads few rows
 7. [Rebuilding](rebuilding.md): how a lost order comes back from the other two
 8. [A disk that goes back in time](old-disks.md): what Raft alone does not protect
 9. [Simulating whole nodes](simulation.md): how the protocols are tested
-10. [Why the whole fleet collapsed](refreshes-of-the-whole-fleet.md): what limits the main job
+10. [Where the time goes](where-the-time-goes.md): what limits the main job
 
 ## Decisions and measurements
 
 ### Storage
 
 - [One format, with named fields](one-format.md)
-- [Fixing bugs while 0.2.0 is in the cluster](mixed-releases.md), which that supersedes
-- [The segment format](segment-format.md)
+- [Fixing bugs while 0.2.0 is in the cluster](mixed-releases.md) (superseded by [one format](one-format.md))
+- [The segment format](segment-format.md) (superseded by [runs](runs.md))
 - [Series in runs](runs.md)
 - [A source's batch as a frame](frames.md)
 - [Writing each row once](writing-once.md)
@@ -45,8 +45,8 @@ Why things are as they are, with what was tried and what failed.
 ### Layouts and routing
 
 - [What C-Store and heterogeneous replicas teach](prior-work.md)
-- [The router](router.md)
-- [Prices, queues and shedding](prices.md)
+- [The router](router.md) (partly superseded by [prices](prices.md))
+- [Prices, queues and shedding](prices.md) (partly superseded by [profiles](prices-from-profiles.md))
 - [Pricing layouts without asking for quotes](prices-from-profiles.md)
 - [Detours in a busy cluster](detours.md)
 - [Measuring what the layouts are worth](cold-reads.md)
@@ -59,7 +59,7 @@ Why things are as they are, with what was tried and what failed.
 - [Summaries, tiles and the search backwards](shortcuts.md)
 - [Every aggregate is incremental](incremental-aggregates.md)
 - [Series as lanes: one vector engine for aggregates](lanes.md)
-- [What a refresh reads and keeps on a replica](plates.md)
+- [What a refresh reads and keeps on a replica](plates.md) (superseded by [pages](pages.md))
 - [Pages: storing what the vector kernels want](pages.md)
 - [What a first sight costs, and why it is not less](first-sights.md)
 - [What is pushed down, and what tiles keep](what-tiles-keep.md)
@@ -68,7 +68,7 @@ Why things are as they are, with what was tried and what failed.
 - [Aggregates of aggregates](outer-aggregates.md)
 - [The first and last rows](first-and-last-rows.md)
 - [Steps from row to row, and the newest rows](steps-from-row-to-row.md)
-- [Planning a panel once](plan-cache.md)
+- [Planning a panel once](plan-cache.md) (superseded by [generic plans](generic-plans.md))
 - [Generic plans, and running the small side first](generic-plans.md)
 - [Planning a simple query once, in the node](simple-queries.md)
 - [Where a warm panel's CPU goes](cost-of-a-panel.md)
@@ -94,8 +94,8 @@ Why things are as they are, with what was tried and what failed.
 - [Real transactions, as a connection sees them](real-transactions.md)
 - [Committing a transaction in the catalog](commit-protocol.md)
 - [Coordinating a transaction, and publishing its commit](coordinating-transactions.md)
-- [One snapshot for a transaction, and a drop that waits for its commit](transactions.md) (superseded)
-- [Continuous aggregates](continuous-aggregates.md)
+- [One snapshot for a transaction, and a drop that waits for its commit](transactions.md) (superseded by [real transactions](real-transactions.md))
+- [Continuous aggregates](continuous-aggregates.md) (partly superseded by [a frozen trash](frozen-trash.md))
 - [A frozen trash, and views that hold their tables by id](frozen-trash.md)
 - [Answering queries of pg_catalog](pg-catalog.md)
 
@@ -123,7 +123,7 @@ Why things are as they are, with what was tried and what failed.
 - [Ending the snapshots that a power cut or a restore may have changed](ending-snapshots.md)
 - [Sealing, and reading without leaders](sealing.md)
 - [Replacing a leader in a third of a second](failover.md)
-- [Stalls after losing a leader](stalls.md)
+- [Stalls after losing a leader](stalls.md) (partly superseded by [failover](failover.md))
 - [One voter replaces another by joint consensus](swapping-voters.md)
 - [A voter that stays silent loses its vote](overdue-voters.md)
 - [Wrong clocks, and the trash](wrong-clocks.md)
@@ -153,14 +153,14 @@ Why things are as they are, with what was tried and what failed.
 - [A node's memory](memory.md)
 - [One budget for memory](memory-budget.md)
 - [Where a node's memory went](one-heap-for-many-threads.md)
-- [Taking freed memory again while it is warm](recent-blocks.md)
+- [Taking freed memory again while it is warm](recent-blocks.md) (superseded by [one heap](one-heap-for-many-threads.md))
 - [Keeping a client's SQL away from the node](isolation.md)
-- [One rule for overload](shedding-by-cost.md)
+- [One rule for overload](shedding-by-cost.md) (superseded by [one scheduler](one-scheduler.md))
 - [Failures under varied panels](failures-at-peak.md)
 - [The tail on small machines](tails.md)
 - [Where the time goes](where-the-time-goes.md)
 - [A heap in huge pages](huge-pages.md)
-- [Who gets the cores](who-gets-the-cores.md)
+- [Who gets the cores](who-gets-the-cores.md) (partly superseded by [one scheduler](one-scheduler.md))
 - [One scheduler](one-scheduler.md)
 
 ### Scale and zones
