@@ -3,6 +3,7 @@
 import contextlib
 import json
 import re
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -229,6 +230,85 @@ def test_the_map_shows_lag_a_dead_node_and_the_rebuild_of_its_replicas(browser, 
         expect(page.locator(".node.down .replica.out").first).to_be_visible()
         expect(page.locator(".node .replica.building").first).to_have_attribute("title", re.compile(r"copying from node \d: \d+%"))
         expect(page.locator(".rebuild").first).to_contain_text("to copy")
+
+
+def test_the_header_tells_of_lost_replicas_on_every_page_although_all_nodes_are_up(browser, up):
+    cluster = up(log_tail="1KiB", copy_rate="16KiB")
+    cluster.sql(readings.create())
+    # So many that no rebuild ends within the test's patience.
+    cluster.sql(f"""INSERT INTO readings SELECT '{readings.START}'::timestamptz + n / 100 * interval '1 second',
+        'r', 's' || n % 20, 'm', 't' || n % 100, 'x', sin(n) FROM generate_series(1, 800000) AS numbers(n)""")
+    cluster.sql("CHECKPOINT")
+    cluster.node(3).kill()
+    shutil.rmtree(cluster.node(3).data)
+    cluster.node(3).start()
+    with console(browser, cluster.node(1), "#sql") as page:
+        expect(page.locator("#health.bad")).to_have_text(re.compile(r"\d+ replicas? lost"))
+
+
+def test_the_header_tells_of_a_cluster_that_cannot_lose_a_node(browser, up):
+    cluster = up(2)
+    cluster.sql(readings.create())
+    readings.copy(cluster, grid(2))
+    with console(browser, cluster.node(1), "#queries") as page:
+        expect(page.locator("#health.bad")).to_have_text("Cannot lose a node")
+
+
+def test_the_header_says_that_its_own_node_hangs_before_the_request_times_out(browser, cluster):
+    with console(browser, cluster.node(1), "#queries") as page:
+        expect(page.locator("#health")).to_have_text("3 nodes, 0 replicas")
+        with cluster.node(1).paused():
+            expect(page.locator("#health.bad")).to_contain_text("this node has not answered for")
+        expect(page.locator("#health")).to_have_text("3 nodes, 0 replicas")
+
+
+def test_the_slowest_query_of_a_burst_is_listed(browser, up):
+    cluster = up(1, slow_query="1us")
+    with cluster.connect() as connection:
+        for number in range(400):
+            size = 2_000_000 if number == 200 else 1
+            connection.execute(f"SELECT count(*) AS burst_{number}_ FROM generate_series(1, {size}) n WHERE n % 7 = 3")
+    slowest = cluster.value("SELECT sql FROM system.queries WHERE sql LIKE 'SELECT count(*) AS burst%' ORDER BY duration_ms DESC LIMIT 1")
+    with console(browser, cluster.node(1), "#queries") as page:
+        expect(page.locator("#slow")).to_contain_text(slowest)
+
+
+def test_node_cards_name_the_layouts_of_the_chosen_table_and_keep_other_tables_apart(browser, cluster):
+    for table, tag, shards in ("a", "site", 1), ("b", "mast", 2):
+        layouts = f"{table}_time (time), {table}_tag ({tag}, time), {table}_kind (kind, time)"
+        cluster.sql(f"""CREATE TABLE {table} (time timestamptz, {tag} text, kind text, v real, PRIMARY KEY (time, {tag}, kind))
+            WITH (layouts = '{layouts}', shards = {shards})""")
+        cluster.sql(f"INSERT INTO {table} VALUES ('2026-01-01', 'x', 'y', 1)")
+    with console(browser, cluster.node(1)) as page:
+        for table, other, shards in ("b", "a", 2), ("a", "b", 1):
+            page.select_option("#table", table)
+            names = [f"{table}_time", f"{table}_tag", f"{table}_kind"]
+            expect(page.locator(".node").first.locator(".holding code")).to_have_text([*names, "other tables"])
+            for name in names:
+                row = page.locator(".holding", has=page.get_by_text(name, exact=True))
+                expect(row.locator(".replica")).to_have_count(shards)
+                expect(row.locator(f'.replica[title^="{table}, {name},"]')).to_have_count(shards)
+            expect(page.locator(f'.holding.layout-3 .replica[title^="{other},"]')).to_have_count(3 * (3 - shards))
+
+
+def test_an_error_in_the_middle_of_an_answer_is_shown_as_itself(browser, secure):
+    with as_admin(browser, secure, "#sql") as page:
+        # Over a megabyte comes before the error, so the status has been sent.
+        run(page, "SELECT n, 1 / (150000 - n) FROM generate_series(1, 200000) n")
+        expect(page.locator("#result .bad")).to_contain_text("division by zero")
+
+
+def test_a_write_shows_how_many_rows_it_changed(browser, secure):
+    with as_admin(browser, secure, "#sql") as page:
+        for statement, outcome in [
+            ("CREATE TABLE changed (n integer)", r"CREATE TABLE in [^:]*$"),
+            ("INSERT INTO changed VALUES (1), (2), (3)", r"INSERT.*: 3 rows$"),
+            ("UPDATE changed SET n = 0 WHERE n = 1", r"UPDATE.*: 1 row$"),
+            ("DELETE FROM changed WHERE n > 7", r"DELETE.*: 0 rows$"),
+            ("DROP TABLE changed", r"DROP TABLE in [^:]*$"),
+        ]:
+            run(page, statement)
+            expect(page.locator("#outcome")).to_have_text(re.compile(outcome))
 
 
 def test_a_thousand_nodes_fit_on_the_page_and_those_in_trouble_stand_out(browser, secure):

@@ -8,6 +8,8 @@ from concurrent.futures import ThreadPoolExecutor
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
+import psycopg
+
 from harness import PATIENCE, listing, trefoil, wait_until
 from harness.command import spawn
 from harness.readings import LAYOUTS
@@ -111,6 +113,24 @@ def test_the_demo_asks_about_its_history_however_long_ago_it_was_loaded(unstarte
     [second] = re.findall(r"WHERE time >= '(.*)'", output.read_text())
     assert datetime.fromisoformat(second) <= loaded - timedelta(minutes=1)
     assert "(0 rows" not in output.read_text()
+
+
+def test_the_demo_goes_on_writing_after_a_password_is_set_and_outlives_its_table(unstarted):
+    cluster = unstarted()
+    output, flags = cluster.dir / "demo.log", ["--dir", cluster.dir, "--base-port", cluster.base_port]
+    demo = spawn("demo", "--turbines", 16, "--history", "2m", *flags, output=output)
+    cluster.processes.append(demo)
+    wait_until(lambda: "Your turn" in output.read_text(), "the tour has ended", 3 * PATIENCE)
+    cluster.sql("ALTER USER trefoil PASSWORD 'chosen'")
+    with psycopg.connect(cluster.node(1).url, password="chosen", autocommit=True) as connection:
+        [later] = connection.execute("SELECT now() + interval '2 seconds'").fetchone()
+        newer = "SELECT count(*) FROM readings WHERE time > %s"
+        wait_until(lambda: connection.execute(newer, [later]).fetchone()[0], "the fleet has written again")
+        connection.execute("DROP TABLE readings")
+        wait_until(lambda: "the fleet has stopped writing" in output.read_text(), "the fleet has given up")
+        assert connection.execute("SELECT count(*) FROM system.nodes").fetchone() == (3,)
+    demo.terminate()
+    assert demo.wait(PATIENCE) == 0, output.read_text()
 
 
 def test_the_demo_lands_three_queries_on_three_layouts_and_cleans_up(unstarted):

@@ -19,6 +19,8 @@ use crate::writers::{self, Writers};
 /// Fixed, so that a demo that is started again continues the same fleet.
 const SEED: u64 = 1;
 const SHARDS: usize = 4;
+/// The fleet writes as a user of its own, so that the visitor can give the first user a password.
+const USER: &str = "demo_fleet";
 const TURBINES_PER_SITE: usize = 8;
 
 /// The size of the demo's fleet.
@@ -52,7 +54,7 @@ pub struct Demo {
 }
 
 impl Demo {
-    /// Connects to any node, and creates `readings` unless it is there.
+    /// Connects to any node, and creates `readings` unless it is there, and the user who writes to it.
     pub async fn connect(url: &str, options: &DemoOptions) -> Result<Self> {
         let sites = options.turbines.div_ceil(TURBINES_PER_SITE).clamp(1, 400);
         let fleet = Arc::new(Fleet::new(SEED, options.turbines, sites)?);
@@ -68,6 +70,10 @@ impl Demo {
                 start = start.max(newest - writers::stride(&fleet));
             }
         }
+        let password = format!("{:032x}", rand::random::<u128>());
+        pool.ask(&format!("DROP USER IF EXISTS {USER}")).await?;
+        pool.ask(&format!("CREATE USER {USER} PASSWORD '{password}' IN ROLE writer")).await?;
+        let cluster = cluster.as_user(USER, &password);
         let ingester = Arc::new(Ingester::new(cluster, fleet.clone(), Ingest::Flight)?);
         let writers = Mutex::new(Writers::new(fleet.clone(), ingester, start / SECOND));
         Ok(Self { fleet, writers, loaded: start })

@@ -3,17 +3,18 @@
 /** An answer is cut off at this many characters, which cancels its query. */
 const MAX_ANSWER = 4e6;
 
+const failure = ({ message, hint }) => new Error(hint ? `${message}. ${hint}` : message);
+
 async function request(path, options) {
   // The page's own address may hold a password, and then a relative one would be refused.
   const response = await fetch(new URL(path, location.origin + location.pathname), options);
   if (response.ok) return response;
-  const { message = `${response.status} ${response.statusText}`, hint } = await response.json().catch(() => ({}));
-  throw new Error(hint ? `${message}. ${hint}` : message);
+  throw failure(await response.json().catch(() => ({ message: `${response.status} ${response.statusText}` })));
 }
 
-export async function overview(node) {
+export async function overview(choices) {
   const options = { signal: AbortSignal.timeout(30_000) };
-  return (await request(`console/overview${node ? `?node=${node}` : ""}`, options)).json();
+  return (await request(`console/overview?${new URLSearchParams(choices)}`, options)).json();
 }
 
 /** Keeps as text the integers that a JavaScript number would round. */
@@ -29,7 +30,7 @@ function asWritten(_, value, context) {
 /** Runs one statement. It gives `columns` and `rows`, or else the `command` that it was. */
 export async function sql(query, { parameters = [], settings = {}, signal, numbersAsText = false } = {}) {
   const reviver = numbersAsText ? asWritten : exactly;
-  const response = await request(`sql?${new URLSearchParams(settings)}`, {
+  const response = await request(`sql?${new URLSearchParams({ ...settings, late_errors: "body" })}`, {
     method: "POST",
     headers: { "Content-Type": "application/json" },
     body: JSON.stringify({ query, parameters }),
@@ -39,7 +40,11 @@ export async function sql(query, { parameters = [], settings = {}, signal, numbe
   let text = "";
   while (text.length < MAX_ANSWER) {
     const { value, done } = await reader.read();
-    if (done) return JSON.parse(text, reviver);
+    if (done) {
+      const answer = JSON.parse(text, reviver);
+      if (answer.error) throw failure(answer.error);
+      return answer;
+    }
     text += value;
   }
   reader.cancel();

@@ -1,18 +1,14 @@
 // The first page: the layouts, the charts of the last minutes, and the map.
 
 import { showAdvice } from "./advice.js";
-import { records } from "./api.js";
 import { Chart, colour } from "./chart.js";
 import { byId, el, fill, refill, count, duration, sum } from "./dom.js";
 import { layoutCards } from "./layouts.js";
-import { mapKey, nodeMap, troubles, zoneVerdict } from "./map.js";
+import { mapKey, nodeMap, zoneVerdict } from "./map.js";
 
 const SHOWN_SECONDS = 300;
 /** Each layout's share is of so many of the last steps, which make a minute. */
 const SHARE_STEPS = 30;
-const SHOWN_PROBLEMS = 5;
-/** `system.problems` has every replica report. So it is read when the map changes, and otherwise seldom. */
-const PROBLEMS_MS = { least: 5_000, most: 120_000 };
 
 const charts = {
   ingest: new Chart("Ingest"),
@@ -20,24 +16,26 @@ const charts = {
   others: new Chart("Other waits", { format: duration }),
   scans: new Chart("Scans by layout", { stacked: true }),
 };
-const problems = { seen: null, asked: -Infinity, isAsking: false };
 let latest;
 let refreshNow;
 
 /** The node whose replicas the viewer wants to see, in a large cluster. */
-export let chosenNode = null;
+let chosenNode = null;
+
+/** What the viewer wants the next overview to be about. */
+export const choices = () => ({ ...(chosenNode && { node: chosenNode }), table: byId("table").value });
 
 /** `refresh` asks for the overview again. */
 export function start(refresh) {
   fill(byId("charts"), Object.values(charts).map((chart) => chart.card));
-  byId("table").onchange = () => show(latest);
+  byId("table").onchange = refresh;
   byId("advise").onclick = () => showAdvice(chosenTable(latest).name);
   refreshNow = refresh;
 }
 
 /** The table whose layouts name the colours. */
-export function chosenTable({ tables }) {
-  return tables.find(({ name }) => name === byId("table").value) ?? tables[0];
+export function chosenTable({ tables, table }) {
+  return tables.find(({ name }) => name === table);
 }
 
 export function show(overview) {
@@ -69,7 +67,6 @@ export function show(overview) {
   refill(byId("nodes-note"), [...mapKey(nodes), ...zoneVerdict(nodes)]);
   refill(byId("tiles"), tiles);
   refill(byId("nodes"), cards);
-  showProblems(nodes);
 }
 
 function showCharts(history, names, scans) {
@@ -92,18 +89,4 @@ function showCharts(history, names, scans) {
   const layouts = names.map((label, at) => ({ label, colour: colour(`layout-${at}`), values: scans[at] }));
   const refused = last.refused ? `, and ${count(last.refused)} refused` : "";
   draw(charts.scans, count(last.queries), `queries a second${refused}`, layouts);
-}
-
-async function showProblems(nodes) {
-  const seen = nodes.map((node) => Math.sign(troubles(node).length)).join("");
-  const hasNews = seen !== problems.seen || byId("problems").hasChildNodes();
-  const age = performance.now() - problems.asked;
-  if (problems.isAsking || age < (hasNews ? PROBLEMS_MS.least * Math.ceil(nodes.length / 200) : PROBLEMS_MS.most)) return;
-  problems.isAsking = true;
-  const found = await records("SELECT message FROM system.problems").catch((error) => [error]);
-  Object.assign(problems, { seen, asked: performance.now(), isAsking: false });
-  // The gravest come last.
-  const lines = found.map(({ message }) => message).reverse();
-  if (lines.length > SHOWN_PROBLEMS) lines.splice(SHOWN_PROBLEMS, Infinity, `and ${lines.length - SHOWN_PROBLEMS} more`);
-  fill(byId("problems"), lines.map((line) => el("li", line)));
 }

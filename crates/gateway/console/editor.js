@@ -11,6 +11,7 @@ const SHOWN_ROWS = 1000;
 const SHOWN_BARS = 30;
 const LINE_COLOURS = ["#8b72e8", "#e08ac0", "#5fc3d9", "#c9b03a", "#e5484d", "#9a7b5c", "#939bad", "#7fb34a"];
 const IS_QUERY = /^(\s|\(|--.*\n|\/\*[^]*?\*\/)*(select|with)\b/i;
+const WRITES_ROWS = /^(INSERT|UPDATE|DELETE)/;
 const OFFSET = /([+-])(\d\d):(\d\d)$/;
 
 const isNumber = ({ type }) => /^(int|float|numeric)/.test(type);
@@ -94,7 +95,9 @@ function run() {
       if (awaited === statement) awaited = null;
     });
     const what = answer.columns ? `${answer.isCut ? "The first " : ""}${counted(answer.rows.length, "row")}` : answer.command;
-    byId("outcome").textContent = `${what} in ${duration((performance.now() - began) / 1000)}`;
+    const hasWritten = !answer.columns && (Number(answer.rows) > 0 || WRITES_ROWS.test(answer.command));
+    const written = hasWritten ? `: ${counted(Number(answer.rows), "row")}` : "";
+    byId("outcome").textContent = `${what} in ${duration((performance.now() - began) / 1000)}${written}`;
     byId("result").hidden = !answer.columns;
     if (!answer.columns) return;
     showRows(answer);

@@ -2,14 +2,15 @@
 
 import { keepCalling, overview } from "./api.js";
 import * as cluster from "./cluster.js";
-import { byId, counted, sum } from "./dom.js";
+import { byId } from "./dom.js";
 import * as editor from "./editor.js";
-import { troubles } from "./map.js";
+import * as health from "./health.js";
 import * as queries from "./queries.js";
 
 const PAGES = ["cluster", "queries", "sql"];
 
 let latest = null;
+let awaited = null;
 
 const page = () => PAGES.find((name) => location.hash === `#${name}`) ?? PAGES[0];
 
@@ -23,20 +24,12 @@ function showPage() {
   if (page() === "queries") queries.refresh();
 }
 
-function showHealth(text, isBad) {
-  Object.assign(byId("health"), { textContent: text, className: isBad ? "pill bad" : "pill" });
-}
-
 async function refresh() {
-  try {
-    latest = await overview(cluster.chosenNode);
-  } catch (error) {
-    return showHealth(`Out of date: ${error.message}`, true);
-  }
-  const { nodes } = latest;
-  const down = nodes.filter((node) => troubles(node)[0] === "down").length;
-  const replicas = counted(sum(nodes.flatMap((node) => node.layouts)), "replica");
-  showHealth(down ? `${down} of ${counted(nodes.length, "node")} down` : `${counted(nodes.length, "node")}, ${replicas}`, down);
+  const own = (awaited = overview(cluster.choices()));
+  const answer = await health.watch(own);
+  // A later request may be for another table or node.
+  if (!answer || awaited !== own) return;
+  latest = answer;
   byId("served-by").textContent = `through node ${latest.node}`;
   editor.show(latest, cluster.chosenTable(latest));
   if (page() === "cluster") cluster.show(latest);
@@ -47,7 +40,10 @@ queries.start();
 editor.start();
 addEventListener("hashchange", showPage);
 showPage();
-keepCalling(async () => {
-  await Promise.all([refresh(), latest && page() === "queries" && queries.refresh()]);
-  return latest?.refresh_seconds ?? 2;
-});
+// Each has its own loop, so that a slow list of queries does not hold up the header.
+for (const step of [refresh, () => latest && page() === "queries" && queries.refresh()]) {
+  keepCalling(async () => {
+    await step();
+    return latest?.refresh_seconds ?? 2;
+  });
+}

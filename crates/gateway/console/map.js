@@ -5,6 +5,8 @@ import { el, bar, bytes, counted, duration, percent, sum } from "./dom.js";
 
 /** As in the server's overview, which lists every node's replicas up to this size. */
 export const DETAILED_NODES = 12;
+/** In the overview, replicas of all but the chosen table count as a fourth layout. */
+const OTHER_TABLES = 3;
 const TROUBLED_CARDS = 5;
 const NOTABLE_LAG = 0.5;
 const OUT_OF_SERVICE = ["lost", "unreachable", "failed", "repairing", "in_doubt"];
@@ -15,6 +17,7 @@ export function troubles(node) {
   if (!status) return node.draining && !sum(node.layouts) ? [] : ["down"];
   const states = Object.entries(status.states).filter(([state, count]) => state !== "ready" && count);
   return [
+    ...(node.lost ? [`${node.lost} lost`] : []),
     ...states.map(([state, count]) => `${count} ${state.replace("_", " ")}`),
     ...(status.lag_seconds >= NOTABLE_LAG ? [`${duration(status.lag_seconds)} behind`] : []),
   ];
@@ -27,7 +30,7 @@ function replicaCell(replica) {
   if (task || state === "rebuilding") look = "building";
   if (OUT_OF_SERVICE.includes(state)) look = "out";
   const title = [
-    `${replica.table}, partition ${replica.partition}`,
+    `${replica.table}, ${replica.layout_name}, partition ${replica.partition}`,
     `shard ${replica.shard}, from ${new Date(replica.window / 1000).toLocaleString()}`,
     [state.replace("_", " "), task && `${task[0]}: ${percent(task[1])}`, lag && `${duration(lag)} behind`]
       .filter(Boolean)
@@ -53,12 +56,13 @@ function facts(status) {
 
 function nodeCard(node, names) {
   const holding = (count, layout) => {
+    if (!count && !names[layout]) return null;
     const listed = node.replicas.filter((replica) => replica.layout === layout);
     const unlisted = count - listed.length;
     const more = unlisted > 0 && el("span.quiet", listed.length ? `and ${unlisted} older` : counted(count, "replica"));
     return el(
       `div.holding.layout-${layout}`,
-      el("code", names[layout] ?? ""),
+      el("code", layout === OTHER_TABLES ? "other tables" : (names[layout] ?? "")),
       el("div.replicas", listed.map(replicaCell), more),
     );
   };
@@ -84,7 +88,7 @@ function tile(node, isChosen, choose) {
   return el(`button.tile.${look}${isChosen ? ".chosen" : ""}`, { title, onclick: () => choose(node.id) }, layers);
 }
 
-/** The tiles, if the cluster is large, and the cards. `names` are those of the layouts. */
+/** The tiles, if the cluster is large, and the cards. `names` are those of the chosen table's layouts. */
 export function nodeMap(nodes, names, chosen, choose) {
   if (nodes.length <= DETAILED_NODES) return { tiles: [], cards: nodes.map((node) => nodeCard(node, names)) };
   const troubled = nodes.filter((node) => node.id !== chosen && troubles(node).length);

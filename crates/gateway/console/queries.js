@@ -3,6 +3,7 @@
 import { records, sql } from "./api.js";
 import { Chart } from "./chart.js";
 import { bar, byId, clock, count, duration, el, fill, refill, sum, table } from "./dom.js";
+import { PROBLEMS } from "./health.js";
 
 const PHASES = {
   admission: "#e5484d",
@@ -14,6 +15,7 @@ const PHASES = {
   sending: "#939bad",
 };
 const MAX_ROWS = 200;
+const SLOWEST_ROWS = 50;
 /** For how long a Cancel button that has taken another's place takes no click. */
 const SETTLING_MS = 700;
 /** The totals are asked for once in so many refreshes. */
@@ -21,7 +23,9 @@ const TOTALS_EVERY = 10;
 
 const phaseSums = Object.keys(PHASES).map((phase) => `sum(${phase}_ms) AS ${phase}_ms`).join(", ");
 const RUNNING = `SELECT * FROM system.queries WHERE state = 'running' ORDER BY duration_ms DESC LIMIT ${MAX_ROWS}`;
-const SLOW = `SELECT * FROM system.slow_queries ORDER BY started DESC LIMIT ${MAX_ROWS}`;
+// The slowest queries of a burst began first, so the latest alone would leave them out.
+const SLOW = `SELECT * FROM system.slow_queries QUALIFY row_number() OVER (ORDER BY started DESC) <= ${MAX_ROWS}
+  OR row_number() OVER (ORDER BY duration_ms DESC) <= ${SLOWEST_ROWS} ORDER BY started DESC`;
 const MINUTES = `SELECT extract(epoch FROM minute)::bigint AS time, ${phaseSums} FROM system.query_totals GROUP BY 1 ORDER BY 1`;
 const KINDS = `SELECT class, kind, sum(queries) AS queries, sum(refused) AS refused, sum(total_ms) AS total_ms,
   max(max_ms) AS max_ms, ${phaseSums} FROM system.query_totals WHERE minute BETWEEN $1 AND $2
@@ -81,7 +85,7 @@ function cancelButton(id) {
 
 /** Lists the running queries, so that a click on Cancel reaches only the query at which it was aimed. */
 async function showRunning() {
-  const isOwn = (row) => [RUNNING, SLOW, MINUTES, KINDS].includes(row.sql);
+  const isOwn = (row) => [RUNNING, SLOW, MINUTES, KINDS, PROBLEMS].includes(row.sql);
   const rows = await records(RUNNING).then((rows) => rows.filter((row) => !isOwn(row)), (error) => error);
   const list = byId("running");
   const buttons = () => [...list.querySelectorAll("button")];

@@ -153,9 +153,9 @@ impl Engine {
         self.monitor.clone().metrics(self.system.queries.running()).await
     }
 
-    /// The whole cluster, as the console shows it. The replicas of `chosen` are always listed.
-    pub async fn overview(&self, chosen: Option<NodeId>) -> Result<Overview> {
-        self.monitor.clone().overview(chosen).await
+    /// The whole cluster, as the console shows it. The replicas of `node` are always listed, and those of `table` by layout.
+    pub async fn overview(&self, node: Option<NodeId>, table: Option<String>) -> Result<Overview> {
+        self.monitor.clone().overview(node, table).await
     }
 
     /// Stops a query, whichever node is running it.

@@ -7,6 +7,7 @@
 use std::net::TcpListener;
 use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -115,16 +116,24 @@ async fn show(cluster: &mut LocalCluster, dir: &Path, options: &Options) -> Resu
         for (example, number) in fleet.examples().iter().zip(1..) {
             ask(&client, example, number).await.with_context(|| example.title.clone())?;
         }
-        if options.once {
-            return Ok(());
-        }
-        invite(cluster, dir);
-        match cluster.watch().await {}
+        anyhow::Ok(())
     };
+    let mut writing = pin!(fleet.keep_writing());
     tokio::select! {
-        Err(error) = fleet.keep_writing() => Err(error.context("the fleet cannot write")),
-        outcome = tour => outcome,
+        Err(error) = &mut writing => return Err(error.context("the fleet cannot write")),
+        outcome = tour => outcome?,
     }
+    if options.once {
+        return Ok(());
+    }
+
+    invite(cluster, dir);
+    // The cluster is now the visitor's, who may well drop the fleet's table or its user.
+    tokio::select! {
+        Err(error) = writing => display::warn(format!("the fleet has stopped writing: {error:#}")),
+        never = cluster.watch() => match never {},
+    }
+    match cluster.watch().await {}
 }
 
 /// Shows a spinner while `work` runs, and how long it took afterwards.

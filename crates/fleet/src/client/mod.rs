@@ -85,6 +85,14 @@ impl Cluster {
         Ok(Self::of(nodes, login))
     }
 
+    /// The same nodes, as another user.
+    pub fn as_user(&self, user: &str, password: &str) -> Arc<Self> {
+        let mut login = self.login.clone();
+        login.postgres.user(user).password(password);
+        let nodes = self.nodes.iter().map(|it| Node::new(it.postgres.clone(), it.flight.clone()));
+        Self::of(nodes.collect(), login)
+    }
+
     fn of(nodes: Vec<Node>, login: Login) -> Arc<Self> {
         Arc::new(Self { nodes, login, runtime: Handle::current() })
     }

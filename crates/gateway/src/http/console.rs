@@ -32,7 +32,7 @@ macro_rules! files {
 const PAGE: &str = include_str!("../../console/index.html");
 const FILES: &[(&str, &str)] = files![
     "style.css" "logo.svg" "main.js" "dom.js" "api.js" "chart.js" "layouts.js" "map.js" "cluster.js" "queries.js"
-    "editor.js" "advice.js" "vendor/uPlot.min.js" "vendor/uPlot.min.css"
+    "editor.js" "advice.js" "health.js" "vendor/uPlot.min.js" "vendor/uPlot.min.css"
 ];
 
 pub(super) fn routes() -> Router<Shared> {
@@ -71,6 +71,7 @@ async fn metrics(
 #[derive(Deserialize)]
 struct Chosen {
     node: Option<NodeId>,
+    table: Option<String>,
 }
 
 async fn overview(
@@ -80,7 +81,7 @@ async fn overview(
 ) -> Result<Response, Failure> {
     trefoil_cluster::recency::confirm_rights(&**shared.engine.cluster(), Some(&client)).await?;
     shared.session(client).check_monitoring()?;
-    let overview = shared.engine.overview(chosen.node).await?;
+    let overview = shared.engine.overview(chosen.node, chosen.table).await?;
     let encode = move || serde_json::to_vec(&overview).expect("its maps have only text for keys");
     Ok(respond("application/json", tokio::task::spawn_blocking(encode).await.map_err(stopped)?))
 }

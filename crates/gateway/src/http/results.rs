@@ -15,6 +15,7 @@ use trefoil_cluster::Answer;
 use trefoil_model::{Error, ErrorKind, Result};
 use trefoil_sql::statement::{Delimited, Quoting};
 
+use super::Failure;
 use crate::postgres::fields::{self, Framing};
 use crate::postgres::rows::{Envelope, RowWriter};
 use crate::postgres::types::postgres as postgres_type;
@@ -87,6 +88,20 @@ pub(super) fn encode(
         Ok(out.freeze())
     });
     stream::iter([Ok(head)]).chain(rows).chain(stream::iter([Ok(tail.into())])).boxed()
+}
+
+/// Has the rest of an answer in JSON end with a field `error` if it fails. Each chunk ends after a whole row.
+pub(super) fn with_error_in_json(
+    chunks: BoxStream<'static, Result<Bytes>>,
+) -> BoxStream<'static, Result<Bytes>> {
+    let next = |chunks: Option<BoxStream<'static, Result<Bytes>>>| async move {
+        let mut chunks = chunks?;
+        Some(match chunks.next().await? {
+            Ok(chunk) => (Ok(chunk), Some(chunks)),
+            Err(error) => (Ok(format!("],\"error\":{}}}\n", Failure(error).body()).into()), None),
+        })
+    };
+    stream::unfold(Some(chunks), next).boxed()
 }
 
 /// In JSON each row follows a comma, even the first.

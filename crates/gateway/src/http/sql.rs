@@ -3,6 +3,7 @@
 //! The body is the statement, or a JSON object with it and its parameters. Each request is a connection
 //! of its own, whose settings are in the URL's query.
 
+use std::str::FromStr;
 use std::sync::Arc;
 
 use axum::body::{Body, HttpBody};
@@ -16,7 +17,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 use serde_json::json;
 use serde_json::value::RawValue;
-use trefoil_model::{Client, ErrorKind, Result};
+use trefoil_model::{Client, Error, ErrorKind, Result};
 use trefoil_session::Session;
 use trefoil_sql::literal;
 
@@ -30,6 +31,27 @@ use crate::{Shared, supervise, unsent};
 const HELD_BYTES: usize = 256 << 10;
 /// JSON takes many times its length once it is parsed. Rows have better ways in.
 const MAX_JSON_BYTES: usize = 1 << 20;
+
+/// What becomes of an error that comes after the status has been sent.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum LateErrors {
+    /// The connection breaks before the last chunk, which every client reports, though without the reason.
+    Break,
+    /// The answer ends with the error, for a client that has said that it will look there.
+    Body,
+}
+
+impl FromStr for LateErrors {
+    type Err = Error;
+
+    fn from_str(name: &str) -> Result<Self> {
+        match name {
+            "break" => Ok(Self::Break),
+            "body" => Ok(Self::Body),
+            _ => Err(ErrorKind::InvalidParameter.error("late_errors must be break or body")),
+        }
+    }
+}
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -53,16 +75,25 @@ pub(super) async fn run(
     check_cluster(&mut session, &head.headers).await?;
     let mut format =
         if names(&head.headers, ACCEPT, "text/csv") { Format::Csv } else { Format::Json };
+    let mut late_errors = LateErrors::Break;
     for (name, value) in &options {
         match &**name {
             "format" => format = value.parse()?,
+            "late_errors" => late_errors = value.parse()?,
             _ => session.configure(name, value).await?,
         }
     }
 
+    if (format, late_errors) == (Format::Csv, LateErrors::Body) {
+        return Err(ErrorKind::InvalidParameter.error("CSV has no place for late errors").into());
+    }
+
     let is_json = names(&head.headers, CONTENT_TYPE, "application/json");
-    let outcome =
-        supervise(respond(&mut session, &body, is_json, format), std::future::pending()).await;
+    let outcome = supervise(
+        respond(&mut session, &body, is_json, format, late_errors),
+        std::future::pending(),
+    )
+    .await;
     session.until_settled().await;
     let response = outcome.map_err(|error| session.fail(error))?;
     if head.version < Version::HTTP_11 && response.body().size_hint().exact().is_none() {
@@ -80,6 +111,7 @@ async fn respond(
     body: &[u8],
     is_json: bool,
     format: Format,
+    late_errors: LateErrors,
 ) -> Result<Response> {
     let request = match is_json {
         true => parse_json(body)?,
@@ -104,9 +136,11 @@ async fn respond(
         };
         held.extend_from_slice(&chunk);
     }
-    // A later error breaks the connection before the last chunk, which every client reports.
-    let body =
-        Body::from_stream(stream::iter([Ok(held.into())]).chain(chunks).map_ok(unsent::chunk));
+    let rest = match late_errors {
+        LateErrors::Break => chunks.boxed(),
+        LateErrors::Body => results::with_error_in_json(chunks.boxed()),
+    };
+    let body = Body::from_stream(stream::iter([Ok(held.into())]).chain(rest).map_ok(unsent::chunk));
     Ok(([(CONTENT_TYPE, format.media_type())], body).into_response())
 }
 

@@ -23,6 +23,8 @@ const NODES_A_SECOND: usize = 100;
 const DETAILED_NODES: usize = 12;
 /// The replicas that are listed for each layout of a node: those that are not settled, and then the newest.
 const LISTED_REPLICAS: usize = 36;
+/// Each table has its own layouts, so the replicas of all but the chosen table count as one more.
+const OTHER_TABLES: usize = 3;
 
 /// All that the console's first page shows.
 #[derive(Serialize)]
@@ -31,6 +33,8 @@ pub struct Overview {
     node: NodeId,
     refresh_seconds: u64,
     tables: Vec<TableView>,
+    /// The table whose layouts the nodes' replicas are grouped by.
+    table: Option<String>,
     nodes: Vec<NodeView>,
     history: Vec<Point>,
 }
@@ -53,8 +57,10 @@ struct NodeView {
     draining: bool,
     /// Unless it did not answer.
     status: Option<NodeStatus>,
-    /// How many replicas it has of each table's first, second and third layout.
-    layouts: [u64; 3],
+    /// How many replicas it has of each of the chosen table's layouts, and of other tables.
+    layouts: [u64; OTHER_TABLES + 1],
+    /// How many of those were on a disk that it no longer has.
+    lost: u64,
     replicas: Vec<ReplicaView>,
 }
 
@@ -65,7 +71,9 @@ struct ReplicaView {
     shard: u32,
     /// The start of its window, in microseconds since 1970.
     window: i64,
+    /// Where it is counted in [`NodeView::layouts`].
     layout: usize,
+    layout_name: String,
     state: String,
     sealed: bool,
     lag_seconds: f64,
@@ -102,7 +110,13 @@ struct Gathered {
 
 impl Monitor {
     /// The cluster as it was a moment ago. It needs no majority. The replicas of `chosen` are always listed.
-    pub async fn overview(self: Arc<Self>, chosen: Option<NodeId>) -> Result<Overview> {
+    ///
+    /// Replicas are grouped by the layouts of `table`, or of the first table if there is no such one.
+    pub async fn overview(
+        self: Arc<Self>,
+        chosen: Option<NodeId>,
+        table: Option<String>,
+    ) -> Result<Overview> {
         let catalog = self.cluster.catalog();
         let refresh_seconds =
             (catalog.nodes.len() / NODES_A_SECOND).max(STEP_SECONDS as usize) as u64;
@@ -115,16 +129,23 @@ impl Monitor {
             }
             gathered.clone()
         };
-        off_thread(move || Overview {
-            node: self.cluster.node(),
-            refresh_seconds,
-            tables: catalog
-                .tables_at(Stamp(i64::MAX))
-                .filter(|it| it.table.view().is_none())
-                .map(|it| TableView::of(&it.table))
-                .collect(),
-            nodes: nodes(&catalog, &gathered.statuses, chosen),
-            history: gathered.steps.iter().map(|(&number, step)| Point::of(number, step)).collect(),
+        off_thread(move || {
+            let stored = catalog.tables_at(Stamp(i64::MAX)).filter(|it| it.table.view().is_none());
+            let tables = Vec::from_iter(stored.map(|it| TableView::of(&it.table)));
+            let named = tables.iter().find(|it| Some(&it.name) == table.as_ref());
+            let table = named.or(tables.first()).map(|it| it.name.clone());
+            Overview {
+                node: self.cluster.node(),
+                refresh_seconds,
+                nodes: nodes(&catalog, &gathered.statuses, chosen, table.as_deref()),
+                tables,
+                table,
+                history: gathered
+                    .steps
+                    .iter()
+                    .map(|(&number, step)| Point::of(number, step))
+                    .collect(),
+            }
         })
         .await
     }
@@ -199,6 +220,7 @@ fn nodes(
     catalog: &Catalog,
     statuses: &HashMap<NodeId, NodeStatus>,
     chosen: Option<NodeId>,
+    table: Option<&str>,
 ) -> Vec<NodeView> {
     let view = |(&id, entry): (&NodeId, &Arc<NodeEntry>)| {
         let view = NodeView {
@@ -207,7 +229,8 @@ fn nodes(
             zone: entry.zone.clone(),
             draining: entry.draining,
             status: statuses.get(&id).map(|it| NodeStatus { unsettled: Vec::new(), ..it.clone() }),
-            layouts: [0; 3],
+            layouts: Default::default(),
+            lost: 0,
             replicas: Vec::new(),
         };
         (id, view)
@@ -226,17 +249,21 @@ fn nodes(
         for placement in partition.replicas.iter().chain(incoming) {
             let node = placement.member.node;
             let Some(view) = views.get_mut(&node) else { continue };
-            let (count, status) = (&mut view.layouts[placement.layout % 3], statuses.get(&node));
+            let layout =
+                if table == Some(&*entry.table.name) { placement.layout % 3 } else { OTHER_TABLES };
+            let (count, status) = (&mut view.layouts[layout], statuses.get(&node));
+            let is_lost = !catalog.is_current(placement.member);
             *count += 1;
+            view.lost += u64::from(is_lost);
             let is_unsettled = || {
                 status.is_some_and(|it| it.unsettled.iter().any(|it| it.partition == partition.id))
             };
             if is_detailed(node) && (*count as usize <= LISTED_REPLICAS || is_unsettled()) {
-                let is_lost = !catalog.is_current(placement.member);
                 view.replicas.push(ReplicaView::of(
                     &entry.table,
                     partition,
                     placement,
+                    layout,
                     status,
                     is_lost,
                 ));
@@ -251,6 +278,7 @@ impl ReplicaView {
         table: &Table,
         partition: &Partition,
         placement: &Placement,
+        layout: usize,
         node: Option<&NodeStatus>,
         is_lost: bool,
     ) -> Self {
@@ -277,7 +305,12 @@ impl ReplicaView {
             partition: partition.id.0,
             shard: partition.shard,
             window: partition.time.first,
-            layout: placement.layout,
+            layout,
+            layout_name: table
+                .layouts
+                .get(placement.layout)
+                .map(|it| it.name.clone())
+                .unwrap_or_default(),
             state: state.into(),
             sealed: partition.seal().is_some(),
             lag_seconds: own.map_or(0.0, |it| it.lag.as_secs_f64()),

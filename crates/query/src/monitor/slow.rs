@@ -3,6 +3,8 @@
 //! An overloaded node refuses thousands of queries a second, and logging them all would add to its load and
 //! flush out the first ones, which matter most. So only a few are logged each second, separately for each class and
 //! for slow and refused ones. Each entry says how many before it were left out. The [totals](super::totals) count all.
+//!
+//! The slowest queries of a burst end last, and so are left out of the log. `system.slow_queries` keeps those too.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
@@ -21,6 +23,9 @@ const SLOW_ANALYST: Duration = Duration::from_secs(10);
 const BURST: u32 = 20;
 const INTERVAL: Duration = Duration::from_secs(1);
 const MAX_KEPT: usize = 1000;
+/// Of the queries that the log leaves out in each period, so many of the slowest are kept.
+const SLOWEST_KEPT: usize = 20;
+const PERIOD: Duration = Duration::from_secs(60);
 
 /// A row of `system.slow_queries`.
 #[derive(Clone, Serialize, Deserialize)]
@@ -34,7 +39,45 @@ pub(super) struct SlowLog {
     threshold: Option<Duration>,
     /// By class, and by whether they were refused.
     limits: Mutex<[[RateLimit; 2]; 2]>,
-    kept: Mutex<VecDeque<SlowQuery>>,
+    kept: Mutex<Kept<SlowQuery>>,
+}
+
+/// The latest entries, and the slowest of those that the log has left out.
+struct Kept<T> {
+    latest: VecDeque<T>,
+    /// Those of the present period, the slowest first. They join the latest when it has ended.
+    slowest: Vec<(Duration, T)>,
+    period_ends: Instant,
+}
+
+impl<T> Kept<T> {
+    fn new(now: Instant) -> Self {
+        Self { latest: VecDeque::new(), slowest: Vec::new(), period_ends: now + PERIOD }
+    }
+
+    fn push(&mut self, entry: T) {
+        if self.latest.len() == MAX_KEPT {
+            self.latest.pop_front();
+        }
+        self.latest.push_back(entry);
+    }
+
+    /// Keeps an entry that the log has left out, if it is among the period's slowest. Only then is it made.
+    fn offer(&mut self, now: Instant, wait: Duration, entry: impl FnOnce() -> T) {
+        if now >= self.period_ends {
+            std::mem::take(&mut self.slowest).into_iter().for_each(|(_, it)| self.push(it));
+            self.period_ends = now + PERIOD;
+        }
+        let rank = self.slowest.partition_point(|&(other, _)| other >= wait);
+        if rank < SLOWEST_KEPT {
+            self.slowest.truncate(SLOWEST_KEPT - 1);
+            self.slowest.insert(rank, (wait, entry()));
+        }
+    }
+
+    fn iter(&self) -> impl Iterator<Item = &T> {
+        self.latest.iter().chain(self.slowest.iter().map(|(_, it)| it))
+    }
 }
 
 #[derive(Default)]
@@ -59,7 +102,7 @@ impl RateLimit {
 
 impl SlowLog {
     pub fn new(threshold: Option<Duration>) -> Self {
-        Self { threshold, limits: Mutex::default(), kept: Mutex::default() }
+        Self { threshold, limits: Mutex::default(), kept: Mutex::new(Kept::new(Instant::now())) }
     }
 
     pub fn is_slow(&self, ending: &Ending<'_>) -> bool {
@@ -69,8 +112,12 @@ impl SlowLog {
 
     pub fn record(&self, ending: &Ending<'_>, report: impl FnOnce() -> QueryReport) {
         let (class, is_refused) = (ending.class as usize, ending.outcome == Outcome::Refused);
-        let admitted = self.limits.lock()[class][usize::from(is_refused)].admit(Instant::now());
-        let Some(skipped) = admitted else { return };
+        let now = Instant::now();
+        let admitted = self.limits.lock()[class][usize::from(is_refused)].admit(now);
+        let Some(skipped) = admitted else {
+            let entry = || SlowQuery { query: report(), skipped: 0 };
+            return self.kept.lock().offer(now, ending.phases.total(), entry);
+        };
         let query = report();
         let ms = |phase| query.phases.millis(phase);
         tracing::warn!(
@@ -100,11 +147,7 @@ impl SlowLog {
             "{}",
             if is_refused { "a query was refused" } else { "a query was slow" },
         );
-        let mut kept = self.kept.lock();
-        if kept.len() == MAX_KEPT {
-            kept.pop_front();
-        }
-        kept.push_back(SlowQuery { query, skipped });
+        self.kept.lock().push(SlowQuery { query, skipped });
     }
 
     pub fn rows(&self, wanted: Selection) -> Vec<SlowQuery> {
@@ -127,5 +170,19 @@ mod tests {
             Vec::from_iter((0..10_000).chain([60_000]).filter_map(|ms| limit.admit(at(ms))));
         assert_eq!(admitted.len() as u32, BURST + 10 + 1);
         assert_eq!(admitted.len() as u64 + admitted.iter().sum::<u64>(), 10_001);
+    }
+
+    #[test]
+    fn the_slowest_of_each_period_are_kept_in_whatever_order_they_end() {
+        let start = Instant::now();
+        let mut kept = Kept::new(start);
+        for ms in (0..1000).map(|n| n * 37 % 1000) {
+            kept.offer(start, Duration::from_millis(ms), || ms);
+        }
+        kept.offer(start + PERIOD, Duration::from_millis(1), || 1);
+        assert_eq!(
+            Vec::from_iter(kept.iter().copied()),
+            Vec::from_iter((980..1000).rev().chain([1]))
+        );
     }
 }
