@@ -1,4 +1,4 @@
-//! Lints what is not Rust: Python, JavaScript and the links in Markdown.
+//! Lints what is not Rust: Python, JavaScript, the files for Kubernetes and the links in Markdown.
 
 use std::collections::HashSet;
 use std::fs;
@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use crate::{install_python_packages, root, run, target};
 
 const PYTHON_PACKAGES: (&str, &str) = ("lint-venv", ".ci/requirements.txt");
+const OLDEST_KUBERNETES: &str = "1.32";
 const NODE_PACKAGES: [&str; 3] = ["eslint@10.17.0", "@eslint/js@10.0.1", "globals@17.16.0"];
 
 /// A linter that fails does not hide the rest.
@@ -23,6 +24,10 @@ pub fn lint() -> Result<()> {
         python(&["scripts/check_links.py"], &files(&["*.md"])?),
         python(&["-m", "ruff", "check"], &all),
         python(&["-m", "mypy", "--strict", "--cache-dir", "target/mypy"], &source),
+        python(
+            &["-m", "kubernetes_validate", "--strict", "-k", OLDEST_KUBERNETES],
+            &files(&["deploy/kubernetes/*.yaml"])?,
+        ),
         eslint(&files(&["*.js", "*.cjs", "*.mjs"])?),
     ];
     outcomes.into_iter().collect()

@@ -26,7 +26,7 @@ usage: cargo xtask test             run every test
        cargo xtask unit CRATE ARGS...
                                     run one crate's unit tests, with these arguments for cargo test
        cargo xtask install          only install what the tests need, under target/
-       cargo xtask lint             lint Python and JavaScript, and check the links in Markdown
+       cargo xtask lint             lint Python, JavaScript and deploy/kubernetes, and check the links in Markdown
        cargo xtask faults ARGS...   run the fault test (--help lists its arguments)
        cargo xtask fuzz [SECONDS] [SEED]
                                     fuzz each parser for a minute, or that long, from a new seed
