@@ -145,6 +145,7 @@ Why things are as they are, with what was tried and what failed.
 - [Backups](backups.md)
 - [Rolling upgrades](upgrades.md)
 - [Metrics, slow queries and the console](monitoring.md)
+- [A console that tells the truth](a-truthful-console.md)
 - [Checking release 0.2](release-0.2.md)
 - [Repairing the trash](repairing-the-trash.md)
 
@@ -203,6 +204,7 @@ Why things are as they are, with what was tried and what failed.
 - [The times of the build and of CI](build-and-ci-times.md)
 - [Splitting `query`, and what made it slow to build](splitting-query.md)
 - [Why the release has no link-time optimisation](link-time-optimisation.md)
+- [Shortening the manual](shortening-the-manual.md)
 - [Measuring 0.2.0](measuring-the-release.md)
 - [New seeds of the simulations after 0.2.0](new-seeds-after-0.2.0.md)
 - [What the fixes after 0.2.0 cost the main job](cost-of-the-fixes.md)
