@@ -7,6 +7,7 @@
 //!
 //! Equal groupings give equal answers, so a grouping is also the key under which tiles are cached.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
@@ -69,8 +70,19 @@ pub struct Spans {
     pub all: Vec<(u32, TimeRange)>,
     /// The row key, if any, that is given the start of a row's span in place of its time, and a null outside of all.
     pub key: Option<usize>,
-    /// Whether the rows outside of all are left out.
-    pub are_required: bool,
+    /// The rows that count.
+    pub wanted: SpanRows,
+}
+
+/// Some rows, by where they lie among their series' [`Spans`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum SpanRows {
+    /// Wherever they lie.
+    All,
+    /// Those in any span.
+    Inside,
+    /// Those in none.
+    Outside,
 }
 
 /// An aggregate over the groups of a chart, such as the sum over turbines of their means.
@@ -149,6 +161,19 @@ impl Grouping {
     /// The same grouping, without any outer one.
     pub fn inner(&self) -> Self {
         Self { outer: None, ..self.clone() }
+    }
+
+    /// What stays the same of it while the events behind its spans begin and end. That is only good for a key.
+    pub fn without_listed_spans(&self) -> Cow<'_, Self> {
+        let Some(&Spans { owner, key, wanted, .. }) = self.spans.as_deref() else {
+            return Cow::Borrowed(self);
+        };
+        let spans = Some(Arc::new(Spans { owner, all: Vec::new(), key, wanted }));
+        let mut lasting = Self { spans, ..self.clone() };
+        if let Some(owner) = lasting.formulas.get_mut(owner) {
+            (owner.code, owner.text) = Default::default();
+        }
+        Cow::Owned(lasting)
     }
 
     /// Its own condition, and then those of its measures.

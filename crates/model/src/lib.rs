@@ -47,8 +47,8 @@ pub use edit::{ColumnEdit, Edit};
 pub use error::{Error, ErrorKind, Result};
 pub use filter::{Filter, TagRange, TagSet, TimeRange, ValueRange};
 pub use grouping::{
-    Condition, Constant, Formula, Function, Grid, Grouping, Limit, Measure, Operand, Outer, Spans,
-    ValueSet, WHOLE_NUMBER,
+    Condition, Constant, Formula, Function, Grid, Grouping, Limit, Measure, Operand, Outer,
+    SpanRows, Spans, ValueSet, WHOLE_NUMBER,
 };
 pub use holdings::Holdings;
 pub use id::{

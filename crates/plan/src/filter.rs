@@ -15,7 +15,7 @@ use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{BinaryExpr, Cast, Expr, Like, Operator, TryCast};
-use trefoil_dialect::{POSITION, called};
+use trefoil_dialect::{POSITION, array_in, called};
 use trefoil_model::{Filter, Table, Tag, TimeRange};
 use trefoil_scan::serve::tag_tests;
 
@@ -198,8 +198,7 @@ impl Keys<'_> {
         let (_, arguments) = called(position).filter(|(name, _)| *name == POSITION.name())?;
         let (keys, lists) = arguments.split_at(arguments.len() / 2);
         let points = |(key, list): (&Expr, &Expr)| {
-            let ScalarValue::List(list) = list.as_literal()? else { return None };
-            let items = list.iter().next()?.filter(|items| items.len() <= MAX_POINTS)?;
+            let items = array_in(list).filter(|items| items.len() <= MAX_POINTS)?;
             let tags =
                 (0..items.len()).map(|at| tag(&ScalarValue::try_from_array(&items, at).ok()?));
             Some(Cover::tag(

@@ -25,11 +25,16 @@ use trefoil_sql::failure::{from_arrow, into_datafusion};
 use super::joins::Rewrites;
 use super::joins::ranges::{self, End};
 
-/// The most rows that an input may have, and the most bytes that they may take.
+/// The most rows that an input may have.
 pub const MAX_ROWS: usize = 200_000;
-const MAX_BYTES: usize = 32 << 20;
-/// A lookup's arrays are sent to every replica.
-const MAX_LOOKUP_BYTES: usize = 3 << 19;
+/// The most bytes that they may take.
+pub const MAX_BYTES: usize = 32 << 20;
+/// A lookup's arrays are sent to every replica. Its keys are sent once more, in a filter.
+const MAX_LOOKUP_BYTES: usize = 4 << 20;
+const MAX_KEY_BYTES: usize = 3 << 19;
+/// The spans of up to so many keys prune the scan's series and times. Those of more change too often for that, since
+/// each change would make the scan a new one, which has no tiles.
+const FEW_OWNERS: usize = 32;
 /// More keys than this cost more to send than they are likely to prune.
 pub(crate) const MAX_PRUNING_KEYS: usize = 10_000;
 
@@ -115,12 +120,21 @@ pub async fn collect(
     schema: &Schema,
     all: impl Stream<Item = trefoil_model::Result<RecordBatch>>,
 ) -> trefoil_model::Result<Option<RecordBatch>> {
+    collect_up_to([MAX_ROWS, MAX_BYTES], schema, all).await
+}
+
+/// The same, for up to so many rows and bytes.
+pub async fn collect_up_to(
+    [most_rows, most_bytes]: [usize; 2],
+    schema: &Schema,
+    all: impl Stream<Item = trefoil_model::Result<RecordBatch>>,
+) -> trefoil_model::Result<Option<RecordBatch>> {
     let mut all = pin!(all);
     let (mut batches, mut rows, mut bytes) = (Vec::new(), 0, 0);
     while let Some(batch) = all.try_next().await? {
         rows += batch.num_rows();
         bytes += batch.columns().iter().map(expanded_bytes).sum::<usize>();
-        if rows > MAX_ROWS || bytes > MAX_BYTES {
+        if rows > most_rows || bytes > most_bytes {
             return Ok(None);
         }
         batches.push(trefoil_scan::operators::coded::without_codes(batch).map_err(from_arrow)?);
@@ -140,21 +154,22 @@ impl Purpose {
                     Repeats::Alike if has_repeats => return Ok(Err(Rewrites::Filters)),
                     _ => {}
                 }
-                if rows.columns().iter().map(compact_bytes).sum::<usize>() > MAX_LOOKUP_BYTES {
+                if are_too_large(rows.columns(), keys) {
                     return Ok(Err(Rewrites::Bounds));
                 }
                 Ok(rows.columns().iter().map(array).collect::<Result<_>>()?)
             }
             Self::Spans { keys, ends } => {
                 let spans = ranges::spans(rows, *keys, ends)?;
-                if spans.iter().map(compact_bytes).sum::<usize>() > MAX_LOOKUP_BYTES / 2 {
+                if are_too_large(&spans, *keys) {
                     return Ok(Err(Rewrites::Bounds));
                 }
                 let hull = [(Bound::Least, keys + 1), (Bound::Greatest, keys + 2)];
                 let hull = hull.map(|(bound, at)| {
                     bound.of(&RecordBatch::try_from_iter([("", spans[at].clone())])?)
                 });
-                Ok(spans.iter().map(array).chain(hull).collect::<Result<_>>()?)
+                let has_many = Ok((*keys > 0 && spans[0].len() > FEW_OWNERS).into());
+                Ok(spans.iter().map(array).chain(hull).chain([has_many]).collect::<Result<_>>()?)
             }
             Self::Bounds(bounds) => {
                 let bound = |(at, bound): (usize, &Bound)| bound.of(&rows.project(&[at])?);
@@ -168,7 +183,7 @@ impl Bound {
     fn of(self, column: &RecordBatch) -> Result<ScalarValue> {
         let values = by_keys(column, 1, false)?.0.column(0).clone();
         let is_few =
-            || values.len() <= MAX_PRUNING_KEYS && compact_bytes(&values) <= MAX_LOOKUP_BYTES / 4;
+            || values.len() <= MAX_PRUNING_KEYS && compact_bytes(&values) <= MAX_KEY_BYTES / 4;
         match self {
             Self::Values if is_few() => array(&values),
             Self::Values => ScalarValue::try_new_null(&array_of(values.data_type())),
@@ -210,6 +225,12 @@ fn by_keys(rows: &RecordBatch, keys: usize, differ: bool) -> Result<(RecordBatch
         false => rows.num_rows(),
     };
     Ok((take_record_batch(&rows, &firsts)?, runs.len() < distinct))
+}
+
+/// Whether some columns are too large to send, of which the first so many are keys.
+fn are_too_large(columns: &[ArrayRef], keys: usize) -> bool {
+    let bytes = |columns: &[ArrayRef]| columns.iter().map(compact_bytes).sum::<usize>();
+    bytes(columns) > MAX_LOOKUP_BYTES || bytes(&columns[..keys]) > MAX_KEY_BYTES
 }
 
 /// About the bytes that a column takes as an array.

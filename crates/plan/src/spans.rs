@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::{TimestampMicrosecondType, UInt32Type};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Expr;
-use trefoil_dialect::{POSITION, SPAN, called};
+use trefoil_dialect::{POSITION, SPAN, array_in, called};
 use trefoil_model::{Table, TimeRange};
 use trefoil_scan::leaf::Excerpts;
 
@@ -20,7 +20,7 @@ pub(crate) fn listed_in<'a>(
     let (name, [owner, time, owners, firsts, lasts]) = called(expr)? else { return None };
     (name == SPAN.name() && table.column(&time.try_as_col()?.name) == Some(table.time))
         .then_some(())?;
-    let (owners, firsts, lasts) = (array(owners)?, array(firsts)?, array(lasts)?);
+    let (owners, firsts, lasts) = (array_in(owners)?, array_in(firsts)?, array_in(lasts)?);
     let [firsts, lasts] =
         [&firsts, &lasts].map(|it| it.as_primitive::<TimestampMicrosecondType>().values());
     let times = firsts.iter().zip(lasts).map(|(&first, &last)| TimeRange { first, last });
@@ -43,7 +43,7 @@ pub fn excerpts(table: &Table, residual: &[Expr]) -> Option<Arc<Excerpts>> {
     let columns: Vec<_> = keys.iter().map(column).collect::<Option<_>>()?;
     // With a tag among the keys twice, two owners could have the same series.
     (1..columns.len()).all(|at| !columns[..at].contains(&columns[at])).then_some(())?;
-    let lists: Vec<_> = lists.iter().map(array).collect::<Option<_>>()?;
+    let lists: Vec<_> = lists.iter().map(array_in).collect::<Option<_>>()?;
     let own = |spans: &[(u32, TimeRange)]| {
         let value =
             |list: &ArrayRef| tag(&ScalarValue::try_from_array(list, spans[0].0 as usize).ok()?);
@@ -54,11 +54,4 @@ pub fn excerpts(table: &Table, residual: &[Expr]) -> Option<Arc<Excerpts>> {
     };
     let owners = spans.chunk_by(|a, b| a.0 == b.0).map(own).collect::<Option<_>>()?;
     Some(Arc::new(Excerpts::new(columns, owners)))
-}
-
-fn array(list: &Expr) -> Option<ArrayRef> {
-    match list.as_literal()? {
-        ScalarValue::List(list) if list.is_valid(0) => Some(list.value(0)),
-        _ => None,
-    }
 }

@@ -162,6 +162,11 @@ impl UserTable {
         scan.source.downcast_ref::<DefaultTableSource>()?.table_provider.downcast_ref()
     }
 
+    /// Whether it has no time in its key.
+    pub fn is_ordinary(&self) -> bool {
+        self.entry.table.hides(self.entry.table.time)
+    }
+
     /// Whether its scan is in a plan whose joins may have been rewritten.
     pub fn is_joined(&self) -> bool {
         self.joined_rows.is_some()

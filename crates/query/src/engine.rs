@@ -46,8 +46,8 @@ use crate::prepared::{Bound, PreparedQuery};
 use crate::statement::Statement;
 use crate::system::{Queries, System, cancel_query};
 use crate::template::{
-    Arguments, Basis, Declaration, Declined, Draft, Key, PlanCache, Rehearsal, Run, Simple, Slot,
-    Template,
+    Arguments, Basis, Copies, Declaration, Declined, Draft, Key, PlanCache, Rehearsal, Run, Simple,
+    Slot, Template,
 };
 use crate::worker::{self, Job, Order, Pool, Relay, Report, Task};
 use crate::{Running, WorkerCommand};
@@ -97,7 +97,9 @@ impl Engine {
         let pools = Arc::new(ScanPools::new(states.threads));
         // Threads inherit their priority, so all sets are started from here.
         let analysts = pools.analysts().clone();
-        let cache = Cache::new(Share::Tiles.bytes() + Share::Tiles.loan() - Buckets::bytes());
+        let cache = Cache::new(
+            Share::Tiles.bytes() + Share::Tiles.loan() - Buckets::bytes() - Copies::bytes(),
+        );
         let scanner = Scanner::new(cluster.clone(), states.clone(), pools.clone(), cache);
         let dispatcher = Arc::new(Dispatcher::new(cluster.clone(), scanner, &options));
         let workers =

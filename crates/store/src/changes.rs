@@ -5,8 +5,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::RwLock;
-use trefoil_model::{ColumnType, Stamp, Table, TimeRange};
+use trefoil_model::{ColumnType, Result, Stamp, Table, Tag, TimeRange};
 
+use crate::View;
 use crate::memtable::Chunk;
 use crate::rowset::{RowSet, range_of};
 use crate::series::Selection;
@@ -15,6 +16,8 @@ use crate::series::Selection;
 const REMEMBERED: usize = 8192;
 /// A write is described by at most so many touches.
 const TOUCHES_PER_WRITE: usize = 32;
+/// One to an ordinary table may be described by so many.
+const MAX_LISTED_KEYS: usize = 512;
 /// Wider rows are not remembered.
 const MAX_EDITED_VALUES: usize = 8;
 /// Rows whose times are within so many microseconds of a touch join it.
@@ -88,6 +91,17 @@ impl Touches {
             Touch { time: range_of([rows.times[row]]), series: [rows.series[row]; 2], edit }
         };
         Self((0..rows.len()).filter(|&row| !dropped[row]).map(touch).collect())
+    }
+
+    /// A box for each key of a small write to an ordinary table, whose rows all have one time and may be any of its series.
+    pub fn of_keys(table: &Table, rows: &RowSet) -> Option<Self> {
+        let touch = |(&time, &series): (&i64, &u32)| Touch {
+            time: range_of([time]),
+            series: [series; 2],
+            edit: None,
+        };
+        (table.hides(table.time) && rows.len() <= MAX_LISTED_KEYS)
+            .then(|| Self(rows.times.iter().zip(&rows.series).map(touch).collect()))
     }
 
     /// Times that lie apart get boxes of their own while there are few, so that a correction which comes
@@ -189,5 +203,29 @@ impl Changes {
         let touches = recent.touches.range(recent.touches.len() - later_ones..);
         touches.take_while(|it| it.0 <= later).for_each(|(stamp, touch)| visit(*stamp, touch));
         true
+    }
+}
+
+impl View {
+    /// Some values of the table's first tag, outside which it has the same rows at two stamps. There are none if that is not known,
+    /// or they would be of more than the `most` series. It must have every write up to both stamps.
+    pub fn touched_keys(&self, stamps: [Stamp; 2], most: usize) -> Result<Option<Vec<Tag>>> {
+        let stamps = stamps.map(|it| it.min(self.0.applied.stamp));
+        let touches = self.0.changes.between(stamps, TimeRange::default(), None);
+        let Some(touches) = touches.filter(|_| !self.0.table.tags.is_empty()) else {
+            return Ok(None);
+        };
+        let version = self.0.awake()?;
+        let series = version.dictionary.read();
+        let ids = |&Touch { series: [first, last], .. }: &Touch| {
+            first..last.saturating_add(1).min(series.len() as u32)
+        };
+        if touches.iter().map(|it| ids(it).len()).sum::<usize>() > most {
+            return Ok(None);
+        }
+        let mut keys = Vec::from_iter(touches.iter().flat_map(ids).map(|id| series.value(id, 0)));
+        keys.sort_unstable();
+        keys.dedup();
+        Ok(Some(keys.into_iter().cloned().collect()))
     }
 }

@@ -106,7 +106,9 @@ impl Strip {
         }
         for row in rows {
             let (present, span) = (&mut self.present[row], self.spans[row]);
-            if span.overlaps(time) {
+            if time.intersect(span) == span {
+                *present &= !lanes;
+            } else if span.overlaps(time) {
                 let hidden =
                     lanes_in(*present & lanes).filter(|&it| time.contains(time_of(row, it)));
                 hidden.for_each(|lane| *present &= !(1 << lane));

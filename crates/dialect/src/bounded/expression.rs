@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::datatypes::{DataType, Schema};
-use datafusion::common::ScalarValue;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use datafusion::physical_expr::expressions::{CastExpr, Column, InListExpr, Literal, TryCastExpr};
 use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
@@ -14,6 +13,7 @@ use trefoil_scalar::Numeric;
 
 use super::rules::{self, Argument, NUMERIC};
 use super::text::{expanded_bytes, longest};
+use crate::scalar::long_arrays::lowered_array;
 use crate::{ELEMENT, POSITION, SPAN};
 
 const MAX_DEPTH: usize = 24;
@@ -21,8 +21,9 @@ const MAX_DEPTH: usize = 24;
 const MAX_OPERATIONS: usize = 1024;
 const MAX_BYTES: usize = 16 << 10;
 const MAX_COPIES: usize = 32;
-/// The constants in all `IN` lists and lookups together, which are not compared one by one.
+/// The constants in all `IN` lists together, and in all lookups. Neither are compared one by one.
 const MAX_LISTED_BYTES: usize = 3 << 20;
+const MAX_LOOKED_UP_BYTES: usize = 16 << 20;
 /// What a value of a fixed width counts as.
 const FIXED_BYTES: usize = 16;
 /// The slowest call takes about as long as making so many bytes does.
@@ -73,6 +74,7 @@ pub struct Footprint {
     /// Those of them that are slow for their size: functions, casts, and arithmetic on times.
     calls: usize,
     listed_bytes: usize,
+    looked_up_bytes: usize,
     /// All that they make, in results and on the way.
     made: Size,
     /// The widest column that the current operator reads, and the widest that it gives.
@@ -90,6 +92,7 @@ impl Default for Footprint {
             operations: 0,
             calls: 0,
             listed_bytes: 0,
+            looked_up_bytes: 0,
             made: Size::default(),
             input: stored,
             output: stored,
@@ -193,12 +196,11 @@ impl Footprint {
             self.make(size)?;
         }
         for array in arrays {
-            let constant = array.downcast_ref::<Literal>()?.value();
-            let ScalarValue::List(array) = constant else { return None };
-            self.listed_bytes += super::constant_bytes(constant);
-            widest = widest.max(self.add_constants(array.values())?);
+            let values = lowered_array(array)?.values();
+            self.looked_up_bytes += expanded_bytes(values);
+            widest = widest.max(self.add_constants(values)?);
         }
-        (self.listed_bytes <= MAX_LISTED_BYTES).then_some(())?;
+        (self.looked_up_bytes <= MAX_LOOKED_UP_BYTES).then_some(())?;
         let size = Size::of(FIXED_BYTES + if is_fixed(call.return_type()) { 0 } else { widest });
         self.make(size).map(|()| size)
     }

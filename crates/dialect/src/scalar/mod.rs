@@ -5,6 +5,7 @@ pub mod builtin;
 pub mod epoch;
 pub mod float;
 pub mod gaps;
+pub mod long_arrays;
 pub mod lookup;
 pub mod nested;
 pub mod rows;

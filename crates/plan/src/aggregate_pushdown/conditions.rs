@@ -9,7 +9,7 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 use trefoil_dialect::CANONICAL;
-use trefoil_model::{Condition, Limit, ValueSet};
+use trefoil_model::{Condition, Limit, SpanRows, ValueSet};
 use trefoil_store::ranks_equal_to;
 
 use super::Request;
@@ -50,12 +50,17 @@ pub(super) fn of(request: &mut Request, predicates: &[Expr]) -> Option<Condition
     Some(Condition { on_tags: formula(on_tags)?, on_values, on_limits, on_rows: formula(on_rows)? })
 }
 
-/// The same for a scan's own predicates, which may also ask for rows to be within spans.
+/// The same for a scan's own predicates, which may also ask for rows to be within spans, or outside them.
 pub(super) fn of_scan(request: &mut Request, predicates: &[Expr]) -> Option<Condition> {
     let mut predicates = Vec::from_iter(predicates.iter().flat_map(split_conjunction).cloned());
     predicates.retain(|predicate| {
-        let Expr::IsNotNull(start) = predicate else { return true };
-        request.spans(start).map(|spans| spans.are_required = true).is_none()
+        let (start, wanted) = match predicate {
+            Expr::IsNotNull(start) => (start, SpanRows::Inside),
+            Expr::IsNull(start) => (start, SpanRows::Outside),
+            _ => return true,
+        };
+        let spans = request.spans(start).filter(|it| [SpanRows::All, wanted].contains(&it.wanted));
+        spans.map(|spans| spans.wanted = wanted).is_none()
     });
     of(request, &predicates)
 }

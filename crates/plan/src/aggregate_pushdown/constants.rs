@@ -9,7 +9,7 @@ use datafusion::common::Column;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::Expr;
 use trefoil_dialect::{ELEMENT, called};
-use trefoil_model::{Constant, Grid, Spans};
+use trefoil_model::{Constant, Grid, SpanRows, Spans};
 
 use super::grid::Time;
 use super::{Request, calendar, position_in};
@@ -82,7 +82,7 @@ impl Request<'_> {
         let (owner, all) = spans::listed_in(expr, self.table)?;
         (!self.is_outer && self.only_tags(owner).is_some()).then_some(())?;
         let owner = self.plain_formula(owner)?;
-        let new = || Arc::new(Spans { owner, all: all.clone(), key: None, are_required: false });
+        let new = || Arc::new(Spans { owner, all: all.clone(), key: None, wanted: SpanRows::All });
         let spans = Arc::make_mut(self.grouping.spans.get_or_insert_with(new));
         (spans.owner == owner && spans.all == all).then_some(spans)
     }

@@ -7,7 +7,7 @@
 //!
 //! Any other join stays, but its large side is pruned by the small one's keys and times. This is
 //! known as sideways information passing. A join to `max(time)` needs only the `latest` rows.
-//! One by time narrows its small side to the query's `window`, and one on `ranges` is cut into spans. Columns that are
+//! The small side is narrowed to the query's `scope` and `window`, and a join on `ranges` is cut into spans. Columns that are
 //! `mixed` with the large side's values are looked up, so that an aggregate can be begun below the join.
 //! Estimates only choose among these plans, which all give the same rows.
 
@@ -16,6 +16,7 @@ mod latest;
 mod mixed;
 pub(crate) mod path;
 pub(crate) mod ranges;
+mod scope;
 mod sizes;
 mod uses;
 mod window;
@@ -135,9 +136,7 @@ impl<'a> Sides<'a> {
 
     /// Whether the small side limits the large one's time, and its table's key does not rule out several rows for a match.
     fn may_be_of_events(&self) -> bool {
-        let Self { join, small, large, keys, .. } = self;
-        let limits_time =
-            |part| ranges::end_in(part, self).is_some_and(|it| origin::is_time(it.0, large));
+        let (small, keys) = (unfiltered(self.small), &self.keys);
         let is_key = |scan: &TableScan| {
             let (table, others) =
                 (&UserTable::of(scan)?.entry.table, keys.iter().map(|it| it.1.clone()));
@@ -146,8 +145,20 @@ impl<'a> Sides<'a> {
                 |at: usize| others.contains(&Column::from_name(&table.columns[at].name).into());
             Some(table.hides(table.time) && table.tags.iter().all(|&tag| is_joined(tag)))
         };
-        join.filter.iter().flat_map(split_conjunction).any(limits_time)
-            && inline::scan_under(small).and_then(is_key) != Some(true)
+        self.limits_time() && inline::scan_under(small).and_then(is_key) != Some(true)
+    }
+
+    fn limits_time(&self) -> bool {
+        let is_an_end =
+            |part| ranges::end_in(part, self).is_some_and(|it| origin::is_time(it.0, self.large));
+        self.join.filter.iter().flat_map(split_conjunction).any(is_an_end)
+    }
+
+    /// Whether the small side's rows matter only if they match.
+    fn may_prune_small(&self) -> bool {
+        use JoinType::{Inner, Left, LeftAnti, LeftMark, LeftSemi, RightSemi};
+        matches!(self.kind, Inner | Left | LeftAnti | LeftMark | LeftSemi | RightSemi)
+            && self.join.null_equality == NullEquality::NullEqualsNothing
     }
 
     fn only_tests(&self) -> bool {
@@ -163,7 +174,6 @@ impl<'a> Sides<'a> {
 
 impl Rewriter<'_> {
     fn join(&mut self, mut join: Join) -> Result<Transformed<LogicalPlan>> {
-        let mut is_changed = false;
         if join.null_aware || !sizes::is_repeatable(&LogicalPlan::Join(join.clone())) {
             return Ok(Transformed::no(LogicalPlan::Join(join)));
         }
@@ -178,6 +188,21 @@ impl Rewriter<'_> {
                 return Ok(Transformed::yes(plan));
             }
         }
+        // Whether the left side is the one that has been narrowed, if either has.
+        let mut narrowed = None;
+        for is_left_small in [false, true] {
+            let sides = Sides::of(&join, is_left_small);
+            if self.sizes.may_be_narrowed(sides.small, sides.large)
+                && scans_of(sides.small).len() <= MAX_SMALL_SCANS
+                && let Some(test) = conjunction(self.tests_of_small(&sides)?)
+            {
+                let rows = filter(sides.small, test)?;
+                *(if is_left_small { &mut join.left } else { &mut join.right }) = rows;
+                narrowed = Some(is_left_small);
+                break;
+            }
+        }
+        let mut is_changed = narrowed.is_some();
         for is_left_small in [false, true] {
             let sides = Sides::of(&join, is_left_small);
             if self.sizes.stays_smaller(sides.small, sides.large)
@@ -189,17 +214,12 @@ impl Rewriter<'_> {
         }
         for is_left_small in [false, true] {
             let sides = Sides::of(&join, is_left_small);
-            if !self.sizes.is_smaller(sides.small, sides.large)
+            let is_smaller = || self.sizes.is_smaller(sides.small, sides.large);
+            if !narrowed.map_or_else(is_smaller, |it| it == is_left_small)
                 || scans_of(sides.small).len() > MAX_SMALL_SCANS
             {
                 continue;
             }
-            if let Some(test) = window::test_of_small(&sides) {
-                let rows = filter(sides.small, test)?;
-                *(if is_left_small { &mut join.left } else { &mut join.right }) = rows;
-                is_changed = true;
-            }
-            let sides = Sides::of(&join, is_left_small);
             if let Some(plan) = self.with_lookups(&sides)? {
                 return Ok(Transformed::yes(plan));
             }
@@ -353,9 +373,12 @@ impl Rewriter<'_> {
             if may_be_null && join.null_equality == NullEquality::NullEqualsNull {
                 continue;
             }
+            let may_list = by_keys && has_few && is_plain_key(own, large);
             let wanted: &[Bound] = match (origin::of(own, large), op) {
-                (Some(Origin::Tags), Operator::Eq)
-                    if by_keys && has_few && is_plain_key(own, large) =>
+                (Some(Origin::Tags), Operator::Eq) if may_list => &[Bound::Values],
+                // A node's copy of such a table is searched by any of its columns.
+                (None, Operator::Eq)
+                    if may_list && own.try_as_col().is_some() && is_ordinary(large) =>
                 {
                     &[Bound::Values]
                 }
@@ -370,10 +393,7 @@ impl Rewriter<'_> {
                 tests.push(match bound {
                     Bound::Least => own.clone().gt_eq(value(ty.clone())),
                     Bound::Greatest => own.clone().lt_eq(value(ty.clone())),
-                    Bound::Values => {
-                        let among = POSITION.call(vec![own.clone(), value(array_of(&ty))]);
-                        value(array_of(&ty)).is_null().or(among.is_not_null())
-                    }
+                    Bound::Values => among(own, (self.inputs.len(), columns.len()), &ty),
                 });
                 columns.push(other.clone());
                 bounds.push(bound);
@@ -393,6 +413,22 @@ impl Rewriter<'_> {
 /// Whether two values of a key are equal just if they sort the same.
 fn is_plain_key(key: &Expr, plan: &LogicalPlan) -> bool {
     key.get_type(plan.schema()).is_ok_and(|ty: DataType| ty.is_string() || ty.is_integer())
+}
+
+/// The test that a key is among the [values](Bound::Values) of one column of an input, unless those are too many.
+fn among(key: &Expr, (input, column): (usize, usize), ty: &DataType) -> Expr {
+    let values = reference(input, column, array_of(ty));
+    values.clone().is_null().or(POSITION.call(vec![key.clone(), values]).is_not_null())
+}
+
+/// A side of a join as it was before it was narrowed.
+fn unfiltered(side: &LogicalPlan) -> &LogicalPlan {
+    if let LogicalPlan::Filter(filter) = side { &filter.input } else { side }
+}
+
+/// Whether a plan has the rows of one table that has no time in its key.
+fn is_ordinary(plan: &LogicalPlan) -> bool {
+    inline::scan_under(unfiltered(plan)).and_then(UserTable::of).is_some_and(UserTable::is_ordinary)
 }
 
 fn is_filtered(plan: &LogicalPlan) -> bool {

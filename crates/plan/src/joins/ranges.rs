@@ -2,7 +2,8 @@
 //!
 //! The small side's ends cut each key's time into *spans*, throughout which a reading matches the same rows. Those that
 //! match none are left out. The join then compares the start of a reading's span in place of its time. So the store can
-//! group readings by it, and passes over the series and the minutes that are in no span.
+//! group readings by it, and passes over the series and the minutes that are in no span. A test for a match, or for none,
+//! needs no join at all.
 
 use std::sync::Arc;
 
@@ -10,13 +11,13 @@ use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, TimestampMicrosecondAr
 use arrow::compute::{SortColumn, lexsort_to_indices, partition, take};
 use arrow::datatypes::{DataType, TimeUnit, TimestampMicrosecondType};
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{Column, NullEquality, Result, ScalarValue};
+use datafusion::common::{Column, JoinType, NullEquality, Result, ScalarValue};
 use datafusion::logical_expr::utils::{conjunction, disjunction, split_binary, split_conjunction};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator, Projection, lit, when};
-use trefoil_dialect::{POSITION, SPAN};
+use trefoil_dialect::{POSITION, ROUND_TIME, SPAN};
 
 use super::path::{Path, with_sides};
-use super::{Rewriter, Rewrites, Sides, comparison, filter, is_plain_key, select_beside};
+use super::{Rewriter, Rewrites, Sides, comparison, filter, is_plain_key, select, select_beside};
 use crate::inputs::{Input, Purpose, array_of, reference};
 use crate::origin::{self, Origin};
 
@@ -82,9 +83,13 @@ impl Rewriter<'_> {
         let Some(&(time, ..)) = ends.iter().flatten().next() else { return Ok(None) };
         let is_tag = |key| origin::of(key, large) == Some(Origin::Tags) && is_plain_key(key, large);
         let keys = Vec::from_iter(keys.iter().copied().filter(|it| is_tag(it.0)));
+        // The null time of a row that an outer join has made up is in no span, but matches an end that is open.
+        let is_padded = path.padded_levels().next().is_some();
+        let is_open = |part: &Expr| split_binary(part, Operator::Or).len() > 1;
         if self.allowed < Rewrites::Filters
             || join.null_equality != NullEquality::NullEqualsNothing
             || sides.keys.iter().any(|it| is_time(it.0))
+            || is_padded && parts.iter().zip(&ends).all(|(it, end)| end.is_none() || is_open(it))
         {
             return Ok(None);
         }
@@ -97,7 +102,12 @@ impl Rewriter<'_> {
         };
         let types =
             keys.iter().map(|it| it.1.get_type(small.schema())).collect::<Result<Vec<_>>>()?;
-        let input = self.add(Input { plan: select_beside(small, columns)?, purpose });
+        // Only the spans are then left of the join.
+        let is_a_test = matches!(sides.kind, JoinType::LeftSemi | JoinType::LeftAnti)
+            && keys.len() == sides.keys.len()
+            && ends.iter().all(Option::is_some);
+        let plan = if is_a_test { select(small, columns) } else { select_beside(small, columns) }?;
+        let input = self.add(Input { plan, purpose });
         let ty = time.get_type(large.schema())?;
         let array = |at: usize, ty: &DataType| reference(input, at, array_of(ty));
         let listed = types.iter().enumerate().map(|(at, ty)| array(at, ty));
@@ -111,17 +121,30 @@ impl Rewriter<'_> {
             .map(|(ty, at)| array(at, ty));
         let start = SPAN.call([owner.clone(), time.clone()].into_iter().chain(lists).collect());
 
-        let mut rows = Arc::clone(large);
+        let (mut rows, is_grouped) =
+            (Arc::clone(large), self.uses.grouped.contains(&path.scan.table_name));
         if sides.may_prune() {
-            let [first, last] = [3, 4].map(|at| reference(input, keys.len() + at, ty.clone()));
+            let mut ends = [3, 4].map(|at| reference(input, keys.len() + at, ty.clone()));
+            let mut is_owned = (!keys.is_empty()).then(|| owner.is_not_null());
+            // The store goes by the spans themselves, and keeps tiles for as long as the filter stays the same.
+            if is_grouped {
+                let has_many = reference(input, keys.len() + 5, DataType::Boolean);
+                is_owned = is_owned.map(|it| has_many.or(it));
+                ends = [0, 1].map(|at| ROUND_TIME.call(vec![ends[at].clone(), lit(at == 1)]));
+            }
+            let [first, last] = ends;
             let within = time.clone().gt_eq(first).and(time.clone().lt_eq(last));
-            let is_owned = (!keys.is_empty()).then(|| owner.is_not_null());
             let tests = is_owned.into_iter().chain([within, start.clone().is_not_null()]);
             rows = filter(&rows, conjunction(tests).unwrap_or(lit(true)))?;
+        } else if is_a_test {
+            rows = filter(&rows, start.clone().is_null())?;
+        }
+        if is_a_test {
+            return Ok(Some(Arc::unwrap_or_clone(rows)));
         }
         let mut join = (*join).clone();
         // Only an aggregate gains by it.
-        if self.uses.grouped.contains(&path.scan.table_name) {
+        if is_grouped {
             let column = Column::from_name(format!("\u{2063}span {input}"));
             let all = rows.schema().columns().into_iter().map(Expr::from);
             let all = all.chain([start.alias(&column.name)]).collect();

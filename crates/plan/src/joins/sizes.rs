@@ -7,7 +7,7 @@ use std::sync::Arc;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{JoinType, Result};
 use datafusion::datasource::provider_as_source;
-use datafusion::logical_expr::{Expr, FetchType, LogicalPlan, TableScan};
+use datafusion::logical_expr::{Expr, FetchType, LogicalPlan};
 use serde::{Deserialize, Serialize};
 use trefoil_model::{Filter, Table};
 
@@ -23,6 +23,8 @@ const GROUPS: u64 = 10_000;
 const SENSORS: u64 = 512;
 /// A side that reads so many times the rows of a small table is not run twice to prune that.
 const DEARER: u64 = 64;
+/// A larger table than this is taken for readings too, and not for years of events or forecasts.
+const MAX_NARROWED_ROWS: u64 = 100 * MAX_ROWS as u64;
 
 /// About how many rows pass the filter of each scan, by the name that it has in the plan. With that is a hash of its
 /// table and filter, but for the last tag.
@@ -83,26 +85,24 @@ impl Sizes {
     /// Whether a plan reads a small table whole, and another a range of time. That may have few rows now, but
     /// the plan is kept for later ranges.
     pub(super) fn stays_smaller(&self, small: &LogicalPlan, large: &LogicalPlan) -> bool {
-        let bounds_time = |scan: &TableScan| {
-            let table = UserTable::of(scan).map(|it| &it.entry.table);
-            let time = table.map(|table| &table.columns[table.time].name);
-            scan.filters.iter().flat_map(Expr::column_refs).any(|it| Some(&it.name) == time)
-        };
         self.rows(small).max(self.rows_read(small)) <= MAX_ROWS as u64
-            && !scans_of(small).iter().any(bounds_time)
-            && scans_of(large).iter().any(bounds_time)
+            && !bounds_time(small)
+            && bounds_time(large)
     }
 
     /// Whether a plan is worth running before another, to which it is joined by time. An ordinary table's estimate
     /// takes no account of times, and only a few of its rows may be within the other's.
     pub(super) fn is_smaller(&self, small: &LogicalPlan, large: &LogicalPlan) -> bool {
-        let is_ordinary = |scan: &TableScan| {
-            UserTable::of(scan).is_some_and(|it| it.entry.table.hides(it.entry.table.time))
-        };
         let (own, other) = (self.rows_read(small), self.rows_read(large));
         self.stays_smaller(small, large)
-            || self.is_much_smaller(small, large) && own < other
-            || own < other && inline::scan_under(small).is_some_and(is_ordinary)
+            || own < other && (self.is_much_smaller(small, large) || super::is_ordinary(small))
+    }
+
+    /// Whether a plan is likely to be the smaller once it has only the machines and the times of another.
+    pub(super) fn may_be_narrowed(&self, small: &LogicalPlan, large: &LogicalPlan) -> bool {
+        let is_whole_table = inline::scan_under(small).is_some() && !bounds_time(small);
+        self.is_smaller(small, large)
+            || is_whole_table && bounds_time(large) && self.rows_read(small) <= MAX_NARROWED_ROWS
     }
 
     /// About how many rows a plan gives.
@@ -147,6 +147,15 @@ impl Sizes {
             }
         }
     }
+}
+
+/// Whether a plan reads only a range of some table's time.
+fn bounds_time(plan: &LogicalPlan) -> bool {
+    scans_of(plan).iter().any(|scan| {
+        let table = UserTable::of(scan).map(|it| &it.entry.table);
+        let time = table.map(|table| &table.columns[table.time].name);
+        scan.filters.iter().flat_map(Expr::column_refs).any(|it| Some(&it.name) == time)
+    })
 }
 
 /// Whether a plan gives the same rows each time that it is run at one snapshot.

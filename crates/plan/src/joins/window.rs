@@ -6,9 +6,9 @@
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{DFSchema, JoinType, NullEquality, ScalarValue};
+use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::expr_rewriter::unnormalize_cols;
-use datafusion::logical_expr::utils::{conjunction, split_conjunction};
+use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, lit};
 use trefoil_dialect::{ROUND_TIME, called};
 
@@ -18,56 +18,73 @@ use super::ranges::end_in;
 use crate::aggregate_pushdown::grid_of;
 use crate::aggregate_pushdown::inline::with_columns;
 
-/// What a row of the small side must pass to have any match, unless it matters even without.
-pub(super) fn test_of_small(sides: &Sides) -> Option<Expr> {
-    use JoinType::{Inner, Left, LeftAnti, LeftMark, LeftSemi, RightSemi};
-    let Sides { join, small, large, keys, kind } = sides;
-    let suits = matches!(kind, Inner | Left | LeftAnti | LeftMark | LeftSemi | RightSemi);
-    (suits && join.null_equality == NullEquality::NullEqualsNothing).then_some(())?;
-    let path = Path::to_largest(large)?;
-    let (table, schema) = (&path.table.entry.table, path.scan.source.schema());
-    let is_time =
-        |it: &Expr| it.try_as_col().is_some_and(|it| table.column(&it.name) == Some(table.time));
-
-    let mut window = [None, None];
-    for predicate in unnormalize_cols(path.scan.filters.iter().flat_map(split_conjunction).cloned())
-    {
-        use Operator::{Gt, GtEq, Lt, LtEq};
-        if let Expr::BinaryExpr(BinaryExpr { left, op: op @ (Gt | GtEq | Lt | LtEq), right }) =
-            predicate
-            && is_time(&left)
-            && !right.any_column_refs()
-            && !right.is_volatile()
-            && right
-                .get_type(small.schema())
-                .is_ok_and(|it| it == *schema.field(table.time).data_type())
-        {
-            let is_end = matches!(op, Lt | LtEq);
-            window[usize::from(is_end)].get_or_insert(ROUND_TIME.call(vec![*right, lit(is_end)]));
-        }
-    }
-    // What a time of the large side is at the window's start, or at its end.
-    let at = |own: &Expr, is_end: bool| {
-        let own = path
-            .traced(own, 0)
-            .filter(|it| is_time(it) || grid_of(&with_any_width(it), path.table).is_some())?;
-        with_columns(own, |_| window[usize::from(is_end)].clone())
+/// What a row of the small side must pass to have a match in the window of the large side's path. If that has no end, the
+/// time of its `latest` row may stand for one.
+pub(super) fn tests_of_small(sides: &Sides, path: &Path, latest: Option<Expr>) -> Vec<Expr> {
+    let window = window_of(path);
+    // What a time of the large side is at one end of the window.
+    let at = |own: &Expr, is_end: bool, time: Option<&Expr>| {
+        let own = path.traced(own, 0).filter(|it| is_time(it, path) || is_bucket(it, path))?;
+        with_columns(own, |_| Some(ROUND_TIME.call(vec![time?.clone(), lit(is_end)])))
     };
     let mut tests = Vec::new();
     // The optimiser has seen to an equality with the time itself.
-    for &(own, other) in
-        keys.iter().filter(|it| path.traced(it.0, 0).is_some_and(|it| !is_time(&it)))
-    {
-        tests.extend(at(own, false).map(|least| other.clone().gt_eq(least)));
-        tests.extend(at(own, true).map(|greatest| other.clone().lt_eq(greatest)));
+    for (own, other) in buckets(sides, path) {
+        let end = window[1].as_ref().or(latest.as_ref());
+        tests.extend(at(own, false, window[0].as_ref()).map(|least| other.clone().gt_eq(least)));
+        tests.extend(at(own, true, end).map(|greatest| other.clone().lt_eq(greatest)));
     }
-    for (own, end, other) in
-        join.filter.iter().flat_map(split_conjunction).filter_map(|it| end_in(it, sides))
-    {
-        let bound = at(own, !end.is_last());
+    let parts = sides.join.filter.iter().flat_map(split_conjunction);
+    for (own, end, other) in parts.filter_map(|it| end_in(it, sides)) {
+        let bound = at(own, !end.is_last(), window[usize::from(!end.is_last())].as_ref());
         tests.extend(bound.map(|it| if end.is_last() { other.gt_eq(it) } else { other.lt_eq(it) }));
     }
-    conjunction(tests)
+    tests
+}
+
+/// Whether a join matches buckets of the large side's time.
+pub(super) fn has_buckets(sides: &Sides, path: &Path) -> bool {
+    buckets(sides, path).next().is_some()
+}
+
+/// Whether it does, and the window goes on for ever. Forecasts and prices are known far ahead of the last reading.
+pub(super) fn lacks_an_end(sides: &Sides, path: &Path) -> bool {
+    has_buckets(sides, path) && matches!(window_of(path), [Some(_), None])
+}
+
+/// The equalities of a join whose large side is such a bucket.
+fn buckets<'a>(sides: &Sides<'a>, path: &Path) -> impl Iterator<Item = (&'a Expr, &'a Expr)> {
+    let is_one = move |own: Expr| !is_time(&own, path) && is_bucket(&own, path);
+    sides.keys.iter().copied().filter(move |it| path.traced(it.0, 0).is_some_and(is_one))
+}
+
+fn is_time(traced: &Expr, path: &Path) -> bool {
+    let table = &path.table.entry.table;
+    traced.try_as_col().is_some_and(|it| table.column(&it.name) == Some(table.time))
+}
+
+fn is_bucket(traced: &Expr, path: &Path) -> bool {
+    grid_of(&with_any_width(traced), path.table).is_some()
+}
+
+/// The constants that a path's scan has its time after, and before.
+fn window_of(path: &Path) -> [Option<Expr>; 2] {
+    use Operator::{Gt, GtEq, Lt, LtEq};
+    let (schema, mut window) = (path.scan.source.schema(), [None, None]);
+    let ty = schema.field(path.table.entry.table.time).data_type();
+    for predicate in unnormalize_cols(path.scan.filters.iter().flat_map(split_conjunction).cloned())
+    {
+        if let Expr::BinaryExpr(BinaryExpr { left, op: op @ (Gt | GtEq | Lt | LtEq), right }) =
+            predicate
+            && is_time(&left, path)
+            && !right.any_column_refs()
+            && !right.is_volatile()
+            && right.get_type(&DFSchema::empty()).is_ok_and(|it| it == *ty)
+        {
+            window[usize::from(matches!(op, Lt | LtEq))].get_or_insert(*right);
+        }
+    }
+    window
 }
 
 /// An expression with some width and origin for each bucket whose own are placeholders. Whatever those turn out to be, it

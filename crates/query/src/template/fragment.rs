@@ -15,8 +15,8 @@ use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::expr::Placeholder;
 use datafusion::logical_expr::expr_rewriter::unnormalize_cols;
 use datafusion::logical_expr::{Expr, LogicalPlan};
-use trefoil_dialect::bounded;
 use trefoil_dialect::fill::{Filler, note_placeholders};
+use trefoil_dialect::{KeyConstant, bounded};
 use trefoil_model::{Table, TagTest};
 use trefoil_plan::ends::End;
 use trefoil_plan::table::UserTable;
@@ -24,7 +24,7 @@ use trefoil_scan::serve::tag_tests;
 use trefoil_scan::states::ZoneStates;
 
 use super::reader::Reaches;
-use super::steps::{Leaf, Steps};
+use super::steps::{self, Leaf, Steps};
 use super::weight::{self, PART_BYTES};
 
 const MAX_NODES: usize = 64;
@@ -45,6 +45,8 @@ pub(super) struct Fragment {
     early: Vec<Placeholder>,
     /// All that it has, but for those of its scans' predicates.
     pub placeholders: Vec<Placeholder>,
+    /// Whether it makes a few rows of those of one scan, by an aggregate or a limit.
+    pub reduces_one_scan: bool,
     bytes: u64,
 }
 
@@ -59,9 +61,11 @@ pub(super) struct Variant {
     fragment: u64,
     /// For each scan, the predicates that are not ranges of time or sets of tags.
     residuals: Vec<Vec<Expr>>,
-    values: Vec<ScalarValue>,
+    values: Vec<KeyConstant>,
     /// Whether the store is offered the aggregates.
     pub push_aggregates: bool,
+    /// Whether its steps are to be [over a copy](Steps::over_a_copy).
+    pub is_over_a_copy: bool,
 }
 
 pub(super) struct Compiled {
@@ -112,6 +116,7 @@ impl Fragment {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         Some(Self {
             must_fold,
+            reduces_one_scan: scans.len() == 1 && steps::reduces(&plan),
             id: NEXT_ID.fetch_add(1, Relaxed),
             plan,
             scans,
@@ -133,8 +138,15 @@ impl Fragment {
         value: impl Fn(&Placeholder) -> Option<ScalarValue>,
         push_aggregates: bool,
     ) -> Option<Variant> {
-        let values = self.early.iter().map(value).collect::<Option<_>>()?;
-        Some(Variant { fragment: self.id, residuals, values, push_aggregates })
+        let values =
+            self.early.iter().map(|it| value(it).map(KeyConstant)).collect::<Option<_>>()?;
+        Some(Variant {
+            fragment: self.id,
+            residuals,
+            values,
+            push_aggregates,
+            is_over_a_copy: false,
+        })
     }
 
     /// The form in which a node runs a variant, if it may.
@@ -142,7 +154,7 @@ impl Fragment {
         &self,
         variant: &Variant,
         tables: &[&Table],
-        states: &ZoneStates,
+        (states, holds_arrays): (&ZoneStates, bool),
     ) -> Option<Compiled> {
         let split = |(table, predicates): (&&Table, &Vec<Expr>)| {
             tag_tests::split(table, &states.zone, predicates.clone())
@@ -150,9 +162,9 @@ impl Fragment {
         let (tests, residuals): (_, Vec<_>) =
             tables.iter().zip(&variant.residuals).map(split).unzip();
         let value = |placeholder: &Placeholder| {
-            Some(variant.values[self.early.iter().position(|it| it == placeholder)?].clone())
+            Some(variant.values[self.early.iter().position(|it| it == placeholder)?].0.clone())
         };
-        let mut filler = Filler::new(&value);
+        let mut filler = Filler::new(&value).holding_arrays(holds_arrays);
         let plan = map_early(self.plan.clone(), false, &mut |node| match node {
             LogicalPlan::TableScan(mut scan) => {
                 let number = UserTable::of(&scan).map_or(0, |table| table.place);
@@ -162,10 +174,14 @@ impl Fragment {
             other => filler.node(other),
         });
         let plan = plan.ok()?;
-        let mut steps = Steps::of(&plan, states, variant.push_aggregates)?;
+        let mut steps = match variant.is_over_a_copy {
+            true => Steps::over_a_copy(&plan, states),
+            false => Steps::of(&plan, states, variant.push_aggregates),
+        }?;
         let end =
             End::of(&plan, matches!(&steps.leaves[..], [Leaf::Groups(it)] if it.steps.is_some()));
-        if end.is_some_and(|it| it.is_of_rows) && variant.push_aggregates {
+        if end.is_some_and(|it| it.is_of_rows) && variant.push_aggregates && !variant.is_over_a_copy
+        {
             steps = steps.over_rows_as_groups(states).unwrap_or(steps);
         }
         let end = end.map(|end| (end, Box::default()));
@@ -176,7 +192,8 @@ impl Fragment {
 impl Variant {
     /// About the memory of its constants, which a compiled form holds again.
     pub fn bytes(&self) -> u64 {
-        let values = self.values.iter().map(bounded::constant_bytes).sum::<usize>() as u64;
+        let values =
+            self.values.iter().map(|it| bounded::constant_bytes(&it.0)).sum::<usize>() as u64;
         2 * (values + self.residuals.iter().map(|it| weight::of_predicates(it)).sum::<u64>())
     }
 }

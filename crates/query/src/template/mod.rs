@@ -17,6 +17,7 @@
 
 mod basis;
 mod cache;
+mod copies;
 mod fragment;
 mod reader;
 mod run;
@@ -31,6 +32,7 @@ use std::time::Duration;
 use arrow::datatypes::SchemaRef;
 pub(crate) use basis::Basis;
 pub(crate) use cache::{Declaration, Key, PlanCache, Slot};
+pub(crate) use copies::Copies;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;

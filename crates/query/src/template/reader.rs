@@ -163,19 +163,32 @@ impl Reader<'_> {
             Leaf::Groups(table) => self.route(scans, scan, Some(&table.grouping)),
             _ => self.route(scans, scan, None),
         });
-        let (routes, mut kind) = (try_join_all(routes).await?, Kind::Totals);
+        let routes = try_join_all(routes).await?;
+        // The routes that will be read, and the price of those for rows and for groups.
+        let (mut dear, mut prices) = (Vec::with_capacity(routes.len()), [None, None]);
         for ((_, leaf), route) in steps.routed().zip(&routes) {
+            let has_copy = match (leaf, self.tables) {
+                (Leaf::Scan(it), Some(tables)) => it.has_copy(route, self.execution, tables),
+                _ => None,
+            };
+            if has_copy != Some(true) {
+                dear.push(route.clone());
+                let price = &mut prices[usize::from(matches!(leaf, Leaf::Groups(_)))];
+                *price = Some(route.price).max(*price);
+            }
             match leaf {
+                Leaf::Scan(_) if steps.are_over_a_copy && has_copy.is_none() => return Ok(None),
+                Leaf::Scan(it) if it.has_predicates() && has_copy.is_some() => {}
                 Leaf::Groups(it) if !aggregate_pushdown::holds_for(&it.grouping, route.times) => {
                     return Ok(None);
                 }
                 Leaf::Scan(it) if it.rows(route) > steps.most_rows(it) => {
                     return Err(needs_worker());
                 }
-                Leaf::Scan(_) => kind = Kind::Rows,
                 _ => {}
             }
         }
+        let kind = if prices[0] > prices[1] { Kind::Rows } else { Kind::Totals };
         if let Some(count) = &steps.count
             && routes[0].rows > FEW_ROWS
             && !Box::pin(self.are_few(scans, count)).await?
@@ -195,18 +208,26 @@ impl Reader<'_> {
             let rows = inputs::collect(&answer.schema, answer.batches).await?;
             chains.push(rows.ok_or_else(needs_worker)?);
         }
-        let class = host.proceed(Some(self.arguments.snapshot.stamp), &routes, Some(kind)).await?;
+        let class = host.proceed(Some(self.arguments.snapshot.stamp), &dear, Some(kind)).await?;
         let (compiled, arguments) = (self.compiled.clone(), self.arguments.clone());
         let (execution, tables) = (self.execution.clone(), self.tables.cloned());
         let work = async move {
-            let reads = compiled.steps.routed().zip(&routes);
+            let (reads, most) =
+                (compiled.steps.routed().zip(&routes), compiled.steps.most_gathered());
             let read = try_join_all(
                 reads
-                    .map(|((_, leaf), route)| read(leaf, route, &execution, tables.as_ref()))
+                    .map(|((_, leaf), route)| {
+                        read(leaf, (route, most), &execution, tables.as_ref())
+                    })
                     .collect::<Vec<_>>(),
             )
-            .await?;
-            let Some(read) = Option::<Vec<_>>::from_iter(read) else { return Ok(None) };
+            .await;
+            if compiled.steps.are_over_a_copy
+                && read.as_ref().is_err_and(|it| *it == needs_worker())
+            {
+                compiled.too_many_rows.fetch_min(scanned_rows, Relaxed);
+            }
+            let Some(read) = Option::<Vec<_>>::from_iter(read?) else { return Ok(None) };
             let mut batches = compiled.steps.batches(read.iter().map(|it| it.0.clone()), chains);
             if is_cut
                 && matches!(&compiled.steps.leaves[..], [Leaf::Groups(it)] if it.steps.is_some())
@@ -256,7 +277,7 @@ impl Reader<'_> {
 /// A leaf's rows, and what holds the memory for them, unless the store cannot give its groups.
 async fn read(
     leaf: &Leaf,
-    route: &Route,
+    (route, most): (&Route, usize),
     execution: &Execution,
     tables: Option<&SmallTables>,
 ) -> Result<Option<(RecordBatch, Option<Groups>)>> {
@@ -266,7 +287,9 @@ async fn read(
                 route.groups(&table.grouping, (table.steps, table.best), &table.schema).await?;
             Ok(groups.map(|groups| (groups.batch.clone(), Some(groups))))
         }
-        Leaf::Scan(scan) => Ok(Some((Box::pin(scan.read(route, execution, tables)).await?, None))),
+        Leaf::Scan(scan) => {
+            Ok(Some((Box::pin(scan.read((route, most), execution, tables)).await?, None)))
+        }
         Leaf::Chain(_) | Leaf::Constant(_) => Err(needs_worker()),
     }
 }

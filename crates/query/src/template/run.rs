@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use trefoil_cluster::{Answer, Clearance, Settings, Snapshot};
 use trefoil_dialect::fill::Filler;
 use trefoil_dialect::typing::blanks;
-use trefoil_dialect::{bounded, parameters};
+use trefoil_dialect::{KeyConstant, bounded, parameters};
 use trefoil_model::{Error, ErrorKind, Filter, PartitionId, Stamp};
 use trefoil_plan::bind::names;
 use trefoil_plan::inputs::{self, Purpose};
@@ -27,7 +27,7 @@ use trefoil_sql::failure::from_datafusion;
 
 use super::fragment::{Compiled, Fragment, Scan, Variant};
 use super::reader::{Reader, Rows, Scans};
-use super::small_tables::SmallTables;
+use super::small_tables::{self, SmallTables};
 use super::weight::{self, ENTRY_BYTES};
 use super::{Draft, Template};
 use crate::execution::{Execution, needs_worker};
@@ -67,6 +67,8 @@ const PIECE_BYTES: usize = 1 << 20;
 /// A whole answer of up to this size is not reserved.
 const UNRESERVED_BYTES: usize = 16 << 10;
 const MAX_ROW_BYTES: usize = 64 << 20;
+/// A compiled variant that would take over one part in so many of the cache is made anew each time. It would push out a hundred others.
+const LARGE_SHARE: u64 = 64;
 
 /// What runs keep for later ones.
 pub(crate) struct RunCaches {
@@ -86,7 +88,7 @@ struct InputKey {
     scans: (Vec<Filter>, Vec<Vec<Expr>>),
     purpose: Purpose,
     zone: Arc<str>,
-    values: Vec<ScalarValue>,
+    values: Vec<KeyConstant>,
     /// That of each scan, since one without partitions leaves no trace among those.
     tables: Vec<trefoil_model::TableId>,
     partitions: Vec<PartitionId>,
@@ -250,7 +252,8 @@ impl Run<'_> {
             if are_few { outcome.await } else { self.execution.pools.run(outcome).await }?;
         let outcome: Outcome = outcome.map_err(Declined::Misjudged)?.into();
         if let Some((caches, (key, _))) = cached {
-            let values = key.values.iter().chain(&*outcome).map(bounded::constant_bytes);
+            let values =
+                key.values.iter().map(|it| &it.0).chain(&*outcome).map(bounded::constant_bytes);
             let scans = key.scans.0.iter().zip(&key.scans.1).map(|it| weight::of_scan(it.0, it.1));
             let bytes =
                 ENTRY_BYTES + fragment.bytes() + values.sum::<usize>() as u64 + scans.sum::<u64>();
@@ -274,7 +277,8 @@ impl Run<'_> {
         let partitions = matching.flat_map(|(entry, filter)| entry.partitions_matching(filter));
         let partitions: Vec<_> = partitions.map(|partition| partition.id).collect();
         let last_write = self.execution.unchanged_since(&partitions)?;
-        let values = fragment.placeholders.iter().map(|it| self.arguments.value(it));
+        let values =
+            fragment.placeholders.iter().map(|it| self.arguments.value(it).map(KeyConstant));
         let key = InputKey {
             plan: fragment.plan.clone(),
             scans: (scans.filters.clone(), scans.residuals.clone()),
@@ -291,7 +295,7 @@ impl Run<'_> {
     fn scans(&self, template: &Template, fragment: &Fragment) -> Result<Scans> {
         let Arguments { snapshot, zone, .. } = &self.arguments;
         let value = |placeholder: &Placeholder| self.arguments.value(placeholder);
-        let mut filler = Filler::new(&value);
+        let mut filler = Filler::new(&value).holding_arrays(self.caches.is_some());
         if !fragment
             .must_fold
             .iter()
@@ -323,8 +327,13 @@ impl Run<'_> {
         let residuals = std::mem::take(&mut scans.residuals);
         let variant = fragment.variant(residuals, value, self.execution.push_aggregates);
         let mut variant = variant.ok_or(Declined::Unsuited)?;
+        variant.is_over_a_copy = fragment.reduces_one_scan && self.may_have_copy(&scans);
         loop {
-            let compiled = self.compiled(fragment, &variant, &scans).ok_or(Declined::Unsuited)?;
+            let compiled = self.compiled(fragment, &variant, &scans);
+            if compiled.is_none() && std::mem::take(&mut variant.is_over_a_copy) {
+                continue;
+            }
+            let compiled = compiled.ok_or(Declined::Unsuited)?;
             for (filter, tests) in scans.filters.iter_mut().zip(&compiled.tests) {
                 filter.tests.clone_from(tests);
                 bounded::is_small_filter(filter).then_some(()).ok_or(Declined::Unsuited)?;
@@ -333,12 +342,27 @@ impl Run<'_> {
                 (&self.arguments, &*self.execution, variant.push_aggregates);
             let tables = self.caches.map(|it| &it.tables);
             let reader = Reader { arguments, execution, compiled, tables, push_aggregates };
-            if let Some(rows) = reader.rows(&mut scans).await? {
+            let rows = reader.rows(&mut scans).await;
+            let is_given_up =
+                rows.as_ref().map_or_else(|it| *it == needs_worker(), Option::is_none);
+            if is_given_up && std::mem::take(&mut variant.is_over_a_copy) {
+                continue;
+            }
+            if let Some(rows) = rows? {
                 return Ok(rows);
             }
             variant.push_aggregates = false;
             self.execution.push_aggregates &= is_input;
         }
+    }
+
+    /// Whether the first of some scans is likely to be run on a copy of its table.
+    fn may_have_copy(&self, scans: &Scans) -> bool {
+        let (entry, Arguments { zone, snapshot, .. }) = (&scans.entries[0], &self.arguments);
+        entry.table.hides(entry.table.time)
+            && small_tables::is_whole(&scans.filters[0])
+            && self.execution.unchanged_since(&[]).is_some()
+            && self.caches.is_some_and(|it| it.tables.copies.admits(entry.id, zone, snapshot.stamp))
     }
 
     fn compiled(
@@ -351,9 +375,12 @@ impl Run<'_> {
             return known;
         }
         let tables: Vec<_> = scans.entries.iter().map(|entry| &*entry.table).collect();
-        let compiled = fragment.compile(variant, &tables, &self.execution.states).map(Arc::new);
-        if let Some(caches) = self.caches {
-            let bytes = ENTRY_BYTES + variant.bytes() + fragment.bytes();
+        // Only a worker runs stages.
+        let states = (&*self.execution.states, self.caches.is_some());
+        let compiled = fragment.compile(variant, &tables, states).map(Arc::new);
+        let bytes = ENTRY_BYTES + variant.bytes() + fragment.bytes();
+        if let Some(caches) = self.caches.filter(|it| bytes <= it.compiled.capacity() / LARGE_SHARE)
+        {
             caches.compiled.insert(variant.clone(), compiled.clone(), bytes);
         }
         compiled

@@ -2,7 +2,7 @@
 
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::Expr;
-use trefoil_dialect::bounded;
+use trefoil_dialect::{bounded, constant_in};
 use trefoil_model::Filter;
 
 /// About what an entry takes beside its text and its plan.
@@ -15,7 +15,7 @@ pub(super) fn of_predicates(predicates: &[Expr]) -> u64 {
     let mut bytes = 0;
     for predicate in predicates {
         let _ = predicate.apply(|part| {
-            bytes += PART_BYTES + part.as_literal().map_or(0, bounded::constant_bytes) as u64;
+            bytes += PART_BYTES + constant_in(part).map_or(0, bounded::constant_bytes) as u64;
             Ok(TreeNodeRecursion::Continue)
         });
     }

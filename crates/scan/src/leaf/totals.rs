@@ -142,7 +142,10 @@ fn describe(table: &Table, grouping: &Grouping) -> String {
     let keys = Vec::from_iter(keys.chain(computed.into_iter().flatten().map(formula))).join(", ");
     let measures = Vec::from_iter(grouping.measures.iter().map(measure)).join(", ");
     let constants = Vec::from_iter(grouping.constants.iter().map(|it| formula(&it.formula)));
-    let spans = grouping.spans.as_ref().map(|it| it.all.len().to_string());
+    let spans = grouping.spans.as_ref().map(|it| match it.wanted {
+        trefoil_model::SpanRows::Outside => format!("outside {}", it.all.len()),
+        _ => it.all.len().to_string(),
+    });
     let others = [
         ("where", condition(&grouping.condition)),
         ("constants", constants.join(", ")),

@@ -32,7 +32,7 @@ pub(crate) fn as_codes(array: &dyn Array) -> Option<&DictionaryArray<UInt32Type>
 }
 
 /// A batch of these columns, which are as `schema` says, or coded.
-pub(crate) fn batch(
+pub fn batch(
     schema: &SchemaRef,
     columns: Vec<ArrayRef>,
     rows: usize,

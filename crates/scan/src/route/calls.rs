@@ -11,7 +11,7 @@ use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use trefoil_cluster::Cluster;
 use trefoil_model::{
-    Error, ErrorKind, Filter, NodeId, PartitionId, Profile, Result, Stamp, Threshold,
+    Error, ErrorKind, Filter, NodeId, PartitionId, Profile, Result, Stamp, Tag, Threshold,
 };
 use trefoil_router::Quote;
 use trefoil_sql::failure::{contain, from_arrow};
@@ -42,6 +42,7 @@ enum Call {
     /// To a query's gateway. It ends, without a reply, once the work is no longer wanted.
     Watch(CancellationId),
     Advice(advice::Request),
+    Touched((PartitionId, Threshold), [Stamp; 2]),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -53,6 +54,7 @@ enum Reply {
     Batch(#[serde(skip)] Bytes),
     End(Result<Summary, Failure>),
     Advice(Result<Bytes>),
+    Touched(Option<Vec<Tag>>),
 }
 
 pub(super) async fn profiles(
@@ -87,6 +89,18 @@ pub(super) async fn list(
     match call(cluster, node, &Call::List(partitions, stamp)).try_next().await? {
         Some(Reply::Listings(listings)) => Ok(listings),
         _ => Err(unreachable_node(node, "it sent no listings")),
+    }
+}
+
+pub(super) async fn touched(
+    cluster: &dyn Cluster,
+    node: NodeId,
+    replica: (PartitionId, Threshold),
+    stamps: [Stamp; 2],
+) -> Option<Vec<Tag>> {
+    match call(cluster, node, &Call::Touched(replica, stamps)).try_next().await {
+        Ok(Some(Reply::Touched(keys))) => keys,
+        _ => None,
     }
 }
 
@@ -193,6 +207,9 @@ impl Dispatcher {
             }
             Call::List(partitions, stamp) => {
                 stream::iter([Reply::Listings(scanner.list(&partitions, stamp).await)]).boxed()
+            }
+            Call::Touched(replica, stamps) => {
+                stream::iter([Reply::Touched(scanner.touched(replica, stamps).await)]).boxed()
             }
             Call::Probe(replicas) => scanner.reached(replicas).map(Reply::Reached).boxed(),
             Call::Read(read) => {

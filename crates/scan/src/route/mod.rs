@@ -39,6 +39,7 @@ mod shortening;
 mod stats;
 mod steps;
 mod target;
+mod touched;
 
 pub use apart::Apart;
 pub use buckets::Buckets;

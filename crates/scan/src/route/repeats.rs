@@ -51,6 +51,7 @@ pub(super) fn fingerprint(
     settings: (bool, bool),
     now: i64,
 ) -> ScanFingerprint {
+    let grouping = grouping.map(|it| it.without_listed_spans());
     let rest =
         FixedState::default().hash_one((table, &filter.tags, &filter.tests, grouping, settings));
     ScanFingerprint::new(rest, filter.time, now)

@@ -7,7 +7,7 @@ use datafusion::execution::memory_pool::MemoryConsumer;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use tokio::runtime::Handle;
-use trefoil_model::{ErrorKind, Filter, Grouping, NodeId, Result};
+use trefoil_model::{ErrorKind, Filter, Grouping, NodeId, Result, Stamp, Tag};
 use trefoil_store::{Best, Shortening, Totals};
 
 use super::apart::Apart;
@@ -178,6 +178,10 @@ impl Replicas for Dispatcher {
                 groups => groups.map(Some),
             }
         })
+    }
+
+    fn touched(self: Arc<Self>, route: &Route, since: Stamp) -> BoxFuture<'_, Option<Vec<Tag>>> {
+        Box::pin(async move { self.find_touched(route, since).await })
     }
 
     fn fetch(

@@ -12,7 +12,7 @@ use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::TableEntry;
-use trefoil_model::{Filter, Grouping, NodeId, Result, Stamp, TimeRange};
+use trefoil_model::{Filter, Grouping, NodeId, Result, Stamp, Tag, TimeRange};
 use trefoil_router::{Quote, Reason, ScanFingerprint};
 use trefoil_sql::failure::from_datafusion;
 use trefoil_store::Best;
@@ -153,6 +153,12 @@ pub trait Replicas: fmt::Debug + Send + Sync {
         grouping: &'a Arc<Grouping>,
         best: Option<Best>,
     ) -> BoxFuture<'a, Result<Option<Groups>>>;
+
+    /// Some values of the table's first tag, outside which a route's partitions have the same rows as at an earlier stamp.
+    /// There are none if that is not known, or they would be many.
+    fn touched(self: Arc<Self>, _route: &Route, _since: Stamp) -> BoxFuture<'_, Option<Vec<Tag>>> {
+        Box::pin(std::future::ready(None))
+    }
 
     /// What a scan's fragment makes of these partitions, in batches that may be coded.
     fn fetch(

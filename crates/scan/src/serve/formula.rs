@@ -28,13 +28,15 @@ use crate::operators::coded;
 use crate::states::{States, ZoneStates};
 
 /// A formula is part of every request and of every cached tile's key.
-const MAX_CODE_BYTES: usize = 2 << 20;
+const MAX_CODE_BYTES: usize = 5 << 20;
 const MAX_TEXT_CHARACTERS: usize = 200;
 /// A formula cannot be stopped within a batch, so it may make no more than this of one.
 const MAX_STEP_BYTES: usize = 32 << 20;
 /// Decoded formulas get one part in so many of the memory for plans, and take so many times their code.
+/// Code beyond some length is the arrays of lookups, which take twice their bytes.
 const CACHE_SHARE: u64 = 8;
 const GROWTH: usize = 16;
+const LONGEST_CODE: usize = 8 << 10;
 
 /// A formula, and what planning needs to know of it.
 pub struct Encoded {
@@ -102,7 +104,8 @@ impl Formulas {
         let load = || {
             let decoded =
                 all.iter().map(|it| Ok(Box::new(Decoded::of(it, states)?) as Box<dyn Compiled>));
-            let bytes = GROWTH * all.iter().map(|formula| formula.code.len()).sum::<usize>();
+            let bytes = |code: usize| GROWTH * code.min(LONGEST_CODE) + 2 * code;
+            let bytes = all.iter().map(|formula| bytes(formula.code.len())).sum::<usize>();
             Result::<_>::Ok((decoded.collect::<Result<_>>()?, bytes as u64))
         };
         let formulas =

@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use arrow::datatypes::Schema;
 use bytes::Bytes;
-use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::common::{Result, ScalarValue, internal_datafusion_err};
 use datafusion::execution::TaskContext;
+use datafusion::logical_expr::ScalarUDF;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion_proto::bytes::{
     physical_plan_from_bytes_with_extension_codec, physical_plan_to_bytes_with_extension_codec,
@@ -80,5 +81,18 @@ impl PhysicalExtensionCodec for ScanCodec {
             self.morsels.get(usize::from(*side)).cloned(),
             self.lanes,
         )))
+    }
+
+    fn try_encode_udf(&self, function: &ScalarUDF, bytes: &mut Vec<u8>) -> Result<()> {
+        if let Some(array) = trefoil_dialect::held_by(function) {
+            *bytes = protobuf::ScalarValue::try_from(array)?.encode_to_vec();
+        }
+        Ok(())
+    }
+
+    fn try_decode_udf(&self, name: &str, bytes: &[u8]) -> Result<Arc<ScalarUDF>> {
+        let array = protobuf::ScalarValue::decode(bytes).ok().filter(|_| !bytes.is_empty());
+        let array = array.ok_or_else(|| internal_datafusion_err!("there is no function {name}"))?;
+        Ok(trefoil_dialect::holder_of(ScalarValue::try_from(&array)?))
     }
 }

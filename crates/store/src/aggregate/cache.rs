@@ -21,6 +21,7 @@ use trefoil_resources::Share;
 use super::needs::Needs;
 use super::partial::Slab;
 use super::scope::{KeptScope, Scope};
+use super::spans::KeptSpans;
 use super::tiles::SECOND;
 use super::{Totals, Whole};
 use crate::version::Version;
@@ -138,12 +139,13 @@ impl Cache {
         let mut seen = HashSet::default();
         let slabs = windows.iter().flat_map(|window| window.slabs.iter().chain(&window.core));
         let slabs = slabs.filter(|slab| windows.len() == 1 || seen.insert(Arc::as_ptr(slab)));
-        let bytes = KEY_BYTES + slabs.map(|slab| slab.bytes).sum::<usize>();
+        let spans = windows.iter().map(|window| size_of_val(&*window.spans));
+        let bytes = KEY_BYTES + slabs.map(|slab| slab.bytes).chain(spans).sum::<usize>();
         self.tiles.insert(key, windows.into(), bytes as u64);
     }
 }
 
-/// An aggregate of one replica, but for its window and its stamp.
+/// An aggregate of one replica, but for its window, its stamp and the times of its spans.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Key {
     series: Series,
@@ -168,6 +170,7 @@ fn digest_of(value: &impl Serialize) -> u128 {
 impl Key {
     /// The filter's value ranges only prune. The grouping has the conditions that they came from.
     pub fn new(version: &Version, filter: &Filter, grouping: &Grouping) -> Self {
+        let grouping = &*grouping.without_listed_spans();
         let tests = Vec::from_iter(filter.tests.iter().map(TagTest::digest));
         let series =
             Series { replica: version.changes.id, filter: digest_of(&(&filter.tags, tests)) };
@@ -195,6 +198,7 @@ pub struct Window {
     pub now: i64,
     pub wanted: TimeRange,
     pub needs: Needs,
+    pub spans: KeptSpans,
     pub slabs: Vec<Arc<Slab>>,
     /// Those of its [core](super::core) once more, merged, if it has no buckets.
     pub core: Option<Arc<Slab>>,

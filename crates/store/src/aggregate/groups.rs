@@ -31,7 +31,7 @@ const UNSEEN: u32 = u32::MAX;
 /// A question's series, and what it makes of each.
 #[derive(Clone)]
 pub struct Resolved {
-    /// Those that pass its filter and its condition on tags, unless all do.
+    /// Those that pass its filter and its condition on tags, and have a span if they need one, unless all do.
     pub series: Option<Selection>,
     pub groups: Arc<Groups>,
     /// For each of the measures' conditions, its part on tags.
@@ -75,7 +75,8 @@ impl Resolved {
         let spans = grouping.spans.as_ref().map(|it| SpanIndex::new(question, scope, it));
         let spans = spans.transpose()?.map(Arc::new);
         groups.warm();
-        Ok(Self { series: scope.series.clone(), groups, tests, constants, spans, outer, members })
+        let series = spans.iter().fold(scope.series.clone(), |series, it| it.narrow(series));
+        Ok(Self { series, groups, tests, constants, spans, outer, members })
     }
 
     /// The same, for only some of its series.

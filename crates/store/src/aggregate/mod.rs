@@ -217,7 +217,8 @@ impl Start {
             }
             None => (resolve(&mut Scope::of(version, filter))?, None),
         };
-        let time = (resolved.groups.len() > 0).then(|| filter.time.intersect(times_held(version)));
+        let time = (resolved.groups.len() > 0 && resolved.len() > 0)
+            .then(|| filter.time.intersect(times_held(version)));
         Ok(Self { resolved, time: time.filter(|time| !time.is_empty()), cached })
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use trefoil_model::{
-    ColumnSet, ColumnType, Condition, Filter, Grouping, Operand, Result, Stamp, TimeRange,
+    ColumnSet, ColumnType, Condition, Filter, Grouping, Operand, Result, SpanRows, Stamp, TimeRange,
 };
 
 use super::cache::Cache;
@@ -157,8 +157,8 @@ impl Question {
 
     /// Whether it takes a formula to tell whether a row counts, or in which cell.
     pub fn sorts_rows_by_formulas(&self) -> bool {
-        let Grouping { row_keys, condition, spans, .. } = self.grouping();
-        !row_keys.is_empty() || condition.on_rows.is_some() || spans.is_some()
+        let Grouping { row_keys, condition, .. } = self.grouping();
+        !row_keys.is_empty() || condition.on_rows.is_some()
     }
 
     /// Whether one value of doubles is all that tells the rows of a place apart for it, and those may come in any order.
@@ -191,7 +191,7 @@ impl Question {
         let tests_values =
             grouping.all_conditions().any(Condition::tests_values) || grouping.spans.is_some();
         let rules_out = grouping.condition.tests_values()
-            || grouping.spans.as_ref().is_some_and(|it| it.are_required);
+            || grouping.spans.as_ref().is_some_and(|it| it.wanted == SpanRows::Inside);
         // Whatever is asked of the rows that pass, summaries can show that a series has none.
         // What they leave in doubt is read last, which is too late for a walk.
         let summaries = self.cache.is_some() && (fits || rules_out && !self.aggregate.has_walk());

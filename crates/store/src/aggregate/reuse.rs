@@ -65,6 +65,7 @@ impl Touched {
             TimeRange { first: i64::MIN, last },
             resolved.series.as_ref(),
         )?;
+        touched.times.extend(resolved.spans.iter().flat_map(|it| it.changes_since(&window.spans)));
         for Touch { time, series, edit } in touches {
             if let Some(edit) =
                 edit.filter(|_| can_patch && outer.is_none() && window.stamp <= stamp)

@@ -7,12 +7,20 @@ use arrow::array::{ArrayRef, AsArray, TimestampMicrosecondArray, new_null_array}
 use arrow::compute::concat;
 use arrow::datatypes::UInt32Type;
 use arrow::row::{RowConverter, Rows, SortField};
-use trefoil_model::{ColumnType, Result, Spans, TimeRange};
+use trefoil_kernels::lanes::lanes_in;
+use trefoil_model::{ColumnType, Result, SpanRows, Spans, TimeRange};
 
 use super::formulas::declined;
 use super::groups::Groups;
+use super::known::united;
 use super::question::Question;
 use super::scope::Scope;
+use crate::rowset::range_of;
+use crate::series::Selection;
+use crate::strip::{Strip, TimeOf};
+
+/// The spans with which some tiles were worked out, each with its class of series.
+pub type KeptSpans = Box<[(u32, TimeRange)]>;
 
 /// The spans of a question's series.
 pub struct SpanIndex {
@@ -85,7 +93,70 @@ impl SpanIndex {
     /// Whether the rows at a position count.
     #[inline]
     pub fn wants(&self, position: usize) -> bool {
-        position < self.spans.all.len() || !self.spans.are_required
+        match self.spans.wanted {
+            SpanRows::All => true,
+            SpanRows::Inside => position < self.spans.all.len(),
+            SpanRows::Outside => position == self.spans.all.len(),
+        }
+    }
+
+    /// Those of some series that can have rows which count. All of them are given as none.
+    pub fn narrow(&self, series: Option<Selection>) -> Option<Selection> {
+        if self.spans.wanted != SpanRows::Inside || self.own.is_empty() {
+            return series;
+        }
+        let bound = self.classes.series_bound;
+        let series = series.unwrap_or_else(|| Selection::of(bound, (0..bound as u32).collect()));
+        Some(series.only(|&id| !self.own[self.classes.of(id) as usize].is_empty()))
+    }
+
+    /// Takes the readings that do not count out of a strip.
+    pub fn keep_wanted(&self, strip: &mut Strip, time_of: TimeOf) {
+        let rows = || strip.present.iter().zip(&strip.spans).filter(|it| *it.0 != 0);
+        let used = rows().fold(0, |all, it| all | it.0);
+        let hull = range_of(rows().flat_map(|it| [it.1.first, it.1.last]));
+        for lane in lanes_in(if strip.is_stack { used.min(1) } else { used }) {
+            let (lanes, mut next) =
+                (if strip.is_stack { used } else { 1 << lane }, Some(hull.first));
+            while let Some(time) = next {
+                let (position, around) = self.find(strip.series[lane], time);
+                if !self.wants(position) {
+                    strip.hide(lanes, around, time_of);
+                }
+                next = (around.last < hull.last).then(|| around.last + 1);
+            }
+        }
+    }
+
+    /// The spans of each class, in order.
+    fn of_classes(&self) -> impl Iterator<Item = (u32, TimeRange)> {
+        let own = (0..).zip(&self.own);
+        own.flat_map(|(class, own)| self.spans.all[own.clone()].iter().map(move |it| (class, it.1)))
+    }
+
+    /// What tiles must remember of it. A class keeps its number from one query to the next.
+    pub fn kept(&self) -> KeptSpans {
+        self.of_classes().collect()
+    }
+
+    /// The times at which some series is in another span than it was, or in none where it was in one, or the reverse.
+    pub fn changes_since(&self, earlier: &KeptSpans) -> Vec<TimeRange> {
+        let start = |it: &(u32, TimeRange)| (it.0, it.1.first);
+        let (mut earlier, mut changes) = (earlier.iter().peekable(), Vec::new());
+        for own in self.of_classes() {
+            while let Some(gone) = earlier.next_if(|it| start(it) < start(&own)) {
+                changes.push(gone.1);
+            }
+            match earlier.next_if(|it| start(it) == start(&own)).map(|it| it.1.last) {
+                Some(last) if last == own.1.last => {}
+                Some(last) => changes.push(TimeRange {
+                    first: last.min(own.1.last) + 1,
+                    last: last.max(own.1.last),
+                }),
+                None => changes.push(own.1),
+            }
+        }
+        united(changes.into_iter().chain(earlier.map(|it| it.1)))
     }
 
     /// The key at each position.

@@ -272,6 +272,7 @@ impl StripAdder {
         };
         let is_one_group = strip.is_stack || *telling & !strip.shared_tags == 0;
         bands.find((strip, time_of), time, (partial, &resolved.groups, is_one_group), settle);
+        resolved.spans.iter().for_each(|spans| spans.keep_wanted(strip, time_of));
         let mut present = std::mem::take(&mut strip.present);
         let kept =
             keep_passing((question, strip, time_of), resolved, &grouping.condition, &mut present);

@@ -14,6 +14,7 @@ use super::partial::{Partial, Slab, count_intervals, intervals};
 use super::patches::{Patch, Patches};
 use super::question::Question;
 use super::reuse::{Piece, Reusable};
+use super::spans::KeptSpans;
 use super::tiles::{self, Tile};
 use crate::rowset::range_of;
 
@@ -21,6 +22,7 @@ pub struct Tiling {
     key: Key,
     found: Option<Entry>,
     needs: Needs,
+    spans: KeptSpans,
     /// What must still be added once the gaps have been.
     pub patches: Vec<Patch>,
     /// Each with its slab, if that was cached.
@@ -81,7 +83,8 @@ impl Tiling {
             patches.add(pieces, &spoilt, partial);
             tiles::add_gaps(*time, pieces.iter().map(|piece| piece.time), &mut gaps);
         }
-        (Self { key, found, needs, patches: patches.plan(resolved), tiles, core }, gaps)
+        let spans = resolved.spans.as_ref().map(|it| it.kept()).unwrap_or_default();
+        (Self { key, found, needs, spans, patches: patches.plan(resolved), tiles, core }, gaps)
     }
 
     /// A number that it shares with those that would add the same tiles to the cache, if it adds any.
@@ -99,7 +102,7 @@ impl Tiling {
     /// Caches the new tiles, once `partial` has its gaps too. Returns the cells of all tiles, as far as
     /// the asker does not know them.
     pub fn finish(self, question: &Question, partial: &Partial, cache: &Cache) -> Result<Partial> {
-        let (Self { key, found, needs, tiles, core, .. }, aggregate) =
+        let (Self { key, found, needs, spans, tiles, core, .. }, aggregate) =
             (self, question.aggregate.answer());
         let in_core = core.as_ref().map(|it| it.time);
         let wanted = |tile: Tile| {
@@ -144,7 +147,7 @@ impl Tiling {
         }
         let (stamp, now, wanted) =
             (question.effective_stamp(), question.now(), question.filter.time);
-        cache.put(key, Window { stamp, now, wanted, needs, slabs, core });
+        cache.put(key, Window { stamp, now, wanted, needs, spans, slabs, core });
         // Of a ranking, only a few cells will be sent.
         if aggregate.shortening.best.is_none() {
             // A node has only a few replicas that take writes, so what those pass on stays small.

@@ -26,6 +26,8 @@ impl View {
         let shares = grouping.outer.as_ref().is_some_and(|outer| !outer.shared.is_empty());
         let is_whole =
             self.is_dormant() && stamp >= write && !shares && is_within(times_held(&self.0));
-        is_whole.then(|| Whole { key: Key::new(&self.0, filter, grouping), write })
+        // A key does not tell one list of spans from another.
+        (is_whole && grouping.spans.is_none())
+            .then(|| Whole { key: Key::new(&self.0, filter, grouping), write })
     }
 }

@@ -248,11 +248,15 @@ impl Applier {
         }
         if let OnConflict::DeleteAsRead(_) = rule {
             let ids = rows.series.iter().fold([u32::MAX, 0], |[a, b], &id| [a.min(id), b.max(id)]);
-            change.touches.add_box(range_of(rows.times.iter().copied()), ids);
+            match Touches::of_keys(&version.table, &rows) {
+                Some(keys) => change.touches = std::mem::take(&mut change.touches).with(keys),
+                None => change.touches.add_box(range_of(rows.times.iter().copied()), ids),
+            }
             return Ok(None);
         }
         let edits = change.found.replaced.take();
         let edits = edits.map(|old| Touches::of_edits(&rows, &change.found.dropped, old));
+        let edits = edits.or_else(|| Touches::of_keys(&version.table, &rows));
         let edits = edits.map(|edits| change.touches.clone().with(edits));
         let dropped = std::mem::take(&mut change.found.dropped);
         self.seat((rows, &dropped), (version, write.stamp), block_rows, change);

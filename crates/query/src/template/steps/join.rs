@@ -144,12 +144,19 @@ impl Join {
                 .collect())
         };
         let (right, left) = (numbers(1)?, numbers(0)?);
-        let mut rows_with = vec![Vec::new(); right.iter().flatten().max().map_or(0, |it| it + 1)];
-        for (row, number) in (0u32..).zip(right) {
-            number.into_iter().for_each(|number| rows_with[number].push(row));
+        // The right rows in the order of their numbers, and where those of each number start.
+        let mut starts = vec![0; right.iter().flatten().max().map_or(0, |it| it + 1) + 1];
+        right.iter().flatten().for_each(|&number| starts[number] += 1);
+        (1..starts.len()).for_each(|at| starts[at] += starts[at - 1]);
+        let mut rows = vec![0; starts[starts.len() - 1]];
+        for (row, number) in right.iter().enumerate().rev() {
+            let Some(number) = *number else { continue };
+            starts[number] -= 1;
+            rows[starts[number]] = row as u32;
         }
-        let matches = |number: &Option<usize>| {
-            number.and_then(|it| rows_with.get(it)).map_or(&[][..], Vec::as_slice)
+        let matches = |number: &Option<usize>| match number.and_then(|it| starts.get(it..it + 2)) {
+            Some(&[start, end]) => &rows[start..end],
+            _ => &[][..],
         };
         if left.iter().map(|number| matches(number).len()).sum::<usize>() > most {
             return too_large();

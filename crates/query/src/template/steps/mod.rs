@@ -56,6 +56,8 @@ pub(super) struct Steps {
     pub stream: Option<LogicalPlan>,
     /// If its only leaf has a group for each row: what counts those, to see whether they are few.
     pub count: Option<Arc<Grouping>>,
+    /// Whether they [leave nothing to the replicas](Self::over_a_copy).
+    pub are_over_a_copy: bool,
 }
 
 /// Where a plan's batches come from.
@@ -126,6 +128,13 @@ impl Steps {
         (has_steps || steps.stream.is_some()).then_some(steps)
     }
 
+    /// The steps for a plan over one scan, which take the rows that pass its predicates. They are for when those are few,
+    /// and the node has a copy of the table.
+    pub fn over_a_copy(plan: &LogicalPlan, states: &ZoneStates) -> Option<Self> {
+        let mut steps = Self { are_over_a_copy: true, ..Self::default() };
+        steps.add(plan, states).map(|()| steps)
+    }
+
     /// The same chain, over its scan's [rows as groups](aggregate_pushdown::rows).
     pub fn over_rows_as_groups(&self, states: &ZoneStates) -> Option<Self> {
         let plan = self.stream.as_ref()?;
@@ -155,7 +164,12 @@ impl Steps {
     /// The most rows that may be expected to pass a scan's filter, if they are to be gathered whole.
     pub fn most_rows(&self, scan: &Scanned) -> u64 {
         let gives_all = !scan.has_predicates();
-        (if gives_all && self.stream.is_some() { FEW_GROUPS } else { MAX_ROWS }) as u64
+        (if gives_all && self.stream.is_some() { FEW_GROUPS } else { self.most_gathered() }) as u64
+    }
+
+    /// The most rows that are gathered of a scan.
+    pub fn most_gathered(&self) -> usize {
+        if self.are_over_a_copy { FEW_GROUPS } else { MAX_ROWS }
     }
 
     /// A batch for each leaf, given those of the [`routed`](Self::routed) ones and those of the chains.
@@ -189,7 +203,8 @@ impl Steps {
                 Leaf::Constant(constant(&rows, plan)?)
             }
             LogicalPlan::TableScan(scan) => Leaf::Scan(Scanned::of(scan)?),
-            _ if is_over_rows(plan)
+            _ if !self.are_over_a_copy
+                && is_over_rows(plan)
                 && reduces(plan)
                 && let Some(footprint) = bounded::plan(plan) =>
             {
@@ -232,7 +247,7 @@ impl Steps {
         is_urgent: bool,
     ) -> trefoil_model::Result<RecordBatch> {
         let (mut leaves, mut stack, mut bytes) = (leaves.into_iter(), Vec::new(), 0usize);
-        let mut filler = Filler::new(values);
+        let mut filler = Filler::new(values).holding_arrays(true);
         for (step, footprint) in &self.steps {
             let compiled;
             let (step, footprint) = match step {
@@ -269,7 +284,7 @@ fn is_over_rows(plan: &LogicalPlan) -> bool {
 }
 
 /// Whether the replicas would send far fewer rows for a chain than its scan has.
-fn reduces(plan: &LogicalPlan) -> bool {
+pub(super) fn reduces(plan: &LogicalPlan) -> bool {
     let does = |node: &LogicalPlan| match node {
         LogicalPlan::Sort(sort) => Ok(sort.fetch.is_some()),
         other => Ok(matches!(other, LogicalPlan::Aggregate(_) | LogicalPlan::Limit(_))),
