@@ -42,6 +42,13 @@ COLUMNS = {
     "s": (["s.label"], ["s.weight"], ["s.label <> 'one'"]),
     "e": (["e.id", "e.kind"], ["e.id"], ["e.kind = 'fault'", "e.id % 3 = 0", "e.id IS NULL", "e.kind <> 'stop'"]),
 }
+#: How `EXPLAIN ANALYZE` shows each rule.
+SIGNS = {
+    "begun below a join": "\\u2063whole",
+    "with constants of lanes": "constants=[",
+    "with spans": "spans=[",
+    "outside spans": "spans=[outside",
+}
 
 
 def at(seconds: float) -> datetime:
@@ -88,11 +95,21 @@ def rows_of(random: Random) -> Iterator[tuple[str, list[tuple[Any, ...]]]]:
     ]
 
 
+def crowd(name: str) -> list[tuple[Any, ...]]:
+    """Rows that match no reading, and make a table large enough to be narrowed to a query's machines, and searched in order."""
+    rows = {
+        "assets": lambda it: (f"far {it % 70}", it // 70, "x", 1.0, 1.0, 1, 1),
+        "forecasts": lambda it: (at(3600 + it // 70 * 60), f"far {it % 70}", 1.0, 1),
+        "events": lambda it: (100 + it, f"far {it % 70}", it // 70, None, None, "fault" if it % 9 else "trip"),
+    }
+    return [rows[name](it) for it in range(4200)] if name in rows else []
+
+
 class Maker:
     """Makes one query, whose window is left open as `{window}`."""
 
     def __init__(self, random: Random) -> None:
-        self.random, self.joined = random, []
+        self.random, self.joined, self.has_end = random, [], random.random() < 0.7
 
     def one_of(self, *choices: Any) -> Any:
         return self.random.choice(choices)
@@ -126,6 +143,8 @@ class Maker:
 
     def source(self) -> tuple[str, list[str]]:
         own = ["{window}", *[self.one_of("r.sensor = 'power'", "r.sensor = 'heat'", "r.site <> 'b'", "r.value > 25")] * self.chance(0.8)]
+        scopes = ["r.site = 'a'", "r.site IN ('b', 'none')", "r.site LIKE 'l%'", "r.unit > 1", "r.site IN (SELECT site FROM crews WHERE crew > 'x')"]
+        own += [self.one_of(*scopes)] * self.chance(0.4)
         source, conditions = self.one_of(*["readings r"] * 4, "seen r"), own
         if self.chance(0.4):
             columns = self.one_of("*", "*", "time, site, unit, sensor, coalesce(value, 7) AS value, state, level")
@@ -140,7 +159,7 @@ class Maker:
                 unit = {"c": "2", "e": "e.unit"}[name]
                 table = f"(SELECT {own} FROM {table} JOIN assets a ON a.site = {name}.site AND a.unit = {unit}) {name}"
             on += f" AND {self.one_of(*COLUMNS[name][2])}" * self.chance(0.2)
-            if self.chance(0.15):
+            if self.chance(0.3 if name == "e" else 0.15):
                 conditions = [*conditions, f"{self.one_of('', 'NOT ')}EXISTS (SELECT 1 FROM {table} WHERE {on})"]
                 continue
             kind = self.one_of(*["JOIN"] * 5, "LEFT JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN")
@@ -183,9 +202,24 @@ class Maker:
             f"SELECT * FROM (SELECT {columns}, row_number() OVER (PARTITION BY {keys} ORDER BY {order}) AS n {rows}) x WHERE n = 1",
         )
 
+    def of_the_log(self) -> str:
+        """One that reads no readings, which a node answers from its copies."""
+        tests = ["e.site = 'a'", "e.site IN ('b', 'far 3')", "e.unit >= 58", "e.kind = 'trip'", "e.kind = 'stop'", "e.ended IS NULL", f"e.started > '{at(300)}'"]
+        tests += [f"e.started BETWEEN '{at(60)}' AND '{at(600)}'", "e.site LIKE 'l%'"]
+        source = self.one_of("events e", "events e", f"events e JOIN assets a ON a.site = e.site AND a.unit = e.unit AND {self.one_of(*COLUMNS['a'][2])}")
+        rows = f"FROM {source} WHERE {' AND '.join(self.random.sample(tests, self.one_of(1, 1, 2)))}"
+        return self.one_of(
+            f"SELECT e.id, e.site, e.ended {rows}",
+            f"SELECT e.kind, count(*), max(e.ended), sum(e.unit) {rows} GROUP BY 1",
+            f"SELECT count(*) {rows}",
+            f"SELECT e.id, e.kind {rows} ORDER BY e.ended DESC, e.id LIMIT 7",
+        )
+
     def query(self) -> str:
         if self.chance(0.06):
             return self.best_rows()
+        if self.chance(0.1):
+            return self.of_the_log()
         source, conditions = self.source()
         where = f" WHERE {' AND '.join(conditions)}" * bool(conditions)
         if "e" in self.joined and self.chance(0.15):
@@ -197,16 +231,25 @@ class Maker:
         return f"SELECT {commas(keys + calls)} FROM {source}{where}" + f" GROUP BY {grouping}" * bool(keys)
 
     def window(self, start: int) -> str:
-        return f"r.time >= '{at(start)}' AND r.time < '{at(start + 640)}'"
+        return f"r.time >= '{at(start)}'" + f" AND r.time < '{at(start + 640)}'" * self.has_end
 
-    def write(self) -> str:
+    def write(self, sql: str) -> str:
         number, site = self.random.randrange(30), self.one_of(*SITES)
+        event = f"{number}, '{site}', {number % 5}, '{at(25 * number)}', {self.one_of('NULL', repr(str(at(27 * number))))}, 'stop'"
+        of_events = [
+            f"UPDATE events SET ended = started + interval '{number * 7} seconds' WHERE id % 30 = {number} AND id < 200",
+            f"UPDATE events SET site = '{site}', unit = {number % 5}, kind = 'fault' WHERE id = {number}",
+            f"DELETE FROM events WHERE id = {number}",
+            f"DELETE FROM events WHERE id = {number}; INSERT INTO events VALUES ({event})",
+            f"INSERT INTO events VALUES ({event}) ON CONFLICT (id) DO UPDATE SET started = excluded.started, ended = excluded.ended",
+        ]
+        if "events" in sql and self.chance(0.6):
+            return self.one_of(*of_events)
         return self.one_of(
             f"UPDATE readings SET value = {number}.5 WHERE unit = {number % 5} AND time BETWEEN '{at(28 * number)}' AND '{at(28 * number + 5)}'",
             f"DELETE FROM readings WHERE site = '{site}' AND time BETWEEN '{at(28 * number)}' AND '{at(28 * number + 3)}'",
             f"UPDATE assets SET rated = {number + 1}.3, most = {2 * number} WHERE site = '{site}' AND unit = {number % 5}",
             f"UPDATE forecasts SET forecast = {number}.1 WHERE site = '{site}' AND at_time = '{at(number // 2 * 60)}'",
-            f"UPDATE events SET ended = started + interval '{number * 7} seconds' WHERE id = {number}",
         )
 
 
@@ -235,7 +278,7 @@ class JoinedTrial(StructureTrial):
         layouts = commas(map("{} ({})".format, LAYOUTS, ("time", "site, unit", "sensor, time")))
         window = random.choice(["10 minutes", "1 day"])
         options = f" WITH (layouts = '{layouts}', shard_by = '{random.choice(['site', 'unit'])}', shards = 2, time_window = '{window}')"
-        tables = list(rows_of(random))
+        tables = [(name, rows + crowd(name) * (self.seed % 2)) for name, rows in rows_of(random)]
         for connection in self.oracle, self.clients[0]:
             connection.execute(f"CREATE SCHEMA {self.schema}; SET search_path = {self.schema}")
             for name, rows in tables:
@@ -278,7 +321,7 @@ class JoinedTrial(StructureTrial):
             for connection in [self.oracle, client] * (way == "in a transaction"):
                 stack.enter_context(connection.transaction(force_rollback=True))
             for refresh in range(3):
-                write = maker.write()
+                write = maker.write(sql)
                 for connection in [self.oracle, self.clients[0] if client is self.bound else client] * (refresh > 0):
                     connection.execute(write)
                 text = sql.format(window=maker.window(start + 9 * refresh))
@@ -287,8 +330,10 @@ class JoinedTrial(StructureTrial):
                     return
         plan = str(reply(self.clients[0], f"EXPLAIN ANALYZE {text}"))
         self.outcome.counts["queries"] += 1
-        for what, sign in ("begun below a join", "\\u2063whole"), ("with constants of lanes", "constants=["), ("with spans", "spans=["):
+        for what, sign in SIGNS.items():
             self.outcome.counts[f"joined queries {what}"] += sign in plan
+        is_narrowed = plan.count(f"scan of {self.schema}.readings") > 1
+        self.outcome.counts["joined queries that first ask for their machines"] += is_narrowed
 
     def check(self, client: psycopg.Connection, sql: str) -> str | None:
         self.oracle.execute(f"SET ROLE {self.user if client is self.bound else 'NONE'}")
