@@ -5,7 +5,6 @@
 //! mean a local copy of the range, and nothing else would change.
 
 use std::cell::RefCell;
-use std::fs::File;
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
@@ -52,7 +51,7 @@ impl Fetch {
     /// Waits until the ranges are at hand. Whoever then reads them will find out about any failure.
     pub fn run(&self) {
         const STEP: u64 = 1 << 20;
-        let Ok(file) = File::open(&self.path) else { return };
+        let Ok(file) = super::opened::open(&self.path) else { return };
         // The allocator would keep smaller buffers for this thread, a few of each size.
         let mut bytes = Vec::with_capacity(STEP as usize);
         for range in &self.ranges {

@@ -3,7 +3,6 @@
 //! On a busy node they come to gigabytes a day. So they share one cache for the whole process.
 
 use std::any::Any;
-use std::fs::File;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock};
@@ -15,7 +14,6 @@ use trefoil_resources::{Cache, Share};
 
 use super::reads::read_each;
 use super::{Extent, malformed};
-use crate::files::directory::unreadable;
 
 const USUAL_BYTES: u64 = 8 << 10;
 /// What an entry takes besides its part.
@@ -66,7 +64,7 @@ impl Cached {
         let mut parts: Vec<Option<Arc<T>>> = extents.iter().map(find).collect();
         let mut missing: Vec<usize> = (0..parts.len()).filter(|&at| parts[at].is_none()).collect();
         if !missing.is_empty() {
-            let file = File::open(path).map_err(unreadable(path))?;
+            let file = super::opened::open(path)?;
             read_each((&file, path), extents, &mut missing, |at, bytes| {
                 let (part, offset) = (Arc::new(decode(at, bytes)?), extents[at].offset);
                 let weight = (part.bytes() + ENTRY_BYTES) as u64;

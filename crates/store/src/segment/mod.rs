@@ -114,7 +114,8 @@ impl Extent {
     }
 }
 
-/// Reads a range of a file. A long one is held against the file's length before it is given any memory.
+/// Reads a range of a file into the start of `bytes`, which only ever grow, so that they are cleared only once. A long
+/// range is held against the file's length before it is given any memory.
 fn read_into(bytes: &mut Vec<u8>, (file, path): (&File, &Path), range: Range<u64>) -> Result<()> {
     const LONG: u64 = 16 << 20;
     let is_in_file =
@@ -122,8 +123,9 @@ fn read_into(bytes: &mut Vec<u8>, (file, path): (&File, &Path), range: Range<u64
     if range.end > i64::MAX as u64 || range.end - range.start > LONG && !is_in_file()? {
         return Err(malformed(path));
     }
-    bytes.resize((range.end - range.start) as usize, 0);
-    reads::read_counted(file, bytes, range.start).map_err(unreadable(path))
+    let len = (range.end - range.start) as usize;
+    bytes.resize(bytes.len().max(len), 0);
+    reads::read_counted(file, &mut bytes[..len], range.start).map_err(unreadable(path))
 }
 
 /// All that is known of a segment without reading it.

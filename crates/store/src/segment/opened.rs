@@ -43,8 +43,13 @@ struct State {
     times: u32,
 }
 
+/// For a reader that asks for just the ranges that it wants, in requests that are long enough. The system would
+/// otherwise take two near reads for the start of a scan, and fetch up to megabytes after them.
 pub fn open(path: &Path) -> Result<Arc<File>> {
-    Ok(File::open(path).map_err(unreadable(path))?.into())
+    let file = File::open(path).map_err(unreadable(path))?;
+    #[cfg(target_os = "linux")]
+    let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
+    Ok(file.into())
 }
 
 impl Opened {

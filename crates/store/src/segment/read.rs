@@ -1,6 +1,5 @@
 //! Reading blocks: the keys first, and then the values of only those runs and columns that are wanted.
 
-use std::cell::Cell;
 use std::fs::File;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
@@ -14,7 +13,7 @@ use super::column::{Decoder, Pick};
 use super::expand::Expander;
 use super::hidden::Hidden;
 use super::keys::{Keys, Run};
-use super::reads::{MAX_REQUEST, try_extend};
+use super::reads::{Buffer, try_extend};
 use super::value_pages::RowDecoder;
 use super::vectors::{Page, PageRef};
 use super::{Index, Segment, malformed, read_into};
@@ -45,26 +44,12 @@ pub struct Source {
     /// The blocks to read, and the position among them of the one after that at hand.
     blocks: Vec<u32>,
     next: usize,
-    /// For each part: bytes that were read ahead, and where in the file they begin.
-    windows: Vec<(Vec<u8>, u64)>,
+    /// For each part: bytes that were read ahead, and where they are in the file.
+    windows: Vec<(Buffer, Range<u64>)>,
     /// Where the first part of the block at hand has its directory of [pages](super::value_pages), which may be empty,
     /// and all after that.
     directory: Range<usize>,
     from_keys: Range<usize>,
-}
-
-thread_local! {
-    /// Fresh memory takes longer to clear than a read takes to fill it.
-    static SPARE_WINDOW: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
-}
-
-impl Drop for Source {
-    fn drop(&mut self) {
-        let window = std::mem::take(&mut self.windows[0].0);
-        if window.capacity() as u64 <= 2 * MAX_REQUEST {
-            _ = SPARE_WINDOW.try_with(|spare| spare.set(window));
-        }
-    }
 }
 
 /// Which runs a call wants.
@@ -188,7 +173,7 @@ impl Reader {
     pub(super) fn column(&mut self, index: &Index, value: usize) -> Result<(&Keys, &[u8])> {
         let part = part_with(value, index.values);
         let range = if part == 0 { self.after_keys.clone() } else { self.source.fetch(part)? };
-        Ok((&self.keys, &self.source.windows[part].0[range]))
+        Ok((&self.keys, &self.source.windows[part].0.0[range]))
     }
 
     /// The page that has a vector of the block at hand, with its stamps, and the vector's position in it.
@@ -252,7 +237,7 @@ impl Source {
             lists: index.lists(path, &blocks)?,
             blocks,
             next: 0,
-            windows: (0..=last_part).map(|_| (SPARE_WINDOW.take(), u64::MAX)).collect(),
+            windows: (0..=last_part).map(|_| (Buffer::take(), 0..0)).collect(),
             directory: 0..0,
             from_keys: 0..0,
         })
@@ -359,29 +344,30 @@ impl Source {
 
     #[inline]
     pub fn bytes(&self, part: usize, range: Range<usize>) -> &[u8] {
-        &self.windows[part].0[range]
+        &self.windows[part].0.0[range]
     }
 
     /// The same with whatever follows them in memory, which vectors may read but do not use.
     #[inline]
     pub fn bytes_from(&self, part: usize, start: usize) -> &[u8] {
-        &self.windows[part].0[start..]
+        &self.windows[part].0.0[start..]
     }
 
     /// Brings a part of the block at hand into its window, checked, and says where in that it lies.
     /// The same part of the next blocks is read with it, as far as they are near.
     fn fetch(&mut self, part: usize) -> Result<Range<usize>> {
-        let (window, offset) = &mut self.windows[part];
+        let (Buffer(window), held) = &mut self.windows[part];
         let extent_of = |&block: &u32| self.lists.parts(block)[part];
         let extent = extent_of(&self.blocks[self.next - 1]);
-        if extent.offset < *offset || extent.end() > *offset + window.len() as u64 {
+        if extent.offset < held.start || extent.end() > held.end {
             let mut request = extent.offset..extent.end();
             let mut later = self.blocks[self.next..].iter().map(extent_of);
             while later.next().is_some_and(|next| try_extend(&mut request, next)) {}
-            *offset = request.start;
-            read_into(window, (&self.file, &self.path), request).inspect_err(|_| window.clear())?;
+            *held = 0..0;
+            read_into(window, (&self.file, &self.path), request.clone())?;
+            *held = request;
         }
-        let start = (extent.offset - *offset) as usize;
+        let start = (extent.offset - held.start) as usize;
         let range = start..start + extent.len as usize;
         extent.check(&window[range.clone()], &self.path)?;
         Ok(range)

@@ -1,6 +1,6 @@
 //! Counting and timing what is read from segments and rollups, and foreseeing it.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::fs::File;
 use std::io;
 use std::ops::{Add, AddAssign, Range, Sub};
@@ -19,7 +19,7 @@ use crate::series::SelectedRanks;
 /// Pieces of a file that are no further apart than this are read in one request.
 const MAX_GAP: u64 = 16 << 10;
 /// No request takes in another piece if that would make it longer than this.
-pub(super) const MAX_REQUEST: u64 = 256 << 10;
+const MAX_REQUEST: u64 = 256 << 10;
 /// A read that is cached takes less than this, and a nanosecond a byte.
 const QUICK: Duration = Duration::from_micros(60);
 /// A longer wait counts as this long, so that one stall does not set the price of many reads.
@@ -125,6 +125,34 @@ impl Sub for Reads {
     }
 }
 
+/// Memory to read into, with anything in it. Fresh memory takes longer to clear than a read takes to fill it, so each thread
+/// keeps a few.
+pub(super) struct Buffer(pub Vec<u8>);
+
+thread_local! {
+    static SPARE_BUFFERS: RefCell<Vec<Vec<u8>>> = const { RefCell::new(Vec::new()) };
+}
+
+impl Buffer {
+    const MAX_SPARE: usize = 3;
+
+    pub fn take() -> Self {
+        Self(SPARE_BUFFERS.with_borrow_mut(Vec::pop).unwrap_or_default())
+    }
+}
+
+impl Drop for Buffer {
+    fn drop(&mut self) {
+        let is_worth_keeping = (1..=2 * MAX_REQUEST).contains(&(self.0.capacity() as u64));
+        _ = SPARE_BUFFERS.try_with(|spare| {
+            let mut spare = spare.borrow_mut();
+            if is_worth_keeping && spare.len() < Self::MAX_SPARE {
+                spare.push(std::mem::take(&mut self.0));
+            }
+        });
+    }
+}
+
 /// Makes a request take in the `next` piece if that follows closely enough, and says whether it did.
 pub(super) fn try_extend(request: &mut Range<u64>, next: Extent) -> bool {
     let follows = (request.end..=request.end.saturating_add(MAX_GAP)).contains(&next.offset);
@@ -172,14 +200,15 @@ pub(super) fn read_each(
         return Err(malformed(path));
     }
     wanted.sort_unstable_by_key(|&at| (extents[at].offset, extents[at].len));
-    let (mut window, mut rest) = (Vec::new(), &*wanted);
+    let (mut window, mut rest) = (Buffer::take(), &*wanted);
     while let [first, later @ ..] = rest {
         let mut request = extents[*first].offset..extents[*first].end();
         let more = later.iter().take_while(|&&at| try_extend(&mut request, extents[at])).count();
-        read_into(&mut window, (file, path), request.clone())?;
+        read_into(&mut window.0, (file, path), request.clone())?;
         for &at in &rest[..=more] {
             let extent = extents[at];
-            let bytes = &window[(extent.offset - request.start) as usize..][..extent.len as usize];
+            let bytes =
+                &window.0[(extent.offset - request.start) as usize..][..extent.len as usize];
             extent.check(bytes, path)?;
             visit(at, bytes).ok_or_else(|| malformed(path))?;
         }
