@@ -80,6 +80,9 @@ struct Arguments {
     /// Keep what has been written before the dashboards begin in this folder, or take it from there
     #[arg(long)]
     history: Option<PathBuf>,
+    /// Let two days pass after loading, so that the rows are stored for their size
+    #[arg(long)]
+    aged: bool,
     /// Only apply, flush and merge
     #[arg(long)]
     load_only: bool,
@@ -89,7 +92,7 @@ struct Arguments {
     /// Instead of scanning, rebuild each other layout from each one
     #[arg(long)]
     rebuild: bool,
-    /// Instead of scanning, time first sights, of merged rows and of those that are only flushed
+    /// Instead of scanning, time first sights, of rows in files and of those in the memtable
     #[arg(long)]
     sights: bool,
     /// The instructions to use, if not the quickest: `avx2` or `portable`
@@ -117,6 +120,9 @@ fn main() -> Result<()> {
             Replica::open(dir.path(), Arc::clone(&workload.table), layout.clone(), options)?;
         let age = Duration::from_secs(arguments.flush_seconds);
         load(&replica, layout, &workload.writes, age, !arguments.sights)?;
+        if arguments.aged {
+            grow_old(&replica)?;
+        }
         if arguments.sights {
             sights::measure(&replica.view(), &workload.fleet, &arguments)?;
             continue;
@@ -197,8 +203,8 @@ fn load(
             while timed(&mut merging, || replica.merge())? {}
         }
     }
-    timed(&mut flushing, || replica.flush())?;
     if comes_to_rest {
+        timed(&mut flushing, || replica.flush())?;
         replica.come_to_rest();
     }
     while timed(&mut merging, || replica.merge())? {}
@@ -215,6 +221,16 @@ fn load(
     print!("  ns a row: encode {encoding:.1}, decode {decoding:.1}, apply {applying:.1}, ");
     println!("pack {packing:.1}, flush {flushing:.1}, merge {merging:.1}");
     println!("  packed at most: {:.1} MB", most_packed as f64 / 1e6);
+    Ok(())
+}
+
+fn grow_old(replica: &Replica) -> Result<()> {
+    replica.set_time((workload::START + 3 * 86_400) * workload::SECOND);
+    let mut time = Duration::ZERO;
+    while timed(&mut time, || replica.merge())? {}
+    let ReplicaStats { rows, bytes, segments, .. } = replica.stats();
+    let [bytes, time] = [bytes as f64, time.as_nanos() as f64].map(|it| it / rows as f64);
+    println!("  when old: {segments} segments, {bytes:.3} bytes a row, for {time:.1} ns a row");
     Ok(())
 }
 

@@ -49,7 +49,7 @@ const BACKLOG_BEFORE_SORTING: u64 = 16;
 /// A gathered segment may be so many times as large as any other.
 const GATHERED_TIMES: u64 = 8;
 /// A segment is worth gathering if it has so many groups, and each has less of its file than one read takes in.
-const MANY_GROUPS: u32 = 16;
+pub const MANY_GROUPS: u32 = 16;
 const SLIVER_BYTES: u64 = 256 << 10;
 
 /// Whether a file of so many bytes has little for each of its groups.

@@ -17,7 +17,7 @@ use trefoil_exact::Digest;
 use trefoil_model::{ErrorKind, Result, Stamp, TimeRange};
 
 use super::cuts::{Cut, cut};
-use super::policy::{slice_micros, slice_of};
+use super::policy::{MANY_GROUPS, slice_micros, slice_of};
 use crate::files::directory::Directory;
 use crate::files::salvage::Sources;
 use crate::memtable::{self, Chunk};
@@ -186,12 +186,14 @@ impl Rewriter<'_> {
         let ranks = inputs.ranks(&ranking, time)?;
         let rows = inputs.spread.iter().map(|&(_, rows)| rows).sum();
         let periods = Periods::choose(time, rows, ranks.series.len(), block_rows);
-        let contents = grain::Contents { time, rows, series: ranks.series.len(), block_rows };
+        let (is_recent, series) = (self.version.is_recent(time, self.stamp), ranks.series.len());
+        let are_read_narrowly = !is_recent && ranks.group_count() >= MANY_GROUPS;
+        let contents = grain::Contents { time, rows, series, block_rows, are_read_narrowly };
         let grain = grain::choose(&self.version.table, layout, contents);
         let (stray, horizon) = (inputs.stray, self.stamp.horizon());
         let (table, cohort_tags) = (&*self.version.table, self.arrangement.cohort_tags);
-        let paging = Paging::of((table, layout), cohort_tags, self.options.page_lanes)
-            .filter(|_| self.version.is_recent(time, self.stamp));
+        let paging =
+            Paging::of((table, layout), cohort_tags, self.options.page_lanes).filter(|_| is_recent);
         let outline =
             Outline { layout, grain, stray, ranks: &ranks, periods, block_rows, horizon, paging };
         let blank = RowSet::new(&self.version.table);

@@ -57,6 +57,7 @@ impl View {
                 rows: rows as u64,
                 series: file_series as usize,
                 block_rows,
+                are_read_narrowly: false,
             };
             Some(Stretch {
                 time,

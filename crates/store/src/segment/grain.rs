@@ -7,6 +7,9 @@
 //! A longer grain takes fewer bytes and suits long windows of few series. A shorter one suits short
 //! windows of many. A layout that begins with the time is for the second kind, and the others for
 //! the first. Unless the table declares a grain, it follows from how often the series report.
+//!
+//! Old rows are read from the disk, where a request costs more than decoding. So a layout of many groups, which
+//! serves few series at a time, gives them a longer grain. Short windows of those are left to the other layouts.
 
 use trefoil_model::{Layout, Table, TimeRange};
 
@@ -20,6 +23,8 @@ const LENGTHS: [i64; 9] =
 /// makes runs of 20 rows or more in the first, and of 200 in the others.
 const SHORT_RUNS: f64 = 200.0;
 const LONG_RUNS: f64 = 20.0;
+/// The same for old rows in a layout of many groups, which makes runs of 2,000 rows or more.
+const OLD_RUNS: f64 = 2.0;
 
 /// What a grain is derived from.
 #[derive(Clone, Copy)]
@@ -28,6 +33,8 @@ pub struct Contents {
     pub rows: u64,
     pub series: usize,
     pub block_rows: usize,
+    /// Whether they are old, and in a layout of many groups.
+    pub are_read_narrowly: bool,
 }
 
 /// The grain of a segment, in microseconds.
@@ -38,13 +45,15 @@ pub fn choose(table: &Table, layout: &Layout, contents: Contents) -> i64 {
     }
 }
 
-fn derive(begins_with_time: bool, Contents { time, rows, series, block_rows }: Contents) -> i64 {
+fn derive(begins_with_time: bool, contents: Contents) -> i64 {
+    let Contents { time, rows, series, block_rows, are_read_narrowly } = contents;
     let (span, steps) = (time.last.abs_diff(time.first), rows as f64 / series.max(1) as f64 - 1.0);
     // With no second row there is no telling how often a series reports, and no run to be had.
     let interval = if steps < 0.5 { SECOND as f64 } else { span as f64 / steps };
     // Sorting by time must still tell the parts of a segment apart, however seldom its series report.
     let (runs, longest) = match begins_with_time {
         true => (SHORT_RUNS, (span as i64 / 2).max(5 * MINUTE)),
+        false if are_read_narrowly => (OLD_RUNS, i64::MAX),
         false => (LONG_RUNS, i64::MAX),
     };
     let run = block_rows as f64 / runs;
@@ -71,9 +80,23 @@ mod tests {
         ] {
             let time = TimeRange { first: 0, last: seconds * SECOND };
             let rows = (100.0 * rows_of_each) as u64;
-            let contents = Contents { time, rows, series: 100, block_rows: 4096 };
+            let contents =
+                Contents { time, rows, series: 100, block_rows: 4096, are_read_narrowly: false };
             let grain = |begins_with_time| derive(begins_with_time, contents) / SECOND;
             assert_eq!([true, false].map(grain), expected, "{case}");
         }
+    }
+
+    #[test]
+    fn old_rows_that_are_read_narrowly_keep_each_series_together_for_an_hour() {
+        let time = TimeRange { first: 0, last: 3_599 * SECOND };
+        let contents = Contents {
+            time,
+            rows: 342_000,
+            series: 100,
+            block_rows: 4096,
+            are_read_narrowly: true,
+        };
+        assert_eq!([true, false].map(|it| derive(it, contents) / SECOND), [30, 3_600]);
     }
 }

@@ -21,6 +21,11 @@ pub struct Ranks {
 }
 
 impl Ranks {
+    /// How many different groups they have.
+    pub fn group_count(&self) -> u32 {
+        self.groups.chunk_by(|a, b| a == b).count() as u32
+    }
+
     pub fn new(ranking: &Ranking, is_present: impl Fn(u32) -> bool) -> Self {
         let mut ranks = Self { series: Vec::new(), of: vec![0; ranking.len()], groups: Vec::new() };
         let all = ranking.series.iter().zip(&ranking.groups);

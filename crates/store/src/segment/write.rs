@@ -434,7 +434,7 @@ pub(crate) fn empty_index(outline: &Outline, values: usize) -> Index {
         stamp_shift: 0,
         paged_rows: 0,
         series_bound: series.iter().max().map_or(0, |id| id + 1),
-        groups: outline.ranks.groups.chunk_by(|a, b| a == b).count() as u32,
+        groups: outline.ranks.group_count(),
         blocks: Blocks::default(),
         series: Tier { number: 0, ranks: series.len() as u32, periods: outline.periods },
         cohorts: Vec::new(),
