@@ -10,7 +10,7 @@
 use std::ops::Range;
 
 use trefoil_kernels::lanes::{
-    DigitRow, DigitScale, Digits, Isa, LANES, Magnitudes, Page, Row, lanes_in,
+    DigitRow, DigitScale, Digits, Excerpt, Isa, Magnitudes, Order, PAGE_ROWS, Row, lanes_in,
 };
 use trefoil_model::{ColumnType, Result, TimeRange};
 
@@ -20,16 +20,32 @@ use crate::value_column::ValueColumn;
 /// A stack of so many rows stays in the processor's nearest cache.
 pub const STACK_ROWS: usize = 192;
 
-/// Gives the time of a reading from its row and its lane. Those of one lane rise, except in a stack.
-pub trait Times: Fn(usize, usize) -> i64 {
-    /// Those of some lanes of a row, in one call. It leaves the others as they are.
+/// The times of a strip's readings. Those of one lane rise, except in a stack and at [breaks](Strip::breaks).
+pub trait Times {
+    /// That of one reading.
+    fn of(&self, row: usize, lane: usize) -> i64;
+
+    /// Those of some lanes of a row. The other lanes get anything.
     #[inline]
-    fn of_row(&self, row: usize, lanes: u16, out: &mut [i64; LANES]) {
-        lanes_in(lanes).for_each(|lane| out[lane] = self(row, lane));
+    fn of_row(&self, row: usize, lanes: u16, out: &mut Row) {
+        lanes_in(lanes).for_each(|lane| out.0[lane] = self.of(row, lane) as u64);
     }
 }
 
-impl<F: Fn(usize, usize) -> i64> Times for F {}
+impl<F: Fn(usize, usize) -> i64> Times for F {
+    #[inline]
+    fn of(&self, row: usize, lane: usize) -> i64 {
+        self(row, lane)
+    }
+}
+
+/// Those of some lanes of a row of times that lie in a range.
+#[inline]
+pub fn lanes_within(times: &Row, mut lanes: u16, range: TimeRange) -> u16 {
+    let (rows, masks) = (std::slice::from_ref(times), std::slice::from_mut(&mut lanes));
+    Isa::chosen().keep_within(Order::new(false), &[[range.first, range.last]], rows, masks);
+    lanes
+}
 
 pub type TimeOf<'a> = &'a dyn Times;
 /// Whatever takes strips.
@@ -39,12 +55,18 @@ pub type Visit<'a> = &'a mut dyn FnMut(&mut Strip, TimeOf) -> Result<()>;
 pub struct Strip {
     /// That of each lane.
     pub series: Vec<u32>,
-    /// For each row, the lanes that have a reading, and a range around the times of those.
+    /// For each row, the lanes that have a reading.
     pub present: Vec<u16>,
+    /// For each row of the strips in its stack, a range around the times of those.
     pub spans: Vec<TimeRange>,
+    /// The positions of the spans whose times need not be later than those before them, in order.
+    pub breaks: Vec<usize>,
     /// Unless it is zero, each span is that before it, so much later.
     pub step: i64,
-    pub is_stack: bool,
+    /// How many strips its stack has, or one.
+    pub width: usize,
+    /// Whether it is known to have the spans and the width that it had when it was last handed over.
+    pub keeps_spans: bool,
     /// Some of the tags in which all its series agree.
     pub shared_tags: Tags,
     /// The values that are read, none of which is text.
@@ -77,6 +99,30 @@ impl Strip {
             let (scale, nulls, are_decimals, magnitudes) = Default::default();
             Numbers { value, ty, rows, digits, scale, nulls, are_decimals, magnitudes }
         }));
+        self.width = 1;
+    }
+
+    /// For spans that will serve all the next strips, each of which [has its width set](Self::set_width).
+    pub fn clear_spans(&mut self) {
+        self.spans.clear();
+        self.breaks.clear();
+        (self.step, self.width) = (0, 0);
+    }
+
+    #[inline]
+    pub fn set_width(&mut self, width: usize) {
+        self.keeps_spans = std::mem::replace(&mut self.width, width) == width;
+    }
+
+    #[inline]
+    pub fn is_stack(&self) -> bool {
+        self.width > 1
+    }
+
+    /// A range around the times of a row.
+    #[inline]
+    pub fn span(&self, row: usize) -> TimeRange {
+        self.spans[if self.is_stack() { (row as u32 / self.width as u32) as usize } else { row }]
     }
 
     /// Gives it the spans of some ticks, given when tick zero begins, their length, and bounds on the distance of a time from
@@ -97,7 +143,7 @@ impl Strip {
         }
     }
 
-    /// Takes out the readings that some lanes have in a range of time.
+    /// Takes out the readings that some lanes have in a range of time. It is no stack.
     pub fn hide(&mut self, lanes: u16, time: TimeRange, time_of: TimeOf) {
         let mut rows = 0..self.spans.len();
         if self.step > 0 {
@@ -108,7 +154,7 @@ impl Strip {
             let (present, span) = (&mut self.present[row], self.spans[row]);
             if span.overlaps(time) {
                 let hidden =
-                    lanes_in(*present & lanes).filter(|&it| time.contains(time_of(row, it)));
+                    lanes_in(*present & lanes).filter(|&it| time.contains(time_of.of(row, it)));
                 hidden.for_each(|lane| *present &= !(1 << lane));
             }
         }
@@ -126,28 +172,22 @@ impl Numbers {
         (self.are_decimals, self.magnitudes, self.scale) = (false, None, None);
     }
 
-    /// Takes some rows of a page as its own from this one on. All its rows come so, in order. It keeps them as digits for as long
-    /// as they have one scale.
+    /// Takes the rows of some excerpts, each a `step` apart, and gives `masks` theirs. It keeps them as digits if they
+    /// have one scale. It gives nothing if a page is malformed.
     #[inline]
-    pub fn unpack(&mut self, page: &Page, rows: Range<usize>, at: usize) {
-        let (isa, before) = (Isa::chosen(), if at == 0 { None } else { self.scale });
-        if at == 0 || before.is_some() {
-            self.digits.resize(self.rows.len(), DigitRow::default());
-            if let Some((scale, most)) =
-                isa.unpack_digits(page, rows.clone(), &mut self.digits[at..])
-                && before.is_none_or(|it| it.0 == scale)
-            {
-                let most = before.map_or(most, |it| it.1.max(most));
-                (self.scale, self.magnitudes) = (Some((scale, most)), Some(scale.magnitudes(most)));
-                self.are_decimals = true;
-                return;
-            }
-            self.widen(at);
+    pub fn unpack(&mut self, excerpts: &[Excerpt], step: usize, masks: &mut [u16]) -> Option<()> {
+        // It is quicker to unpack all the rows that a page may have.
+        let (isa, room) = (Isa::chosen(), masks.len() + PAGE_ROWS);
+        if self.digits.len() < room {
+            self.digits.resize(room, DigitRow::default());
         }
-        let own = isa.unpack_numbers(page, rows, &mut self.rows[at..], 1);
-        let before = if at == 0 { Some(Magnitudes::NONE) } else { self.magnitudes };
-        self.magnitudes = before.zip(own).map(|(before, own)| before.with(own));
+        self.scale = isa.unpack_digits(excerpts, step, (&mut self.digits, masks));
+        self.magnitudes = match self.scale {
+            Some((scale, most)) => Some(scale.magnitudes(most)),
+            None => isa.unpack_numbers(excerpts, step, (&mut self.rows, masks))?,
+        };
         self.are_decimals = self.magnitudes.is_some();
+        Some(())
     }
 
     /// Its first so many rows, if it has them as digits.

@@ -65,7 +65,7 @@ pub use decode::{Sequences, Take, number};
 pub use digits::{DigitRow, DigitScale, Digits, Extremes};
 pub use fold::{Band, INTEGER_PARTS, Order, Portions, Reduction};
 pub use heads::Heads;
-pub use page::{PAGE_ROWS, Page};
+pub use page::{Excerpt, PAGE_ROWS, Page};
 pub use places::Places;
 pub use stretch::Stretch;
 pub use sums::{Magnitudes, SQUARE_PARTS, SUM_PARTS, Sums};

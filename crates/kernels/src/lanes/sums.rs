@@ -64,6 +64,12 @@ impl Sums {
         (self.are_of_squares, self.most_rows) = (are_of_squares, 0);
     }
 
+    /// Whether it has no totals.
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.totals.is_empty()
+    }
+
     /// Whether its grids take any doubles of these magnitudes exactly.
     #[inline]
     fn suits(&self, Magnitudes { least, most }: Magnitudes) -> bool {
@@ -124,6 +130,14 @@ impl Sums {
     /// The same as [`add`](Self::add) on new grids, for one that has no totals. It is false if the values are not all finite, or their
     /// magnitudes are too far apart. Squares are only exact if the values themselves can be summed.
     pub fn begin(&mut self, isa: Isa, rows: &[Row], portions: Portions) -> bool {
+        if let Some(known) =
+            portions.magnitudes.filter(|it| (1.0 / RANGE..RANGE).contains(&it.most))
+        {
+            self.set_grids(known.most.to_bits(), MARGINS[0], portions);
+            if self.add(isa, rows, portions) {
+                return true;
+            }
+        }
         let largest = isa.largest(rows, portions.masks);
         let mut with = |margin| {
             self.set_grids(largest, margin, portions);

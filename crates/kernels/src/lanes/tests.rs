@@ -319,7 +319,8 @@ fn plain_numbers_have_the_same_extremes_by_either_kernel() {
 fn digits_of(isa: Isa, rows: &[Row], masks: &[u16]) -> (Vec<DigitRow>, DigitScale, u32) {
     let (mut bytes, mut out) = (Vec::new(), vec![DigitRow::default(); rows.len()]);
     isa.pack_pages(Float64, rows, masks, &mut bytes);
-    let found = isa.unpack_digits(&Page::parse(&bytes).unwrap(), 0..rows.len(), &mut out);
+    let all = Excerpt { bytes: &bytes, rows: 0..rows.len(), lanes: u16::MAX, at: 0 };
+    let found = isa.unpack_digits(&[all], 1, (&mut out, &mut masks.to_vec()));
     let (scale, most) = found.unwrap();
     (out, scale, most)
 }

@@ -164,9 +164,12 @@ impl Live<'_> {
             let known = known.map(|time| Known::new(Stamp(due - REFRESH), time));
             let aggregate = Aggregate { known, ..aggregate };
             let (mut time, before) = (Duration::ZERO, bytes_of_tiles());
-            let answer = if is_new { first_sight } else { answer };
-            let blocks =
-                timed(&mut time, || answer(replica, Stamp(due), (&filter, &aggregate), cache))?;
+            let answer = if is_new || due < opened + REFRESH { first_sight } else { answer };
+            let outcome =
+                timed(&mut time, || answer(replica, Stamp(due), (&filter, &aggregate), cache));
+            // A node would scan the rows of one that is declined.
+            let (kind, blocks) =
+                outcome.map_or_else(|error| (error.to_string(), 0), |it| (kind, it));
             let costs = [1.0, blocks as f64, time.as_secs_f64(), bytes_of_tiles() - before];
             for kind in [kind, "all".into()] {
                 self.costs

@@ -13,18 +13,18 @@ use trefoil_store::{Aggregate, Cache, View};
 use crate::workload::{SECOND, START, position};
 use crate::{Arguments, timed};
 
-/// So many seconds are merged at once, when as many again have passed.
+/// So many seconds are written to a file at once, when as many again have passed.
 const SPELL: i64 = 300;
 /// One sensor in so many is read, each by a query of its own.
 const SENSOR_STRIDE: usize = 11;
 const NOW: Stamp = Stamp(i64::MAX);
 
 pub fn measure(view: &View, fleet: &Fleet, arguments: &Arguments) -> Result<()> {
-    let merged = (arguments.seconds / SPELL - 1) * SPELL;
+    let merged = ((arguments.seconds - 30) / SPELL - 1) * SPELL;
     let between =
         |from, to| TimeRange { first: (START + from) * SECOND, last: (START + to) * SECOND - 1 };
     let cache = Cache::new(crate::CACHE_BYTES).without_tiles();
-    let times = [between(0, merged), between(merged, arguments.seconds)];
+    let times = [between(0, merged), between(merged, arguments.seconds - 30)];
     let site = &fleet.sites[fleet.turbines[fleet.turbines.len() / 2].site].name;
     let only = |tag, name: &str| (position(tag), TagSet::of([name.into()]));
     let sensors =
@@ -65,7 +65,7 @@ pub fn measure(view: &View, fleet: &Fleet, arguments: &Arguments) -> Result<()> 
         }
     }
     let titles = ["a sensor", "of one site", "all of one site"].map(|it| format!("{it:>20}"));
-    println!("  {:<28}{}", "ns a row, merged and flushed", titles.concat());
+    println!("  {:<28}{}", "ns a row, in files and packed", titles.concat());
     for (name, _, queries) in panels {
         print!("  {name:<28}");
         for some in queries {

@@ -8,7 +8,7 @@ use trefoil_model::TimeRange;
 
 use super::groups::Groups;
 use super::partial::Partial;
-use crate::strip::{Strip, TimeOf};
+use crate::strip::{Strip, TimeOf, lanes_within};
 
 /// With more sets than this, it is quicker to add each lane by itself.
 const MAX_SETS: usize = 4;
@@ -35,6 +35,10 @@ struct Cuts {
     /// The first cell of each one's interval.
     firsts: Vec<usize>,
     longest: usize,
+    /// The positions of the spans that reach beyond the wanted time.
+    to_trim: Vec<usize>,
+    /// No band that begins before this row may be continued.
+    last_break: u32,
     /// The position of the interval that was last found.
     interval: usize,
 }
@@ -58,7 +62,7 @@ impl Bands {
     ) {
         let first = strip.spans.first().filter(|_| strip.step > 0);
         let pattern = first.map(|&first| (time, first, strip.step, strip.spans.len()));
-        let repeats = pattern.is_some() && pattern == self.pattern;
+        let repeats = strip.keeps_spans || pattern.is_some() && pattern == self.pattern;
         let has_other_cuts = !(repeats && self.is_by_spans);
         if has_other_cuts {
             self.is_by_spans = self.next.find((strip, time_of), time, partial);
@@ -77,6 +81,7 @@ impl Bands {
         if has_other_cuts {
             std::mem::swap(&mut self.cuts, &mut self.next);
         }
+        self.cuts.trim((strip, time_of), time);
         if !has_other_cells && !self.sets.is_empty() {
             return;
         }
@@ -149,9 +154,16 @@ impl Bands {
         self.for_each_total(totals, visit);
     }
 
-    /// The first half of that.
+    /// The first half of that, for what [`count`](Self::count) has added.
     #[inline]
-    pub fn reduce_lanes(&self, how: Reduction, totals: &mut [Row]) {
+    pub fn reduce_counts(&self, totals: &mut [Row]) {
+        if self.sets.len() > 1 {
+            self.reduce_lanes(Reduction::SumOfIntegers, totals);
+        }
+    }
+
+    #[inline]
+    fn reduce_lanes(&self, how: Reduction, totals: &mut [Row]) {
         if self.sets.len() <= MAX_SETS && !totals.is_empty() {
             Isa::chosen().reduce(how, &self.sets, totals);
         }
@@ -191,7 +203,7 @@ impl Bands {
 }
 
 impl Cuts {
-    /// Says whether they follow from the strip's spans alone, and it has kept all its readings.
+    /// Says whether they follow from the strip's spans alone.
     fn find(
         &mut self,
         (strip, time_of): (&mut Strip, TimeOf),
@@ -200,28 +212,54 @@ impl Cuts {
     ) -> bool {
         self.bands.clear();
         self.firsts.clear();
+        self.to_trim.clear();
         self.longest = 1;
-        let (mut row, mut is_by_spans) = (0, true);
-        while let Some(span) = strip.spans.get(row) {
-            if strip.present[row] == 0 || span.last < time.first || span.first > time.last {
-                (strip.present[row], row, is_by_spans) = (0, row + 1, false);
-                continue;
+        let (mut at, mut is_by_spans, width) = (0, true, strip.width);
+        for &end in strip.breaks.iter().chain([&strip.spans.len()]) {
+            self.last_break = (at * width) as u32;
+            let spans = &strip.spans[..end];
+            while let Some(&span) = spans.get(at) {
+                let (wanted, start) = (span.intersect(time), at);
+                at += 1;
+                if wanted.is_empty() {
+                    self.to_trim.push(start);
+                    continue;
+                }
+                let TimeRange { first, last } =
+                    self.interval_at(wanted.first, partial).intersect(time);
+                if wanted.last > last {
+                    for row in start * width..at * width {
+                        self.cut(row, &mut strip.present[row], (time, time_of), partial);
+                    }
+                    is_by_spans = false;
+                    continue;
+                }
+                if wanted != span {
+                    self.to_trim.push(start);
+                }
+                while spans.get(at).is_some_and(|it| first <= it.first && it.last <= last) {
+                    at += 1;
+                }
+                self.push(start * width..at * width, u16::MAX, partial);
             }
-            let interval = self.interval_at(span.first.max(time.first), partial);
-            let (first, last) = (interval.first.max(time.first), interval.last.min(time.last));
-            let mut end = row;
-            while strip.spans.get(end).is_some_and(|it| first <= it.first && it.last <= last) {
-                end += 1;
-            }
-            if end > row {
-                self.push(row..end, u16::MAX, partial);
-            } else {
-                self.cut(row, &mut strip.present[row], (time, time_of), partial);
-                is_by_spans = false;
-            }
-            row = end.max(row + 1);
         }
         is_by_spans
+    }
+
+    /// Takes out the readings that are not in `time`.
+    #[inline]
+    fn trim(&self, (strip, time_of): (&mut Strip, TimeOf), time: TimeRange) {
+        for &at in &self.to_trim {
+            let (rows, mut times) = (at * strip.width..(at + 1) * strip.width, Row::default());
+            if strip.spans[at].intersect(time).is_empty() {
+                strip.present[rows].fill(0);
+                continue;
+            }
+            for row in rows {
+                time_of.of_row(row, strip.present[row], &mut times);
+                strip.present[row] = lanes_within(&times, strip.present[row], time);
+            }
+        }
     }
 
     /// Finds the interval of each reading of a row in which one ends.
@@ -232,16 +270,13 @@ impl Cuts {
         (time, time_of): (TimeRange, TimeOf),
         partial: &Partial,
     ) {
-        let mut times = [0; LANES];
+        let mut times = Row::default();
         time_of.of_row(row, *present, &mut times);
-        let within = |range: TimeRange| {
-            let is_within = |time: i64| (range.first <= time) & (time <= range.last);
-            times.iter().rfold(0, |lanes, &time| lanes << 1 | u16::from(is_within(time)))
-        };
-        *present &= within(time);
+        *present = lanes_within(&times, *present, time);
         let mut left = *present;
         while let Some(lane) = lanes_in(left).next() {
-            let lanes = left & within(self.interval_at(times[lane], partial)) | 1 << lane;
+            let interval = self.interval_at(times.0[lane] as i64, partial);
+            let lanes = lanes_within(&times, left, interval) | 1 << lane;
             self.push(row..row + 1, if lanes == *present { u16::MAX } else { lanes }, partial);
             left &= !lanes;
         }
@@ -266,7 +301,11 @@ impl Cuts {
         let (first, mut rows) =
             (self.interval * partial.groups, rows.start as u32..rows.end as u32);
         match self.bands.last_mut() {
-            Some(last) if last.lanes & lanes == u16::MAX && self.firsts.last() == Some(&first) => {
+            Some(last)
+                if last.lanes & lanes == u16::MAX
+                    && self.firsts.last() == Some(&first)
+                    && last.rows.start >= self.last_break =>
+            {
                 (rows.start, last.rows.end) = (last.rows.start, rows.end);
             }
             _ => {

@@ -132,21 +132,21 @@ impl Constants {
         masks: &mut [u16],
         mut visit: impl FnMut(Range<usize>, &[Option<f64>; LANES], &mut [u16]),
     ) -> Result<()> {
-        let series = |lane: usize| strip.series[if strip.is_stack { 0 } else { lane }];
+        let series = |lane: usize| strip.series[if strip.is_stack() { 0 } else { lane }];
         let (mut current, mut next) = (None, 0);
         while let Some(start) = (next..masks.len()).find(|&row| masks[row] != 0) {
             let (mut lanes, mut used) = ([None; LANES], 0);
-            let bucket = self.seek(question, &mut current, strip.spans[start].first)?;
+            let bucket = self.seek(question, &mut current, strip.span(start).first)?;
             let holds = |it: TimeRange| bucket.time.intersect(it) == it;
             next = start;
-            while next < masks.len() && (masks[next] == 0 || holds(strip.spans[next])) {
+            while next < masks.len() && (masks[next] == 0 || holds(strip.span(next))) {
                 (used, next) = (used | masks[next], next + 1);
             }
             lanes_in(used).for_each(|lane| lanes[lane] = self.of(bucket, series(lane)));
             // A bucket ends within this row.
             if next == start {
                 for lane in lanes_in(masks[start]) {
-                    let bucket = self.seek(question, &mut current, time_of(start, lane))?;
+                    let bucket = self.seek(question, &mut current, time_of.of(start, lane))?;
                     lanes[lane] = self.of(bucket, series(lane));
                 }
                 next += 1;

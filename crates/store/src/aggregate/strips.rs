@@ -10,9 +10,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use trefoil_exact::{Moments, unrank};
-use trefoil_kernels::lanes::{
-    Arithmetic, Digits, Isa, LANES, Order, Portions, Reduction, Row, lanes_in,
-};
+use trefoil_kernels::lanes::{Arithmetic, Digits, Isa, LANES, Order, Portions, Row, lanes_in};
 use trefoil_model::{ColumnType, Condition, Operand, Result, TimeRange};
 
 use super::bands::Bands;
@@ -30,7 +28,7 @@ use super::stretches::Stretches;
 use super::subtotals::Subtotals;
 use crate::rowset::RowSet;
 use crate::series::Tags;
-use crate::strip::{Strip, TimeOf};
+use crate::strip::{Strip, TimeOf, lanes_within};
 use crate::value_column::is_float;
 
 /// Formulas are given about so many rows at a time.
@@ -109,7 +107,7 @@ pub struct Room {
 
 impl AllSubtotals {
     fn settle(&mut self, bands: &Bands, sheet: &mut Sheet, moments: &mut [Vec<Moments>]) {
-        bands.reduce_lanes(Reduction::SumOfIntegers, &mut self.rows);
+        bands.reduce_counts(&mut self.rows);
         bands.for_each_total(&self.rows, |cell, [count]| sheet.rows[cell] += count);
         for &at in &self.counting_rows {
             if let Column::Counts(all) = &mut sheet.columns[at] {
@@ -270,7 +268,7 @@ impl StripAdder {
         let settle = |bands: &Bands, partial: &mut Partial| {
             subtotals.settle(bands, &mut partial.sheet, moments)
         };
-        let is_one_group = strip.is_stack || *telling & !strip.shared_tags == 0;
+        let is_one_group = strip.is_stack() || *telling & !strip.shared_tags == 0;
         bands.find((strip, time_of), time, (partial, &resolved.groups, is_one_group), settle);
         let mut present = std::mem::take(&mut strip.present);
         let kept =
@@ -462,8 +460,9 @@ impl StripAdder {
             let each =
                 || picks.iter().map(|&(_, row, lane)| (row as usize, usize::from(lane) % LANES));
             rows.series.extend(each().map(|(_, lane)| strip.series[lane]));
-            rows.times
-                .extend(each().take_while(|_| wants_times).map(|(row, lane)| time_of(row, lane)));
+            rows.times.extend(
+                each().take_while(|_| wants_times).map(|(row, lane)| time_of.of(row, lane)),
+            );
             for (cells, numbers) in rows.values.iter_mut().zip(&strip.columns) {
                 cells.bits.extend(each().map(|(row, lane)| numbers.rows[row].0[lane]));
                 if cells.ty == ColumnType::Float32 {
@@ -616,33 +615,43 @@ fn add_latest(
     flip: i64,
     key_of: impl Fn(usize, u16, i64) -> Option<i64>,
 ) {
-    let (mut sets, mut times) = ([0; LANES], [0; LANES]);
+    let (isa, mut sets, mut times) = (Isa::chosen(), [0; LANES], Row::default());
     for &set in &bands.sets {
         lanes_in(set).for_each(|lane| sets[lane] = set);
     }
+    let used = u16::MAX.unbounded_shr((LANES - strip.series.len()) as u32);
     for (band, first) in bands.iter() {
-        let used = u16::MAX.unbounded_shr((LANES - strip.series.len()) as u32);
         let (mut rows, mut unseen) = (band.rows.clone(), band.lanes & used);
-        let only_cell = strip.is_stack.then_some(first + bands.groups[0] as usize);
+        let only_cell =
+            (strip.is_stack() || bands.sets.len() == 1).then_some(first + bands.groups[0] as usize);
         while unseen != 0
             && let Some(row) = if flip == 0 { rows.next_back() } else { rows.next() }
         {
-            let (row, span) = (row as usize, strip.spans[row as usize]);
+            let (row, span) = (row as usize, strip.span(row as usize));
             let (bound, mut left) =
                 ((span.first ^ flip).max(span.last ^ flip), masks[row] & unseen);
-            match only_cell {
-                Some(cell) if bound < all[cell].0 => continue,
-                Some(_) => {}
-                None => unseen &= !left,
+            if !strip.is_stack() {
+                unseen &= !left;
             }
+            if only_cell.is_some_and(|cell| bound < all[cell].0) {
+                continue;
+            }
+            let (present, mut has_times) = (left, false);
             while let Some(lane) = lanes_in(left).next() {
                 let (best, mut lanes) =
                     (&mut all[first + bands.groups[lane] as usize], left & sets[lane]);
                 left &= !lanes;
                 let mut latest = bound;
                 if bound >= best.0 && span.first != span.last {
-                    time_of.of_row(row, lanes, &mut times);
-                    (latest, lanes) = latest_of(lanes, |lane| times[lane] ^ flip);
+                    if !std::mem::replace(&mut has_times, true) {
+                        time_of.of_row(row, present, &mut times);
+                    }
+                    latest = times.0[lane] as i64 ^ flip;
+                    if !lanes.is_power_of_two() {
+                        latest = isa.greatest_in(Order::new(false), flip, &times, lanes);
+                        let instant = TimeRange { first: latest ^ flip, last: latest ^ flip };
+                        lanes = lanes_within(&times, lanes, instant);
+                    }
                 }
                 if latest >= best.0 {
                     *best = (*best).max((latest, key_of(row, lanes, latest)));
@@ -650,19 +659,6 @@ fn add_latest(
             }
         }
     }
-}
-
-/// The greatest time of some lanes, and those that have it.
-#[inline]
-fn latest_of(lanes: u16, time_of: impl Fn(usize) -> i64) -> (i64, u16) {
-    let (mut latest, mut tied) = (i64::MIN, 0);
-    for lane in lanes_in(lanes) {
-        let time = time_of(lane);
-        tied = std::hint::select_unpredictable(time > latest, 0, tied)
-            | u16::from(time >= latest) << lane;
-        latest = latest.max(time);
-    }
-    (latest, tied)
 }
 
 /// Neighbouring lanes mostly have neighbouring members, which are added as one range.

@@ -98,7 +98,8 @@ impl Subtotals {
         let integers = &mut self.integers[..];
         match column {
             Column::Counts(all) => {
-                bands.reduce(SumOfIntegers, integers, |cell, [count]| all[cell] += count);
+                bands.reduce_counts(integers);
+                bands.for_each_total(integers, |cell, [count]| all[cell] += count);
             }
             Column::Sums(all) => self.sums.drain(Isa::chosen(), |rows, _| {
                 bands.reduce(SumOfDoubles, rows, |cell, [high, low]| {
@@ -117,7 +118,8 @@ impl Subtotals {
                 all[cell] = all[cell].max(key as i64);
             }),
             Column::Calls(..) => {
-                bands.reduce(SumOfIntegers, integers, |cell, [it]| moments[cell].add_count(it));
+                bands.reduce_counts(integers);
+                bands.for_each_total(integers, |cell, [it]| moments[cell].add_count(it));
                 drain(&mut self.sums, bands, |cell, part| moments[cell].add_to_sum(part));
                 drain(&mut self.squares, bands, |cell, part| moments[cell].add_to_squares(part));
             }
@@ -135,7 +137,8 @@ fn hold(
     (rows, portions): Doubles,
     add: impl FnMut(usize, f64),
 ) -> bool {
-    sums.add(Isa::chosen(), rows, portions) || {
+    // The grids of other cells, which may be of another sensor, are not worth a try.
+    !sums.is_empty() && sums.add(Isa::chosen(), rows, portions) || {
         drain(sums, bands, add);
         sums.begin(Isa::chosen(), rows, portions)
     }

@@ -345,10 +345,16 @@ impl Sweep {
         while let Some(mut task) = self.tasks.pop_front() {
             at += usize::from(others[at].blocks >= each && at + 1 < count);
             let room = each.saturating_sub(others[at].blocks) as usize;
-            if let Work::Blocks(segment, blocks) = &mut task.work
-                && (1..blocks.len()).contains(&room)
-            {
-                let work = Work::Blocks(*segment, blocks.split_off(room));
+            let rest = match &mut task.work {
+                Work::Blocks(segment, blocks) if (1..blocks.len()).contains(&room) => {
+                    Some(Work::Blocks(*segment, blocks.split_off(room)))
+                }
+                Work::Frames(frames) if (1..frames.len()).contains(&room) => {
+                    Some(Work::Frames(frames.split_off(room)))
+                }
+                _ => None,
+            };
+            if let Some(work) = rest {
                 self.tasks.push_front(Task { time: task.time, series: task.series.clone(), work });
             }
             others[at].blocks += task.blocks();

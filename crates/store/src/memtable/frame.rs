@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trefoil_kernels::bitset::BitSet;
-use trefoil_kernels::lanes::LANES;
+use trefoil_kernels::lanes::{LANES, Row};
 use trefoil_model::{ErrorKind, Result, Stamp, TimeRange};
 
 use super::Roster;
@@ -45,6 +45,20 @@ impl Times {
         match self {
             Self::Same(time) => *time,
             Self::OfLines(times) => times[line],
+        }
+    }
+
+    /// Those of the slots from one on, in a roster of so many lines.
+    #[inline]
+    pub fn of_slots(&self, first: u32, lines: u32, out: &mut Row) {
+        let Self::OfLines(times) = self else { return out.0 = [self.of(0) as u64; LANES] };
+        let later = &times[(first % lines) as usize..];
+        match later.first_chunk::<LANES>() {
+            Some(own) => out.0 = own.map(i64::cast_unsigned),
+            None => {
+                let all = later.iter().chain(times.iter().cycle());
+                out.0.iter_mut().zip(all).for_each(|(own, &time)| *own = time as u64);
+            }
         }
     }
 

@@ -31,6 +31,8 @@ pub struct Roster {
     band: u32,
     strips_of_a_band: u32,
     strips: usize,
+    /// For each strip, the lanes that have a series.
+    occupied: Box<[u16]>,
     /// That of each slot. No series has two.
     pub series: Box<[u32]>,
     /// The code of each tag that is the same in all of them.
@@ -70,7 +72,10 @@ impl Roster {
             _ => vec![Tags::MAX; lines].into(),
         };
         let band = if lines >= LANES / 2 { lines } else { series.len() };
+        let lanes =
+            |strip: &[u32]| strip.iter().rfold(0, |all, &id| all << 1 | u16::from(id != VACANT));
         Self {
+            occupied: series.chunks(band).flat_map(|it| it.chunks(LANES)).map(lanes).collect(),
             band: band as u32,
             strips_of_a_band: band.div_ceil(LANES) as u32,
             strips: series.len() / band * band.div_ceil(LANES),
@@ -88,7 +93,10 @@ impl Roster {
 
     /// The memory that it takes.
     pub fn bytes(&self) -> usize {
-        size_of_val(&*self.series) + size_of_val(&*self.slots) + 10 * self.stretches.len()
+        size_of_val(&*self.series)
+            + size_of_val(&*self.slots)
+            + 2 * self.strips
+            + 10 * self.stretches.len()
     }
 
     /// How many series it has.
@@ -119,20 +127,29 @@ impl Roster {
 
     /// Appends the same, ascending, even if all are wanted.
     pub fn list(&self, wanted: Option<&Selection>, out: &mut Vec<u32>) {
-        let last = self.shared_codes.len().checked_sub(1);
-        let codes =
-            wanted.zip(last).and_then(|(wanted, tag)| Some((wanted, wanted.codes_of(tag)?)));
-        if let Some(((wanted, codes), own)) = codes.zip(self.last_codes.as_ref()) {
-            for (column, _) in own.iter().enumerate().filter(|(_, code)| codes.contains(**code)) {
-                let series = self.series[column * self.lines..][..self.lines].iter();
-                let slots = series.zip((column * self.lines) as u32..);
-                out.extend(slots.filter(|it| wanted.contains(*it.0)).map(|it| it.1));
+        if let Some((wanted, columns)) = wanted.and_then(|it| Some((it, self.columns_for(it)?))) {
+            for start in columns.map(|column| column * self.lines) {
+                let mut len = out.len();
+                out.resize(len + self.lines, 0);
+                for (&id, slot) in self.series[start..][..self.lines].iter().zip(start as u32..) {
+                    out[len] = slot;
+                    len += usize::from(wanted.contains(id));
+                }
+                out.truncate(len);
             }
         } else if let Some(slots) = self.select(wanted) {
             out.extend(slots.iter());
         } else {
             out.extend(self.series.iter().zip(0..).filter(|it| *it.0 != VACANT).map(|it| it.1));
         }
+    }
+
+    /// The columns, ascending, that may have wanted series, if the filter names values of the last tag.
+    #[inline]
+    fn columns_for(&self, wanted: &Selection) -> Option<impl Iterator<Item = usize>> {
+        let codes = wanted.codes_of(self.shared_codes.len().checked_sub(1)?)?;
+        let own = self.last_codes.as_ref()?.iter().enumerate();
+        Some(own.filter(|(_, code)| codes.contains(**code)).map(|it| it.0))
     }
 
     #[inline]
@@ -157,7 +174,33 @@ impl Roster {
 
     /// The strips, ascending, that have wanted series, each with the lanes of those.
     pub fn strips_with(&self, wanted: Option<&Selection>) -> Vec<(usize, u16)> {
-        let (mut slots, mut strips) = (Vec::new(), Vec::new());
+        let mut strips = Vec::new();
+        self.list_strips(wanted, &mut strips);
+        strips
+    }
+
+    /// Appends the same.
+    pub fn list_strips(&self, wanted: Option<&Selection>, out: &mut Vec<(usize, u16)>) {
+        let has_all =
+            |it: &Selection| it.len() >= self.members() && are_all_wanted(&self.stretches, it);
+        if wanted.is_none_or(has_all) {
+            return out.extend(self.occupied.iter().copied().enumerate().filter(|it| it.1 != 0));
+        }
+        if let Some(wanted) = wanted.filter(|_| self.band as usize == self.lines)
+            && let Some(columns) = self.columns_for(wanted)
+        {
+            let lanes = |ids: &[u32]| {
+                ids.iter().rfold(0, |all, &id| all << 1 | u16::from(wanted.contains(id)))
+            };
+            for column in columns {
+                let all = self.series[column * self.lines..][..self.lines].chunks(LANES).map(lanes);
+                out.extend(
+                    (column * self.strips_of_a_band as usize..).zip(all).filter(|it| it.1 != 0),
+                );
+            }
+            return;
+        }
+        let mut slots = Vec::new();
         self.list(wanted, &mut slots);
         let mut rest = &slots[..];
         while let Some(&first) = rest.first() {
@@ -166,16 +209,19 @@ impl Roster {
             while let Some(&slot) = rest.first().filter(|&&slot| (slot as usize) < end) {
                 (lanes, rest) = (lanes | 1 << (slot as usize - start), &rest[1..]);
             }
-            strips.push((strip, lanes));
+            out.push((strip, lanes));
         }
-        strips
     }
 
-    /// How many slots from this one on are in its column, and agree with it in the `telling` tags.
+    /// How many slots from this one on are in its column, and agree with it in the `telling` tags, up to so many.
     #[inline]
-    pub fn alike_from(&self, slot: u32, telling: Tags) -> usize {
-        let later = &self.differences[slot as usize % self.lines + 1..];
-        1 + later.iter().take_while(|&&tags| tags & telling == 0).count()
+    pub fn alike_from(&self, slot: u32, telling: Tags, most: usize) -> usize {
+        let later = &self.differences[(slot % self.lines as u32) as usize + 1..];
+        let later = &later[..later.len().min(most - 1)];
+        1 + match later.iter().fold(0, |any, tags| any | tags) & telling {
+            0 => later.len(),
+            _ => later.iter().take_while(|&&tags| tags & telling == 0).count(),
+        }
     }
 
     /// The slot of a series, if it has one.

@@ -224,7 +224,12 @@ impl Reel<'_> {
                         .for_each(|(own, out)| copy_lanes(&own.bits, slots.start, &mut out[start]));
                 }
                 Keys::Packed(packed) => {
-                    packed.page(0, strip).masks(rows.clone(), &mut tile.masks[start..], 1);
+                    packed.page(0, strip).masks(
+                        rows.clone(),
+                        u16::MAX,
+                        &mut tile.masks[start..],
+                        1,
+                    );
                     for (at, (own, out)) in values.enumerate() {
                         let page = packed.page(at, strip);
                         Isa::chosen().unpack_cells(&page, own.ty, rows.clone(), &mut out[start..]);

@@ -1,32 +1,34 @@
 //! Reading [frames](super::Frame) as [strips](crate::strip): 16 slots are the lanes, and each frame is a row.
 
-use trefoil_kernels::lanes::{LANES, number};
+use trefoil_kernels::lanes::{LANES, Row, number};
 use trefoil_kernels::prefetch::prefetch;
-use trefoil_model::{ColumnType, Result, TimeRange};
+use trefoil_model::{ColumnType, Result};
 
 use super::packed::PageReader;
 use super::{Chunk, Frame};
 use crate::predicate::Predicate;
 use crate::replacements::WithReplacements;
 use crate::series::Tags;
-use crate::strip::{STACK_ROWS, Strip, Visit};
+use crate::strip::{STACK_ROWS, Strip, Times, Visit};
 use crate::value_column::ValueColumn;
 
 /// The most frames in a strip.
 const MAX_FRAMES: usize = 64;
+/// The most packed chunks in a strip, which then stays in the processor's nearest cache.
+const MAX_PACKED: usize = 12;
 /// About so many readings are read at a time.
-const READINGS: usize = 16 << 10;
+pub const READINGS: usize = 16 << 10;
 
-type Memtable = [WithReplacements<Chunk>];
+pub type Memtable = [WithReplacements<Chunk>];
 
 /// Takes the frames out of some positions in a memtable. Returns those that a predicate may want, in
-/// lists that can be read together: of one roster, and each later than the one before. A packed chunk is
-/// a list by itself.
+/// lists that can be read together: of one roster, and each later than the one before. Packed chunks are in
+/// lists of their own, and may overlap.
 pub fn take_frames(all: &Memtable, chunks: &mut Vec<usize>, wanted: &Predicate) -> Vec<Vec<usize>> {
     let (mut frames, mut packed) = (Vec::with_capacity(chunks.len()), Vec::new());
     chunks.retain(|&at| {
-        if all[at].data.packed().is_some() {
-            packed.extend(all[at].may_match(wanted).then(|| vec![at]));
+        if let Some(own) = all[at].data.packed() {
+            packed.push((own.roster.id, all[at].time.last, at));
             return false;
         }
         let Some(frame) = all[at].data.frame() else { return true };
@@ -46,8 +48,13 @@ pub fn take_frames(all: &Memtable, chunks: &mut Vec<usize>, wanted: &Predicate) 
             series.admits(&roster.shared_codes) && series.any_in(roster.ends())
         })
     };
-    packed.extend(lists.filter(has_wanted).map(|list| list.iter().map(|it| it.2).collect()));
+    packed.sort_unstable();
+    let rosters = packed.chunk_by(|a, b| a.0 == b.0).filter(|it| all[it[0].2].may_match(wanted));
+    let packed = rosters.flat_map(|it| it.chunks(it.len().div_ceil(it.len().div_ceil(MAX_PACKED))));
+    let packed = packed.map(|list| list.iter().map(|it| it.2).collect());
     packed
+        .chain(lists.filter(has_wanted).map(|list| list.iter().map(|it| it.2).collect()))
+        .collect()
 }
 
 fn frame_at(all: &Memtable, at: usize) -> &Frame {
@@ -80,10 +87,11 @@ impl FrameReader {
     ) {
         self.strip.set_values(like);
         (self.frames, self.done, self.telling) = (frames, 0, telling);
-        let first = &all[self.frames[0]];
-        if let Some(packed) = first.data.packed() {
-            return self.pages.open(first, packed, wanted);
+        self.strip.clear_spans();
+        if all[self.frames[0]].data.packed().is_some() {
+            return self.pages.open((all, &self.frames), wanted, &mut self.strip);
         }
+        self.strip.spans.extend(self.frames.iter().map(|&at| all[at].time));
         self.slots.clear();
         frame_at(all, self.frames[0]).roster.list(wanted.series.as_ref(), &mut self.slots);
         self.hidden.clear();
@@ -97,10 +105,10 @@ impl FrameReader {
     /// Gives `visit` some more strips, and says whether any are left after those.
     pub fn read(&mut self, all: &Memtable, visit: Visit) -> Result<bool> {
         let Self { frames, slots, done, hidden, telling, pages, strip } = self;
-        if let Some(packed) = all[frames[0]].data.packed() {
-            return pages.read((&all[frames[0]].data, packed), (strip, *telling), visit);
+        if all[frames[0]].data.packed().is_some() {
+            return pages.read(all, (strip, *telling), visit);
         }
-        let rows = Vec::from_iter(frames.iter().map(|&at| (frame_at(all, at), all[at].time)));
+        let rows = Vec::from_iter(frames.iter().map(|&at| frame_at(all, at)));
         let of_value = |value| frames.iter().map(move |&at| all[at].data.column(value));
         let mut columns = Vec::with_capacity(strip.columns.len() * rows.len());
         strip.columns.iter().for_each(|it| columns.extend(of_value(it.value)));
@@ -112,10 +120,9 @@ impl FrameReader {
             let near = near[0] as usize..=near[near.len() - 1] as usize;
             columns.iter().flatten().for_each(|cells| prefetch(&cells.bits[near.clone()]));
         }
-        let (roster, mut blocks) =
-            (&*rows[0].0.roster, Vec::with_capacity(STACK_ROWS / rows.len()));
+        let (roster, mut blocks) = (&*rows[0].roster, Vec::with_capacity(STACK_ROWS / rows.len()));
         while let Some(&first) = next.first() {
-            let reach = roster.alike_from(first, *telling).min(STACK_ROWS / rows.len() * LANES);
+            let reach = roster.alike_from(first, *telling, STACK_ROWS / rows.len() * LANES);
             let alike =
                 next[..reach.min(next.len())].partition_point(|&slot| slot - first < reach as u32);
             let own = next.split_off(..alike.max(LANES).min(next.len())).expect("it has so many");
@@ -130,34 +137,52 @@ impl FrameReader {
                     strip.present[row * blocks.len() + at / LANES] &= !(1 << (at % LANES));
                 }
             }
-            let (width, lines) = (blocks.len() as u32, roster.lines as u32);
-            visit(strip, &|row, lane| {
-                let slot =
-                    blocks[(row as u32 % width) as usize].get(lane).map_or(0, |slot| slot % lines);
-                rows[(row as u32 / width) as usize].0.tick.times.of(slot as usize)
-            })?;
+            visit(strip, &Stack { frames: &rows, blocks: &blocks })?;
         }
         Ok(*done < slots.len())
     }
 }
 
+/// The frames and the blocks of slots that a strip has been filled from.
+struct Stack<'a> {
+    frames: &'a [&'a Frame],
+    blocks: &'a [&'a [u32]],
+}
+
+impl Stack<'_> {
+    #[inline]
+    fn source_of(&self, row: usize) -> (&Frame, &[u32]) {
+        let (row, width) = (row as u32, self.blocks.len() as u32);
+        (self.frames[(row / width) as usize], self.blocks[(row % width) as usize])
+    }
+}
+
+impl Times for Stack<'_> {
+    fn of(&self, row: usize, lane: usize) -> i64 {
+        let (frame, slots) = self.source_of(row);
+        frame.time_of(slots.get(lane).copied().unwrap_or(0))
+    }
+
+    fn of_row(&self, row: usize, _: u16, out: &mut Row) {
+        let (frame, slots) = self.source_of(row);
+        if (slots[slots.len() - 1] - slots[0]) as usize + 1 == slots.len() {
+            return frame.tick.times.of_slots(slots[0], frame.roster.lines as u32, out);
+        }
+        out.0.iter_mut().zip(slots).for_each(|(own, &slot)| *own = frame.time_of(slot) as u64);
+    }
+}
+
 /// Gives a strip the readings that some frames have in some `blocks` of slots. `columns` has each value of each frame.
-fn fill(
-    strip: &mut Strip,
-    blocks: &[&[u32]],
-    frames: &[(&Frame, TimeRange)],
-    columns: &[Option<&ValueColumn>],
-) {
+fn fill(strip: &mut Strip, blocks: &[&[u32]], frames: &[&Frame], columns: &[Option<&ValueColumn>]) {
     let (width, len) = (blocks.len(), blocks.len() * frames.len());
-    (strip.is_stack, strip.shared_tags) = (width > 1, 0);
-    strip.spans.clear();
-    frames.iter().for_each(|&(_, span)| strip.spans.extend(std::iter::repeat_n(span, width)));
+    strip.set_width(width);
+    strip.shared_tags = 0;
     strip.present.resize(len, 0);
     strip.columns.iter_mut().for_each(|numbers| numbers.reset(len));
     for (block, &slots) in blocks.iter().enumerate() {
         let (first, reach) = (slots[0], (slots[slots.len() - 1] - slots[0]) as usize + 1);
         let is_whole = reach == slots.len();
-        for ((Frame { present, .. }, _), own) in
+        for (Frame { present, .. }, own) in
             frames.iter().zip(strip.present[block..].iter_mut().step_by(width))
         {
             let window = present.window(first);

@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use rand::prelude::*;
 use trefoil_model::ColumnType::{Float32, Float64, Int32, Int64, Timestamp};
-use trefoil_model::{Deletion, ErrorKind, Filter, Stamp, Table, Tag, TagSet, TimeRange};
+use trefoil_model::{
+    Deletion, ErrorKind, Filter, Function, Grouping, Measure, Stamp, Table, Tag, TagSet, TimeRange,
+};
 use trefoil_store::{Cache, MANIFEST_NAME, Options, Replica, View, inspect};
 
 use crate::aggregates::{aggregate, rows};
@@ -326,4 +328,29 @@ fn damaged_packs_are_found_and_are_salvaged_from_peers_whose_other_packs_are_dam
     assert!(mended.packed_bytes() > 0, "only the damaged times are written again");
     assert_eq!(mended.view().audit().unwrap(), sound);
     site.model.check_all(&mended.view());
+}
+
+#[test]
+fn a_late_frame_in_a_later_pack_is_not_taken_for_the_last() {
+    let (mut model, dir) = (Model::new(&readings()), tempfile::tempdir().unwrap());
+    let replica = open(dir.path(), &model.table, 1, &options()).unwrap();
+    let rng = &mut StdRng::seed_from_u64(1);
+    model.write(100 * SECOND, &[]);
+    for seconds in [Vec::from_iter((1..30).filter(|&it| it != 12)), vec![0, 12, 30, 31]] {
+        for second in seconds {
+            let row = |at| reading(EPOCH + second * SECOND, at / SENSORS, at % SENSORS, false, rng);
+            model.write(SECOND, &Vec::from_iter((0..40 * SENSORS).map(row)));
+        }
+        model.catch_up(&replica);
+        replica.pack().unwrap();
+    }
+    assert!(replica.packed_bytes() > 0 && replica.stats().segments == 0);
+    let time = TimeRange { first: EPOCH, last: EPOCH + 29 * SECOND };
+    let (filter, cache) = (Filter { time, ..Filter::default() }, Cache::new(0).without_tiles());
+    let measures = vec![Measure::of(Function::First, 5), Measure::of(Function::Last, 5)];
+    let grouping = Grouping { tags: vec![1, 2], measures, ..Grouping::default() };
+    let (totals, _) =
+        aggregate(&replica.view(), model.stamp(), &filter, &grouping, Some(&cache)).unwrap();
+    let expected = expected(&model, model.stamp(), &filter, &grouping);
+    assert_eq!(rows(totals, &model.table, &grouping), expected);
 }

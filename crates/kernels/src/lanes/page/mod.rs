@@ -60,6 +60,29 @@ pub struct Page<'a> {
     upper: Option<usize>,
 }
 
+/// Some rows of a page, on their way into a longer strip.
+#[derive(Clone)]
+pub struct Excerpt<'a> {
+    /// They begin with the page.
+    pub bytes: &'a [u8],
+    #[allow(missing_docs)]
+    pub rows: Range<usize>,
+    /// The others are left out of its masks.
+    pub lanes: u16,
+    /// The strip's row that takes the first of them.
+    pub at: usize,
+}
+
+impl<'a> Excerpt<'a> {
+    /// Gives its masks to the strip's rows, which are a `step` apart. Then gives its page, unless that is malformed or too short.
+    #[inline(always)]
+    pub fn open(&self, masks: &mut [u16], step: usize) -> Option<Page<'a>> {
+        let page = Page::parse(self.bytes).filter(|it| self.rows.end <= it.rows)?;
+        page.masks(self.rows.clone(), self.lanes, &mut masks[self.at..], step);
+        Some(page)
+    }
+}
+
 impl<'a> Page<'a> {
     /// The page at the start of some bytes, unless it is malformed. It is quicker to read if 128 more bytes follow.
     #[inline(always)]
@@ -116,23 +139,25 @@ impl<'a> Page<'a> {
     #[inline]
     pub fn mask(&self, row: usize) -> u16 {
         let mut mask = [0];
-        self.masks(row..row + 1, &mut mask, 1);
+        self.masks(row..row + 1, u16::MAX, &mut mask, 1);
         mask[0]
     }
 
-    /// Puts those of some rows into `out`, a `step` apart.
+    /// Puts those of some rows, as far as they are among some `lanes`, into `out`, a `step` apart.
     #[inline(always)]
-    pub fn masks(&self, rows: Range<usize>, out: &mut [u16], step: usize) {
+    pub fn masks(&self, rows: Range<usize>, lanes: u16, out: &mut [u16], step: usize) {
         assert!(rows.end <= self.rows, "the page has those rows");
         if !self.has_masks {
-            return (0..rows.len()).for_each(|at| out[at * step] = full_mask(self.lanes));
+            return (0..rows.len()).for_each(|at| out[at * step] = full_mask(self.lanes) & lanes);
         }
         let own = self.bytes[HEADER_BYTES..][2 * rows.start..2 * rows.end].as_chunks().0;
         if step == 1 {
             let pairs = out[..own.len()].iter_mut().zip(own);
-            pairs.for_each(|(mask, &bytes)| *mask = u16::from_le_bytes(bytes));
+            pairs.for_each(|(mask, &bytes)| *mask = u16::from_le_bytes(bytes) & lanes);
         } else {
-            own.iter().enumerate().for_each(|(at, &it)| out[at * step] = u16::from_le_bytes(it));
+            own.iter()
+                .enumerate()
+                .for_each(|(at, &it)| out[at * step] = u16::from_le_bytes(it) & lanes);
         }
     }
 }

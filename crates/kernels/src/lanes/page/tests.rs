@@ -2,7 +2,7 @@ use rand::prelude::*;
 use trefoil_model::ColumnType;
 
 use super::*;
-use crate::lanes::{Isa, Row, lanes_in, number};
+use crate::lanes::{DigitRow, Digits, Isa, Row, lanes_in, number};
 use crate::scale::ROUNDER;
 
 /// Packs some cells with every set of instructions, checks that each gives the same bytes and reads them back, and
@@ -19,6 +19,7 @@ fn round_trip(ty: ColumnType, cells: &[Row], masks: &[u16], rng: &mut StdRng) ->
     for (cells, masks) in cells.chunks(PAGE_ROWS).zip(masks.chunks(PAGE_ROWS)) {
         let page = Page::parse(rest).unwrap();
         assert!(Page::parse(&rest[..page.len() - 1]).is_none());
+        let own = rest;
         rest = &rest[page.len()..];
         assert_eq!(Vec::from_iter((0..page.rows()).map(|row| page.mask(row))), masks);
         for (isa, start) in
@@ -30,10 +31,19 @@ fn round_trip(ty: ColumnType, cells: &[Row], masks: &[u16], rng: &mut StdRng) ->
                 |lane| masks.iter().rfold(0, |all, it| all << 1 | u32::from(it >> lane & 1));
             assert_eq!(isa.rows_of_lanes(&page), std::array::from_fn(of_lane));
             isa.unpack_cells(&page, ty, rows.clone(), &mut back);
-            let magnitudes = isa.unpack_numbers(&page, rows.clone(), &mut numbers, 2);
+            let some = [Excerpt { bytes: own, rows: rows.clone(), lanes: 0x7fff, at: 0 }];
+            let mut own_masks = [0; 2 * PAGE_ROWS];
+            let magnitudes = isa.unpack_numbers(&some, 2, (&mut numbers, &mut own_masks)).unwrap();
+            assert!(rows.clone().all(|row| own_masks[2 * (row - start)] == masks[row] & 0x7fff));
+            let (mut digits, mut widened) = ([DigitRow::default(); PAGE_ROWS], back);
+            let found = isa.unpack_digits(&some, 1, (&mut digits, &mut own_masks));
+            if let Some((scale, most)) = found {
+                isa.widen(Digits { rows: &digits, scale, most }, &mut widened);
+            }
             for (row, lane) in rows.flat_map(|row| lanes_in(masks[row]).map(move |it| (row, it))) {
                 let (cell, own) = (cells[row].0[lane], numbers[2 * (row - start)].0[lane]);
                 assert_eq!(back[row - start].0[lane], cell, "{}", isa.name());
+                assert!(found.is_none() || widened[row - start].0[lane] == own);
                 let size = f64::from_bits(own).abs();
                 assert!(own == number(ty, cell) || ty == ColumnType::Float32 && size.is_nan());
                 assert!(

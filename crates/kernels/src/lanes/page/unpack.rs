@@ -4,7 +4,10 @@ use std::ops::Range;
 
 use trefoil_model::ColumnType;
 
-use super::{Form, PAGE_ROWS, PLANE_HEADER_BYTES, Page, magnitudes, powers};
+use super::{
+    Excerpt, Form, HAS_TWO_PLANES, HEADER_BYTES, PAGE_ROWS, PLANE_HEADER_BYTES, Page, SINGLE_BITS,
+    magnitudes, powers,
+};
 use crate::lanes::digits::MAX_DIGITS;
 use crate::lanes::simd::Simd;
 use crate::lanes::{DigitRow, DigitScale, LANES, Magnitudes, Row};
@@ -92,13 +95,18 @@ impl<'a, S: Simd> Plane<'a, S> {
         }
     }
 
-    /// No integer of the first so many lanes is greater in magnitude.
+    /// About the magnitudes of the floors of the first so many lanes.
     #[inline(always)]
-    pub fn most(&self, simd: S, lanes: usize) -> u64 {
+    fn sizes(&self, simd: S, lanes: usize) -> S::Narrow {
         let sizes = simd.xor32(self.floors, simd.right32(self.floors, simd.splat32(31)));
-        let sizes = simd.store32(simd.keep32(super::full_mask(lanes), sizes));
-        sizes.into_iter().fold(0, i32::max) as u64 + (1 << self.width)
+        simd.keep32(super::full_mask(lanes), sizes)
     }
+}
+
+/// No integer of a plane is greater in magnitude, given its [sizes](Plane::sizes) and its width.
+#[inline(always)]
+fn most<S: Simd>(simd: S, sizes: S::Narrow, width: usize) -> u64 {
+    simd.store32(sizes).into_iter().fold(0, i32::max) as u64 + (1 << width)
 }
 
 impl Page<'_> {
@@ -109,6 +117,7 @@ impl Page<'_> {
             return self.bytes;
         }
         debug_assert!(self.len <= MAX_BYTES);
+        copy.clear();
         copy.reserve_exact(self.len + SLACK);
         copy.extend_from_slice(&self.bytes[..self.len]);
         copy.resize(self.len + SLACK, 0);
@@ -117,12 +126,28 @@ impl Page<'_> {
 }
 
 kernel!(
-    /// Puts some rows of a page into `out`, a `step` apart: doubles for floats, and otherwise integers. A lane that a row
-    /// lacks has anything.
+    /// Gives a strip's rows and masks those of some excerpts, each a `step` apart: doubles for floats, and otherwise
+    /// integers. A lane that a row lacks has anything. It gives nothing if a page is malformed.
     ///
     /// If all are known to be decimals, of which none is -0, it gives bounds on those that are not zero.
-    pub fn unpack_numbers(page: &Page, rows: Range<usize>, out: &mut [Row], step: usize) -> Option<Magnitudes> = unpack_numbers
+    pub fn unpack_numbers(excerpts: &[Excerpt], step: usize, out: (&mut [Row], &mut [u16])) -> Option<Option<Magnitudes>> = unpack_excerpts
 );
+
+#[inline(always)]
+fn unpack_excerpts<S: Simd>(
+    simd: S,
+    excerpts: &[Excerpt],
+    step: usize,
+    (out, masks): (&mut [Row], &mut [u16]),
+) -> Option<Option<Magnitudes>> {
+    let mut all = Some(Magnitudes::NONE);
+    for excerpt in excerpts {
+        let page = excerpt.open(masks, step)?;
+        let own = unpack_numbers(simd, &page, excerpt.rows.clone(), &mut out[excerpt.at..], step);
+        all = all.zip(own).map(|(all, own)| all.with(own));
+    }
+    Some(all)
+}
 
 #[inline(always)]
 fn unpack_numbers<S: Simd>(
@@ -162,7 +187,7 @@ fn unpack_numbers<S: Simd>(
             out[at * step] = simd.store(decimals(simd, wholes, powers, rounded));
         }
     }
-    Some(magnitudes(places, lower.most(simd, page.lanes) as f64))
+    Some(magnitudes(places, most(simd, lower.sizes(simd, page.lanes), lower.width) as f64))
 }
 
 #[inline(always)]
@@ -200,39 +225,60 @@ fn unpack_far<S: Simd>(
 }
 
 kernel!(
-    /// Fills the start of `out` with some rows of a page, if it has decimals of few digits. It then gives their scale, and a
-    /// bound on their magnitudes. A lane that a row lacks has anything.
-    pub fn unpack_digits(page: &Page, rows: Range<usize>, out: &mut [DigitRow]) -> Option<(DigitScale, u32)> = unpack_digits
+    /// The same as [`unpack_numbers`](Self::unpack_numbers), if all the pages have decimals of one scale and few digits. It
+    /// then gives that scale, and a bound on their magnitudes. With a step of one, the excerpts come in the order of their
+    /// rows, and any row that is in none has anything.
+    pub fn unpack_digits(excerpts: &[Excerpt], step: usize, out: (&mut [DigitRow], &mut [u16])) -> Option<(DigitScale, u32)> = unpack_digits
 );
 
 #[inline(always)]
 fn unpack_digits<S: Simd>(
     simd: S,
-    page: &Page,
-    rows: Range<usize>,
-    out: &mut [DigitRow],
+    excerpts: &[Excerpt],
+    step: usize,
+    (out, masks): (&mut [DigitRow], &mut [u16]),
 ) -> Option<(DigitScale, u32)> {
-    assert!(rows.end <= page.rows, "the page has those rows");
-    let (Form::Decimals { places, rounded }, None) = (page.form, page.upper) else { return None };
-    let mut copy = Vec::new();
-    let mut plane = Plane::new(simd, &page.padded(&mut copy)[page.lower..], page.lanes, rows.start);
-    let most = Some(plane.most(simd, page.lanes)).filter(|&it| it <= MAX_DIGITS.into())?;
-    let out = &mut out[..rows.len()];
-    macro_rules! by_width {
-        ($($width:literal)*) => {
-            match (plane.width, out.first_chunk_mut()) {
-                (0, _) => out.fill(DigitRow(simd.store32(plane.floors))),
-                $(($width, Some(out)) => plane.read_all::<$width>(simd, out),)*
-                _ => {
-                    for row in out {
-                        row.0 = simd.store32(plane.next(simd));
+    // Looking at all the headers first also has their misses of the cache overlap.
+    let (scale, mut are_alike) = (scale_of(excerpts.first()?.bytes)?, true);
+    for excerpt in excerpts {
+        are_alike &= scale_of(excerpt.bytes) == Some(scale);
+    }
+    are_alike.then_some(())?;
+    let (mut sizes, mut widest, mut copy) = (simd.splat32(0), 0, Vec::new());
+    for excerpt @ Excerpt { rows, .. } in excerpts {
+        let (page, out) = (excerpt.open(masks, step)?, &mut out[excerpt.at..]);
+        let bytes = &page.padded(&mut copy)[page.lower..];
+        let mut plane = Plane::new(simd, bytes, page.lanes, rows.start);
+        (sizes, widest) =
+            (simd.max32(sizes, plane.sizes(simd, page.lanes)), plane.width.max(widest));
+        let is_whole = (rows.start, step) == (0, 1)
+            && rows.end >= PAGE_ROWS / 2
+            && plane.words.len() >= plane.width * plane.stride + 4 * LANES;
+        macro_rules! by_width {
+            ($($width:literal)*) => {
+                match (plane.width, out.first_chunk_mut().filter(|_| is_whole)) {
+                    (0, Some(out)) => *out = [DigitRow(simd.store32(plane.floors)); PAGE_ROWS],
+                    $(($width, Some(out)) => plane.read_all::<$width>(simd, out),)*
+                    _ => {
+                        for at in 0..rows.len() {
+                            out[at * step].0 = simd.store32(plane.next(simd));
+                        }
                     }
                 }
-            }
-        };
+            };
+        }
+        by_width!(1 2 3 4 5 6 7 8 9 10 11 12 13 14);
     }
-    by_width!(1 2 3 4 5 6 7 8 9 10 11 12 13 14);
-    Some((DigitScale { places, rounded: if places == 0 { 0 } else { rounded } }, most as u32))
+    let most = most(simd, sizes, widest);
+    (most <= MAX_DIGITS.into()).then_some((scale, most as u32))
+}
+
+/// That of the page at the start of some bytes, if it has decimals in a single plane.
+#[inline(always)]
+fn scale_of(bytes: &[u8]) -> Option<DigitScale> {
+    let &[_, _, places, flags, low, high] = bytes.first_chunk::<HEADER_BYTES>()?;
+    let rounded = if places == 0 { 0 } else { u16::from_le_bytes([low, high]) };
+    (places < SINGLE_BITS && flags & HAS_TWO_PLANES == 0).then_some(DigitScale { places, rounded })
 }
 
 kernel!(
@@ -268,7 +314,7 @@ kernel!(
 #[inline(always)]
 fn rows_of_lanes<S: Simd>(simd: S, page: &Page) -> [u32; LANES] {
     let (mut masks, mut all) = ([0; PAGE_ROWS], simd.splat32(0));
-    page.masks(0..page.rows, &mut masks, 1);
+    page.masks(0..page.rows, u16::MAX, &mut masks, 1);
     for (row, &mask) in masks.iter().enumerate() {
         all = simd.or32(all, simd.keep32(mask, simd.splat32(1 << row)));
     }

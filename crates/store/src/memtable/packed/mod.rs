@@ -18,7 +18,7 @@ pub use strips::PageReader;
 use trefoil_kernels::bitset::BitSet;
 use trefoil_kernels::lanes::{Isa, LANES, PAGE_ROWS, Page, Row, lanes_in};
 use trefoil_kernels::prefetch::prefetch;
-use trefoil_model::{ErrorKind, Result, TimeRange};
+use trefoil_model::{ErrorKind, Result, Stamp, TimeRange};
 
 use super::{Chunk, Frame, Keys, Roster, Tick, VACANT};
 use crate::rowset::range_of;
@@ -28,11 +28,15 @@ use crate::value_column::ValueColumn;
 const SLACK: usize = 128;
 /// While frames are packed, their cells are asked for so many slots ahead.
 const AHEAD: usize = 3 * LANES;
+const PARSED: &str = "each page was parsed when its chunk was made";
 
 pub struct Packed {
     pub roster: Arc<Roster>,
     /// One for each frame. A line's times rise among those in which it has rows.
     pub ticks: Box<[Tick]>,
+    /// The time of each of those, and their last stamp, which are all that most readers want of them.
+    spans: Box<[TimeRange]>,
+    last_stamp: Stamp,
     /// The slots that have a row in any.
     pub present: BitSet,
     /// Those of the first value, strip by strip, then those of the next, and then some slack.
@@ -57,7 +61,7 @@ impl Packed {
             start += page.len();
             if at < strips {
                 let mut masks = [0; PAGE_ROWS];
-                page.masks(0..ticks.len(), &mut masks, 1);
+                page.masks(0..ticks.len(), u16::MAX, &mut masks, 1);
                 let slots = roster.slots_of(at);
                 for slot in lanes_in(masks.iter().fold(0, |any, mask| any | mask)) {
                     let slot = slots.start + slot;
@@ -67,27 +71,39 @@ impl Packed {
             }
         }
         let (present, pages, starts) = (BitSet::of_words(present), pages[..].into(), starts.into());
-        (start == len && values > 0).then_some(Self { roster, ticks, present, pages, starts })
+        let spans = ticks.iter().map(|it| it.time).collect();
+        let last_stamp = ticks.iter().map(|it| it.stamp).max()?;
+        let packed = Self { roster, ticks, spans, last_stamp, present, pages, starts };
+        (start == len && values > 0).then_some(packed)
     }
 
     /// The page of a strip, for the value at a position among the chunk's.
     #[inline]
     pub fn page(&self, value: usize, strip: usize) -> Page<'_> {
-        let start = self.starts[value * self.roster.strips() + strip] as usize;
-        Page::parse(&self.pages[start..]).expect("it was parsed when the chunk was made")
+        Page::parse(self.bytes_from(value, strip)).expect(PARSED)
     }
 
-    /// Begins to load some pages into the processor's cache.
-    fn prefetch(&self, value: usize, strips: Range<usize>) {
-        let start = |strip| self.starts.get(value * self.roster.strips() + strip);
-        let end = start(strips.end).map_or(self.pages.len(), |&it| it as usize);
-        let start = start(strips.start).map_or(end, |&it| it as usize);
-        prefetch(&self.pages[start..end]);
+    /// Its bytes, and all that follow.
+    #[inline]
+    fn bytes_from(&self, value: usize, strip: usize) -> &[u8] {
+        &self.pages[self.starts[value * self.roster.strips() + strip] as usize..]
+    }
+
+    /// Begins to load a page into the processor's cache.
+    #[inline]
+    fn prefetch(&self, value: usize, strip: usize) {
+        let at = value * self.roster.strips() + strip;
+        let end = self.starts.get(at + 1).map_or(self.pages.len(), |&it| it as usize);
+        prefetch(&self.pages[self.starts[at] as usize..end]);
     }
 
     fn bytes(&self) -> usize {
         let ticks: usize = self.ticks.iter().map(|it| size_of::<Tick>() + it.bytes()).sum();
-        self.pages.len() + size_of_val(&*self.starts) + self.roster.series.len() / 8 + ticks
+        self.pages.len()
+            + size_of_val(&*self.starts)
+            + self.roster.series.len() / 8
+            + ticks
+            + size_of_val(&*self.spans)
     }
 }
 
@@ -123,7 +139,7 @@ impl Chunk {
                 let page = Page::parse(&pages[start..]).filter(|it| it.rows() == len);
                 are_alike &= page.is_some_and(|page| {
                     let mut own = [0; PAGE_ROWS];
-                    page.masks(0..len, &mut own, 1);
+                    page.masks(0..len, u16::MAX, &mut own, 1);
                     isa.unpack_cells(&page, ty, 0..len, &mut back);
                     own == masks && are_same(&cells[..len], &back, &masks)
                 });

@@ -20,10 +20,12 @@ mod rows;
 mod strips;
 mod write;
 
+use std::ops::Range;
+
 pub use plan::{Context, Paging, Planner};
 pub use rows::RowDecoder;
 pub use strips::PagedBlock;
-use trefoil_kernels::lanes::{LANES, PAGE_ROWS, Page};
+use trefoil_kernels::lanes::{Excerpt, LANES, PAGE_ROWS, Page};
 use trefoil_kernels::varint::Cursor;
 pub use write::PageEncoder;
 
@@ -122,8 +124,30 @@ impl<'a> Pages<'a> {
     /// That at a position among a strip's.
     #[inline(always)]
     fn page(self, head: &Head, at: usize) -> Option<Page<'a>> {
-        let start = u32::from_le_bytes(*self.starts.get(head.first_page + at)?);
-        let page = Page::parse(self.bytes.get(start as usize..)?)?;
+        let page = Page::parse(self.bytes_from(head, at)?)?;
         (page.rows() == PAGE_ROWS.min(head.rows - at * PAGE_ROWS)).then_some(page)
+    }
+
+    #[inline(always)]
+    fn bytes_from(self, head: &Head, at: usize) -> Option<&'a [u8]> {
+        self.bytes.get(u32::from_le_bytes(*self.starts.get(head.first_page + at)?) as usize..)
+    }
+
+    /// Replaces `out` by some lanes of some rows of a strip.
+    #[inline]
+    fn excerpts(
+        self,
+        head: &Head,
+        (rows, lanes): (&Range<usize>, u16),
+        out: &mut Vec<Excerpt<'a>>,
+    ) -> Option<()> {
+        out.clear();
+        for page in rows.start / PAGE_ROWS..rows.end.div_ceil(PAGE_ROWS) {
+            let start = page * PAGE_ROWS;
+            let own = rows.start.saturating_sub(start)..PAGE_ROWS.min(rows.end - start);
+            let at = start + own.start - rows.start;
+            out.push(Excerpt { bytes: self.bytes_from(head, page)?, rows: own, lanes, at });
+        }
+        Some(())
     }
 }

@@ -1,17 +1,17 @@
 //! Reading a block of [pages](super) as [strips](crate::strip).
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::ops::Range;
 
-use trefoil_kernels::lanes::{LANES, PAGE_ROWS, Page};
-use trefoil_model::{Error, Result};
+use trefoil_kernels::lanes::{Excerpt, LANES, Row, lanes_in};
+use trefoil_model::{Error, Result, TimeRange};
 
-use super::{Directory, Head, Pages};
+use super::{Directory, Head};
 use crate::predicate::Predicate;
 use crate::segment::clocks::{Axis, Clocks, HeldVector, rows_within};
 use crate::segment::read::Source;
 use crate::segment::{Index, malformed};
-use crate::strip::{Strip, Visit};
+use crate::strip::{Strip, Times, Visit, lanes_within};
 
 /// The block that a source has at hand.
 pub struct PagedBlock<'a> {
@@ -24,7 +24,7 @@ pub struct PagedBlock<'a> {
     pub columns: &'a [Option<&'a [u8]>],
 }
 
-impl PagedBlock<'_> {
+impl<'a> PagedBlock<'a> {
     /// Gives `visit` each live row that the predicate wants, and perhaps some of other times.
     pub fn read(
         &self,
@@ -34,7 +34,7 @@ impl PagedBlock<'_> {
     ) -> Result<()> {
         let malformed = || malformed(&self.source.path);
         let mut directory = Directory::parse(self.directory).ok_or_else(malformed)?;
-        let clocks = RefCell::new(clocks);
+        let (clocks, mut excerpts) = (RefCell::new(clocks), Vec::with_capacity(LANES));
         while directory.has_more() {
             let head = directory.next_head().ok_or_else(malformed)?;
             let wanted = self.name_lanes(&head, predicate, strip).ok_or_else(malformed)?;
@@ -48,11 +48,12 @@ impl PagedBlock<'_> {
             }
             strip.shared_tags = head.shared_tags;
             strip.set_ticks((head.axis.origin, head.axis.step), head.phases, rows.clone());
-            self.fill((&directory, &head), (rows.clone(), wanted), strip).ok_or_else(malformed)?;
+            self.fill((&directory, &head), (&rows, wanted), (strip, &mut excerpts))
+                .ok_or_else(malformed)?;
 
-            let times =
-                Times { block: self, head: &head, clocks: &clocks, vectors: OnceCell::new() };
-            visit(strip, &|row, lane| times.of(rows.start + row, lane))?;
+            let (start, (vectors, ahead)) = (rows.start, Default::default());
+            let times = Ticks { block: self, head: &head, start, clocks: &clocks, vectors, ahead };
+            visit(strip, &times)?;
             times.vectors.into_inner().transpose()?;
         }
         Ok(())
@@ -83,9 +84,9 @@ impl PagedBlock<'_> {
     #[inline]
     fn fill(
         &self,
-        (directory, head): (&Directory, &Head),
-        (rows, wanted): (Range<usize>, u16),
-        strip: &mut Strip,
+        (directory, head): (&Directory<'a>, &Head),
+        wanted @ (rows, _): (&Range<usize>, u16),
+        (strip, excerpts): (&mut Strip, &mut Vec<Excerpt<'a>>),
     ) -> Option<()> {
         let len = rows.len();
         strip.present.resize(len, 0);
@@ -93,9 +94,8 @@ impl PagedBlock<'_> {
         let is_shared = directory.presence.is_none() && matches!(self.columns, [Some(_), ..]);
         if !is_shared {
             let own = || Some(directory.column(self.after_keys)?.1);
-            for_each_page((directory.presence.or_else(own)?, head), &rows, |page, some, at| {
-                page.masks(some, &mut strip.present[at..], 1);
-            })?;
+            directory.presence.or_else(own)?.excerpts(head, wanted, excerpts)?;
+            excerpts.iter().try_for_each(|it| it.open(&mut strip.present, 1).map(drop))?;
         }
         for (numbers, bytes) in strip.columns.iter_mut().zip(self.columns) {
             numbers.reset(len);
@@ -103,66 +103,72 @@ impl PagedBlock<'_> {
                 numbers.nulls.resize(len, u16::MAX);
                 continue;
             };
+            directory.column(bytes)?.1.excerpts(head, wanted, excerpts)?;
+            if is_shared {
+                numbers.unpack(excerpts, 1, &mut strip.present)?;
+                continue;
+            }
             let mut masks = std::mem::take(&mut numbers.nulls);
-            masks.resize(if is_shared { 0 } else { len }, 0);
-            let own = if is_shared { &mut strip.present } else { &mut masks };
-            for_each_page((directory.column(bytes)?.1, head), &rows, |page, some, at| {
-                page.masks(some.clone(), &mut own[at..], 1);
-                numbers.unpack(page, some, at);
-            })?;
-            masks.iter_mut().zip(&strip.present).for_each(|(own, all)| *own = !*own & all & wanted);
+            masks.resize(len, 0);
+            numbers.unpack(excerpts, 1, &mut masks)?;
+            masks.iter_mut().zip(&strip.present).for_each(|(own, all)| *own = !*own & all);
             if masks.iter().all(|&nulls| nulls == 0) {
                 masks.clear();
             }
             numbers.nulls = masks;
         }
-        strip.present.iter_mut().for_each(|mask| *mask &= wanted);
         Some(())
     }
 }
 
-/// Gives `visit` each page that has some rows of a strip, which of its own rows those are, and how many come before them.
-#[inline(always)]
-fn for_each_page(
-    (pages, head): (Pages, &Head),
-    rows: &Range<usize>,
-    mut visit: impl FnMut(&Page, Range<usize>, usize),
-) -> Option<()> {
-    for at in rows.start / PAGE_ROWS..rows.end.div_ceil(PAGE_ROWS) {
-        let start = at * PAGE_ROWS;
-        let own = rows.start.saturating_sub(start)..PAGE_ROWS.min(rows.end - start);
-        visit(&pages.page(head, at)?, own.clone(), start + own.start - rows.start);
-    }
-    Some(())
-}
-
 /// The times of a strip's readings. Most questions want none, so the vectors of uneven clocks are only read on demand.
-struct Times<'a, 'b> {
+struct Ticks<'a, 'b> {
     block: &'a PagedBlock<'a>,
     head: &'a Head<'a>,
+    /// The first of the stored strip's rows that is read.
+    start: usize,
     clocks: &'a RefCell<&'b mut Clocks>,
     /// After an error any time in the row's tick is given, and the strip's taker must fail.
     vectors: OnceCell<Result<[HeldVector; LANES], Error>>,
+    /// By how much the position of each lane's last time was ahead of its row.
+    ahead: [Cell<isize>; LANES],
 }
 
-impl Times<'_, '_> {
-    #[inline]
+impl Times for Ticks<'_, '_> {
     fn of(&self, row: usize, lane: usize) -> i64 {
-        let Head { axis: Axis { step, origin }, phases, .. } = *self.head;
-        let tick = origin + step * row as i64;
-        let (first, last) = (tick + phases[0], tick + phases[1]);
-        if first == last {
-            return first;
-        }
-        let Ok(vectors) = self.vectors.get_or_init(|| self.find_vectors()) else { return first };
-        let clocks = self.clocks.borrow();
-        let times = clocks.times_in(&vectors[lane % LANES]);
-        match times.get(row) {
-            Some(&time) if (first..=last).contains(&time) => time,
-            _ => search(times, row, (tick, step)).clamp(first, last),
-        }
+        let mut times = Row::default();
+        self.of_row(row, 1 << lane, &mut times);
+        times.0[lane] as i64
     }
 
+    fn of_row(&self, row: usize, lanes: u16, out: &mut Row) {
+        let (&Head { axis: Axis { step, origin }, phases, .. }, row) =
+            (self.head, self.start + row);
+        let tick = origin + step * row as i64;
+        let span @ TimeRange { first, last } =
+            TimeRange { first: tick + phases[0], last: tick + phases[1] };
+        out.0 = [first as u64; LANES];
+        if first == last {
+            return;
+        }
+        let Ok(vectors) = self.vectors.get_or_init(|| self.find_vectors()) else { return };
+        let clocks = self.clocks.borrow();
+        let guess = |lane: usize| row.wrapping_add_signed(self.ahead[lane].get());
+        // Each time is in another line of memory. Nothing branches on one until all have been asked for.
+        for lane in lanes_in(lanes) {
+            out.0[lane] =
+                *clocks.times_in(&vectors[lane]).get(guess(lane)).unwrap_or(&i64::MIN) as u64;
+        }
+        for lane in lanes_in(lanes & !lanes_within(out, lanes, span)) {
+            let times = clocks.times_in(&vectors[lane]);
+            let position = search(times, guess(lane), (tick, step));
+            self.ahead[lane].set(position.wrapping_sub(row) as isize);
+            out.0[lane] = times.get(position).map_or(first, |&it| it.clamp(first, last)) as u64;
+        }
+    }
+}
+
+impl Ticks<'_, '_> {
     #[inline(never)]
     fn find_vectors(&self) -> Result<[HeldVector; LANES]> {
         let (mut all, mut clocks) = ([HeldVector::default(); LANES], self.clocks.borrow_mut());
@@ -173,13 +179,15 @@ impl Times<'_, '_> {
     }
 }
 
-/// The time that a vector has in a tick, where that is not at the position of its row.
-#[inline(never)]
-fn search(times: &[i64], row: usize, (tick, step): (i64, i64)) -> i64 {
-    let near = row.min(times.len().saturating_sub(1));
-    let Some(&time) = times.get(near) else { return tick };
+/// The position of the time that a vector has in a tick, given one that is near.
+#[inline]
+fn search(times: &[i64], near: usize, (tick, step): (i64, i64)) -> usize {
+    let near = near.min(times.len().saturating_sub(1));
+    let Some(&time) = times.get(near) else { return 0 };
     // Unless a gap lies between, it is as many positions away as it is ticks.
-    let guess = (near as i64).wrapping_sub(time.wrapping_sub(tick).div_euclid(step));
-    let found = times.get(guess as usize).filter(|it| (tick..tick + step).contains(it));
-    *found.or_else(|| times.get(times.partition_point(|&it| it < tick))).unwrap_or(&tick)
+    let guess = (near as i64).wrapping_sub(time.wrapping_sub(tick).div_euclid(step)) as usize;
+    match times.get(guess) {
+        Some(time) if (tick..tick + step).contains(time) => guess,
+        _ => times.partition_point(|&it| it < tick),
+    }
 }
