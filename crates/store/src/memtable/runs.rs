@@ -3,7 +3,6 @@
 use std::ops::Range;
 
 use trefoil_kernels::lanes::{Columns, Isa, LANES, Row, lanes_in};
-use trefoil_kernels::scale::to_integers;
 use trefoil_model::{ColumnType, Result, TimeRange};
 
 use super::packed::{copy_lanes, ticks_in};
@@ -247,12 +246,13 @@ impl Reel<'_> {
         &self,
         tile: &Tile,
         (Span { clock, first_block, places, positions }, lane): (&Span, usize),
-        Scratch { absent, cells, scales, integers }: &mut Scratch,
+        Scratch { absent, cells: all }: &mut Scratch,
         out: &mut Runs,
     ) {
         let blocks = || places.iter().zip(&tile.columns[0].masks(lane)[*first_block..]).enumerate();
-        for (value, columns) in tile.columns.iter().enumerate().take(scales.len()) {
-            let len = Isa::chosen().list_column(columns, lane, *first_block, places, cells);
+        let mut len = 0;
+        for (value, (columns, cells)) in tile.columns.iter().zip(&mut *all).enumerate() {
+            len = Isa::chosen().list_column(columns, lane, *first_block, places, cells);
             let (ty, cells) = (out.rows.values[value].ty, &cells[..len]);
             if cells.is_empty() || has_odd(ty, cells) {
                 for (block, (places, has)) in blocks() {
@@ -264,14 +264,13 @@ impl Reel<'_> {
                 }
                 return;
             }
-            scales[value] = to_integers(ty, cells, &mut integers[value]) as u8;
         }
         absent.clear();
         for (block, (places, has)) in blocks() {
             absent
                 .extend(lanes_in(places & !has).map(|at| u32::from(positions[LANES * block + at])));
         }
-        let columns = scales.iter().copied().zip(integers.iter().map(Vec::as_slice));
+        let columns = all.iter().map(|cells| &cells[..len]);
         out.push(
             self.roster.series[tile.first_slot + lane],
             *clock,
@@ -314,15 +313,12 @@ fn has_odd(ty: ColumnType, cells: &[u64]) -> bool {
 struct Scratch {
     /// Its clock's positions that it lacks.
     absent: Vec<u32>,
-    cells: Vec<u64>,
     /// For each value.
-    scales: Vec<u8>,
-    integers: Vec<Vec<i64>>,
+    cells: Vec<Vec<u64>>,
 }
 
 impl Scratch {
     fn new(rows: usize, values: usize) -> Self {
-        let (scales, integers) = (vec![0; values], vec![Vec::new(); values]);
-        Self { absent: Vec::new(), cells: vec![0; rows + LANES], scales, integers }
+        Self { absent: Vec::new(), cells: vec![vec![0; rows + LANES]; values] }
     }
 }

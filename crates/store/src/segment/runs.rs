@@ -122,13 +122,13 @@ impl Runs {
     }
 
     /// Adds live rows of a series at all the times of a clock but the `absent` positions, which ascend. For each of
-    /// the table's values, `columns` has a position on its type's [ladder] and an integer for each row.
+    /// the table's values, `columns` has a cell for each row, none of which is odd.
     pub fn push<'a>(
         &mut self,
         series: u32,
         clock: Clock,
         absent: impl IntoIterator<Item = u32>,
-        columns: impl IntoIterator<Item = (u8, &'a [i64])>,
+        columns: impl IntoIterator<Item = &'a [u64]>,
     ) {
         let (first_gap, mut next, mut len) =
             (self.gaps.len(), 0, self.clock(clock)[0].len() as u32);
@@ -144,9 +144,9 @@ impl Runs {
         }
         let gaps = first_gap as u32..self.gaps.len() as u32;
         self.pieces.push(Piece { series, len, clock, gaps, restamped: 0..0 });
-        for (scale, integers) in columns {
-            assert_eq!(integers.len(), len as usize, "each row has an integer");
-            self.columns.push(self.stock.add_integers(scale, integers));
+        for (cells, like) in columns.into_iter().zip(&self.rows.values) {
+            assert_eq!(cells.len(), len as usize, "each row has a cell");
+            self.columns.push(self.stock.add_cells(like.ty, cells));
         }
         assert_eq!(self.columns.len(), self.pieces.len() * self.rows.values.len());
     }
@@ -306,9 +306,9 @@ mod tests {
     fn a_live_null_makes_loose_rows_of_its_own_series_only() {
         let mut runs = Runs::new(RowSet::of(vec![ValueColumn::of_type(ColumnType::Float64)]));
         let clock = runs.add_clock(&[10, 20, 30, 40, 50, 60], &[1, 2, 3, 4, 5, 6]);
-        runs.push(7, clock, [0, 2, 3], [(1, &[15, 25, 35][..])]);
-        runs.push(8, clock, [], [(0, &[1; 6][..])]);
-        runs.push(9, clock, 0..6, [(0, &[][..])]);
+        runs.push(7, clock, [0, 2, 3], [&[1.5, 2.5, 3.5].map(f64::to_bits)[..]]);
+        runs.push(8, clock, [], [&[0; 6][..]]);
+        runs.push(9, clock, 0..6, [&[][..]]);
         let visibility = runs.rows.add_visibility(Visibility::starting(Stamp(9)));
         (runs.rows.series, runs.rows.times, runs.rows.visibility) =
             (vec![7], vec![30], vec![visibility]);

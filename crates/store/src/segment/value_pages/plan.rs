@@ -6,7 +6,7 @@ use trefoil_kernels::lanes::LANES;
 use trefoil_model::{ColumnSet, Layout, Table};
 
 use super::MAX_TICKS;
-use crate::segment::beat::Beat;
+use crate::segment::beat::{Beat, Jump};
 use crate::segment::plan::{Plan, Planned};
 use crate::segment::sort::Ranks;
 use crate::segment::vectors::{MIN_PAGED, TimeVector};
@@ -56,27 +56,31 @@ pub struct StripPlan {
 #[derive(Clone)]
 pub struct Ticks {
     step: i64,
+    /// That of the first time.
     pub first: i64,
-    /// That of each time, counted from the first. They rise.
-    pub of_times: Box<[u16]>,
+    /// The first time, each that follows some ticks which have none, and the end.
+    pub jumps: Vec<Jump>,
     phases: [i64; 2],
 }
 
 impl Ticks {
     fn of(times: &[i64], step: i64) -> Option<Self> {
         // Rows and their times are then worked out without overflow.
-        let is_usual = |time: i64| time.unsigned_abs() < 1 << 62;
+        let is_usual = |time: i64| time.unsigned_abs() < 1 << 61;
         (step < 1 << 48 && is_usual(times[0]) && is_usual(times[times.len() - 1])).then_some(())?;
         let (first, mut phases, mut next) = (times[0].div_euclid(step), [step, 0], 0);
-        let of_times = times.iter().map(|&time| {
-            let (tick, phase) = (time.div_euclid(step) - first, time.rem_euclid(step));
-            phases = [phases[0].min(phase), phases[1].max(phase)];
-            let tick = Some(tick).filter(|tick| (next..MAX_TICKS as i64).contains(tick))?;
-            next = tick + 1;
-            Some(tick as u16)
-        });
-        let of_times = of_times.collect::<Option<_>>()?;
-        Some(Self { step, first, of_times, phases })
+        let mut jumps = vec![Jump { position: 0, tick: 0 }];
+        for (position, &time) in (0..).zip(times) {
+            let mut phase = time - (first + next) * step;
+            if phase >= step {
+                (next, phase) = (next + phase / step, phase % step);
+                jumps.push(Jump { position, tick: next as u32 });
+            }
+            (phase >= 0 && next < MAX_TICKS as i64).then_some(())?;
+            (phases, next) = ([phases[0].min(phase), phases[1].max(phase)], next + 1);
+        }
+        jumps.push(Jump { position: times.len() as u32, tick: next as u32 });
+        Some(Self { step, first, jumps, phases })
     }
 }
 

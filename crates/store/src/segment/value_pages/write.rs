@@ -1,13 +1,16 @@
 //! Coding the [planned](super::plan) strips of a block.
 
+use std::ops::Range;
+
 use trefoil_kernels::lanes::{Isa, LANES, Page, Row};
 use trefoil_kernels::scale::{ladder, to_cells, to_integers};
 use trefoil_kernels::varint::{put_section, put_signed, put_unsigned};
 use trefoil_model::{ColumnType, Result};
 
 use super::plan::{Planner, StripPlan};
+use crate::segment::beat::Jump;
 use crate::segment::keys::for_each_kept;
-use crate::segment::plan::{Plan, Planned, Source};
+use crate::segment::plan::{Plan, Planned};
 use crate::segment::{Ranks, Runs};
 use crate::series::Dictionary;
 use crate::value_column::is_odd;
@@ -24,8 +27,8 @@ pub struct PageEncoder {
     /// For each of the table's values, and then for the presence.
     columns: Vec<Column>,
     has_presence: bool,
-    /// The strip at hand: the row of each reading of one lane after another, and the lanes that each row has.
-    places: Vec<u16>,
+    /// The strip at hand: the rows that one lane after another has readings in, and the lanes that each row has.
+    places: Vec<Range<usize>>,
     present: Vec<u16>,
     /// One of its values.
     rows: Vec<Row>,
@@ -111,7 +114,7 @@ impl PageEncoder {
         Ok(true)
     }
 
-    /// Finds the row of each reading of some lanes.
+    /// Finds the rows of the readings of some lanes.
     fn place<'a>(
         &mut self,
         plan: &Plan,
@@ -125,13 +128,21 @@ impl PageEncoder {
         rows.resize(rows.len().max(present.len()), Row::default());
         for (lane, run) in lanes.enumerate() {
             let ticks = planner.ticks_of(run, strip);
-            let (ahead, start) = ((ticks.first - strip.ticks.start) as u16, places.len());
+            let (ahead, mut jumps) = (ticks.first - strip.ticks.start, &ticks.jumps[..]);
             let gaps = plan.sharing.differences.gaps_of(&run.fit);
-            for_each_kept(gaps, ticks.of_times.len(), |kept| {
-                places.extend(ticks.of_times[kept].iter().map(|tick| tick.wrapping_add(ahead)));
+            for_each_kept(gaps, jumps[jumps.len() - 1].position as usize, |mut kept| {
+                while !kept.is_empty() {
+                    while jumps[1].position as usize <= kept.start {
+                        jumps = &jumps[1..];
+                    }
+                    let Jump { position, tick } = jumps[0];
+                    let row = (ahead + i64::from(tick - position) + kept.start as i64) as usize;
+                    let len = kept.end.min(jumps[1].position as usize) - kept.start;
+                    present[row..row + len].iter_mut().for_each(|mask| *mask |= 1 << lane);
+                    places.push(row..row + len);
+                    kept.start += len;
+                }
             });
-            assert_eq!(places.len() - start, run.len as usize, "each reading has a row");
-            places[start..].iter().for_each(|&row| present[usize::from(row)] |= 1 << lane);
         }
     }
 
@@ -143,25 +154,34 @@ impl PageEncoder {
         value: usize,
     ) -> Result<()> {
         let Self { places, present, rows, masks, integers, cells, .. } = self;
-        let (column, mut places) = (&all.rows.values[value], &places[..]);
+        let (column, mut places) = (&all.rows.values[value], places.iter());
         masks.clone_from(present);
         for (lane, run) in (0..LANES).zip(lanes) {
-            let own = places.split_off(..run.len as usize).expect("each reading has a row");
+            let (len, loose) = (run.len as usize, plan.loose_rows(run));
             cells.clear();
-            if let Some(scaled) = plan.scaled(run, value) {
-                integers.resize(own.len(), 0);
-                all.stock.read(scaled.integers, integers)?;
-                to_cells(ladder(column.ty)[usize::from(scaled.scale)], integers, cells);
-            } else {
-                debug_assert!(matches!(run.source, Source::Loose { .. }));
-                let loose = plan.loose_rows(run).iter().map(|&row| row as usize);
-                cells.extend(loose.clone().map(|row| column.bits[row]));
-                for (row, &place) in loose.zip(own).take_while(|_| column.has_nulls()) {
-                    masks[usize::from(place)] &= !(u16::from(column.is_null(row)) << lane);
-                }
+            match plan.scaled(run, value) {
+                Some(scaled) => match all.stock.cells(scaled.integers, len) {
+                    Some(own) => cells.extend(own),
+                    None => {
+                        integers.resize(len, 0);
+                        all.stock.read(scaled.integers, integers)?;
+                        to_cells(ladder(column.ty)[usize::from(scaled.scale)], integers, cells);
+                    }
+                },
+                None => cells.extend(loose.iter().map(|&row| column.bits[row as usize])),
             }
-            let rows = &mut rows[..];
-            own.iter().zip(&*cells).for_each(|(&row, &cell)| rows[usize::from(row)].0[lane] = cell);
+            let mut done = 0;
+            while done < len {
+                let own = places.next().expect("each reading has a row").clone();
+                let pairs = rows[own.clone()].iter_mut().zip(&cells[done..done + own.len()]);
+                pairs.for_each(|(row, &cell)| row.0[lane] = cell);
+                if column.has_nulls() && !loose.is_empty() {
+                    for (mask, &row) in masks[own.clone()].iter_mut().zip(&loose[done..]) {
+                        *mask &= !(u16::from(column.is_null(row as usize)) << lane);
+                    }
+                }
+                done += own.len();
+            }
         }
         Ok(())
     }
