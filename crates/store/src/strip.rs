@@ -143,21 +143,22 @@ impl Strip {
         }
     }
 
-    /// Takes out the readings that some lanes have in a range of time. It is no stack.
+    /// Takes out the readings that some lanes have in a range of time.
     pub fn hide(&mut self, lanes: u16, time: TimeRange, time_of: TimeOf) {
-        let mut rows = 0..self.spans.len();
+        let mut some = 0..self.spans.len();
         if self.step > 0 {
-            rows.start = self.spans.partition_point(|it| it.last < time.first);
-            rows.end = self.spans.partition_point(|it| it.first <= time.last);
+            some.start = self.spans.partition_point(|it| it.last < time.first);
+            some.end = self.spans.partition_point(|it| it.first <= time.last);
         }
-        for row in rows {
-            let (present, span) = (&mut self.present[row], self.spans[row]);
-            if time.intersect(span) == span {
-                *present &= !lanes;
-            } else if span.overlaps(time) {
-                let hidden =
-                    lanes_in(*present & lanes).filter(|&it| time.contains(time_of.of(row, it)));
-                hidden.for_each(|lane| *present &= !(1 << lane));
+        for at in some.filter(|&at| self.spans[at].overlaps(time)) {
+            let is_whole = self.spans[at].intersect(time) == self.spans[at];
+            for row in at * self.width..(at + 1) * self.width {
+                let (mut hidden, mut times) = (self.present[row] & lanes, Row::default());
+                if !is_whole && hidden != 0 {
+                    time_of.of_row(row, hidden, &mut times);
+                    hidden = lanes_within(&times, hidden, time);
+                }
+                self.present[row] &= !hidden;
             }
         }
     }
