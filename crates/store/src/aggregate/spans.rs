@@ -112,12 +112,11 @@ impl SpanIndex {
 
     /// Takes the readings that do not count out of a strip.
     pub fn keep_wanted(&self, strip: &mut Strip, time_of: TimeOf) {
-        let rows = || strip.present.iter().zip(&strip.spans).filter(|it| *it.0 != 0);
-        let used = rows().fold(0, |all, it| all | it.0);
-        let hull = range_of(rows().flat_map(|it| [it.1.first, it.1.last]));
-        for lane in lanes_in(if strip.is_stack { used.min(1) } else { used }) {
-            let (lanes, mut next) =
-                (if strip.is_stack { used } else { 1 << lane }, Some(hull.first));
+        let (used, is_stack) = (strip.present.iter().fold(0, |all, it| all | it), strip.is_stack());
+        let spans = strip.spans.iter().filter(|it| !it.is_empty());
+        let hull = range_of(spans.flat_map(|it| [it.first, it.last]));
+        for lane in lanes_in(if is_stack { used.min(1) } else { used }) {
+            let (lanes, mut next) = (if is_stack { used } else { 1 << lane }, Some(hull.first));
             while let Some(time) = next {
                 let (position, around) = self.find(strip.series[lane], time);
                 if !self.wants(position) {
