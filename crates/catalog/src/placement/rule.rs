@@ -48,10 +48,13 @@ pub(crate) struct Cost {
     pub distance: usize,
     /// Less than zero, by how many replicas it lacks in the window. None is left to lack several at the end.
     shortfall: i32,
-    /// Its load for its share, in whole replicas, which leaves ties to chance.
-    load: u64,
+    /// Its `load`, unless it lacks replicas. Then it gets them whatever that is, and to go by it would put the
+    /// same nodes together in every partition.
+    load_beyond_quota: u64,
     /// How many of the window's partitions it shares with the others. So a loss falls on the whole cell.
     familiarity: i32,
+    /// Its load for its share, in whole replicas, which leaves ties to chance.
+    load: u64,
     /// How many replicas of the layout it has in all windows.
     of_layout: i32,
     chance: u64,
@@ -76,6 +79,7 @@ impl Census<'_> {
         let partners = others.iter().filter(|_| distance == 0);
         let relative_share = account.share * self.accounts.len() as f64 / self.total_share;
         let placed = self.catalog.partitions_placed;
+        let replicas = ((load / weight + 0.5) / relative_share) as u64;
         Cost {
             is_down: account.is_down,
             is_stuck: account.is_stuck,
@@ -87,8 +91,9 @@ impl Census<'_> {
             is_heavy: shortfall == 0 && load > self.fair_load(node) * (1.0 + TOLERANCE) + weight,
             distance,
             shortfall,
+            load_beyond_quota: if shortfall == 0 { replicas } else { 0 },
             familiarity: partners.filter_map(|&it| window.pairs.get(&(node, it))).sum(),
-            load: ((load / weight + 0.5) / relative_share) as u64,
+            load: replicas,
             of_layout: layout.map_or(0, |it| account.duties.of(Duty::Layout(it))),
             // A cluster's first window takes the nodes in order.
             chance: FixedState::default().hash_one((others, node)).wrapping_mul(placed),

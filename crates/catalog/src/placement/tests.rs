@@ -198,6 +198,33 @@ fn in_a_small_cluster_a_node_shares_partitions_with_all_the_others() {
 }
 
 #[test]
+fn the_queries_of_a_lost_node_fall_on_all_others_although_some_held_more_before() {
+    for earlier_shards in [1, 2, 3, 7] {
+        let mut story = Story::with(6, earlier_shards);
+        let plans = story.place(64);
+        let pairs = |count| (0..count).flat_map(move |one| (0..one).map(move |other| (one, other)));
+        for (one, other) in pairs(3) {
+            let nodes = |plan: &ShardPlan| [one, other].map(|at| plan.replicas[at].member.node);
+            let alike = |plan| plans.iter().filter(|it| nodes(it) == nodes(plan)).count();
+            let most = plans.iter().map(alike).max().unwrap();
+            assert!(most <= 4, "{most} of a node's 11 have one stand-in, after {earlier_shards}");
+        }
+
+        story.open_window(64);
+        let (mut moves, mut lost) = (0, 0);
+        for node in 1..=6 {
+            let mut story = story.clone();
+            let holders = story.catalog.partitions().flat_map(|it| it.nodes());
+            lost += holders.filter(|it| it.0 == node).count();
+            story.stop(node, true);
+            moves += story.repair();
+        }
+        println!("{moves} moves for {lost} replicas");
+        assert!(moves <= lost + 6, "{moves} moves for {lost} replicas");
+    }
+}
+
+#[test]
 fn absent_and_full_nodes_are_used_only_to_make_up_three_replicas() {
     for (nodes, down, full, used) in [
         (4, &[3][..], &[][..], &[1, 2, 4][..]),

@@ -5,6 +5,7 @@
 
 use std::hash::BuildHasher;
 
+use foldhash::HashMap;
 use foldhash::quality::FixedState;
 use trefoil_model::NodeId;
 
@@ -141,9 +142,19 @@ impl Dealer<'_> {
 /// How often a node stands at each place of a group. The place decides the layout, and the first leads.
 type Places = [i32; REPLICAS];
 
+/// Each two members of a group, with their places.
+fn pairings(group: &[usize]) -> impl Iterator<Item = [(usize, usize); 2]> {
+    let member = |at: usize| (at, group[at]);
+    (0..group.len()).flat_map(move |at| (0..at).map(move |other| [member(other), member(at)]))
+}
+
 /// Gives each node the place that it has had least: in this window, and then in all.
+///
+/// It also avoids pairings that the window has already. The queries of a lost replica go to the next best layout,
+/// so a node's partners in that layout share its loss.
 fn order_groups(groups: &mut [Vec<usize>], census: &mut Census, layouts: usize) -> Vec<Places> {
     let mut held = vec![Places::default(); census.accounts.len()];
+    let mut paired = HashMap::<_, i32>::default();
     let duties =
         |at: usize| (at == 0).then_some(Duty::Lead).into_iter().chain([Duty::Layout(at % layouts)]);
     for (number, group) in groups.iter_mut().enumerate() {
@@ -160,12 +171,14 @@ fn order_groups(groups: &mut [Vec<usize>], census: &mut Census, layouts: usize) 
             let in_all = |(at, node): (usize, usize)| {
                 duties(at).map(|duty| census.accounts[node].duties.of(duty)).sum::<i32>()
             };
+            let repeats = pairings(order).filter_map(|it| paired.get(&it)).sum::<i32>();
             (
-                places().map(|(at, node)| held[node][at]).sum::<i32>(),
+                places().map(|(at, node)| held[node][at]).sum::<i32>() + repeats,
                 places().map(in_all).sum::<i32>(),
             )
         };
         *group = ORDERS.iter().map(ordered).min_by_key(cost).expect("there are orders");
+        pairings(group).for_each(|it| *paired.entry(it).or_default() += 1);
         for (at, &node) in group.iter().enumerate() {
             held[node][at] += 1;
             duties(at).for_each(|duty| census.accounts[node].duties.add(duty, 1));
