@@ -92,6 +92,21 @@ def test_a_drained_node_holds_nothing_and_can_be_stopped(up):
         cluster.sql(f"DRAIN NODE {others[0].number}")
 
 
+def test_verify_passes_while_replicas_move(up):
+    cluster = up(nodes=4)
+    cluster.sql(readings.create(shards=48))
+    readings.copy(cluster, grid(20))
+    cluster.sql("DRAIN NODE 4")
+
+    def has_ended():
+        rows = cluster.sql("SELECT * FROM trefoil_verify()")
+        assert [row for row in rows if row.outcome != "ok"] == []
+        assert len(rows) == 3 * 48
+        return all(row.node != 4 for row in rows)
+
+    wait_until(has_ended, "the drain has ended")
+
+
 def test_a_drain_that_is_called_off_gives_the_node_its_share_back(up):
     cluster = up(nodes=4)
     cluster.sql(readings.create(shards=8))

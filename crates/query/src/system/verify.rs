@@ -8,11 +8,16 @@ use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::Expr;
-use trefoil_catalog::TableEntry;
+use trefoil_catalog::{Partition, Placement, TableEntry};
 use trefoil_cluster::Cluster;
-use trefoil_model::{ErrorKind, ReplicaAudit, Result, TimeRange};
+use trefoil_model::{ErrorKind, NodeId, PartitionId, ReplicaAudit, Result, Table, TimeRange};
 
 use super::computed::Columns;
+
+const OK: &str = "ok";
+const NOT_COMPARED: &str = "not_compared";
+/// A partition is verified at most so often, if its replicas keep moving.
+const MAX_ROUNDS: usize = 4;
 
 pub(super) struct Row {
     table: String,
@@ -66,29 +71,60 @@ pub(super) fn select(
 }
 
 pub(super) async fn verify(cluster: Arc<dyn Cluster>, tables: Vec<Arc<TableEntry>>) -> Vec<Row> {
-    let partitions: Vec<_> = tables.iter().flat_map(|entry| entry.partitions().cloned()).collect();
-    let audits = cluster.verify(&partitions).await.into_iter();
-    let mut audits: HashMap<_, _> = audits.map(|a| ((a.partition, a.node), a)).collect();
-
-    let mut rows = Vec::new();
-    for entry in &tables {
-        for partition in entry.partitions() {
-            let mut group = Vec::new();
-            for node in partition.replicas.iter().map(|replica| replica.member.node) {
-                group.push(audits.remove(&(partition.id, node)).unwrap_or_else(|| {
-                    let outcome = Err(ErrorKind::Unavailable.error("the replica gave no result"));
-                    ReplicaAudit { partition: partition.id, node, index: None, outcome }
-                }));
-            }
-            for (replica, audit) in partition.replicas.iter().zip(&group) {
-                let (outcome, detail) = judge(audit, &group);
-                let table = entry.table.name.clone();
-                let layout = entry.table.layouts[replica.layout].name.clone();
-                rows.push(Row { table, layout, audit: audit.clone(), outcome, detail });
-            }
+    let mut asked: Vec<_> = tables.iter().flat_map(|entry| entry.partitions().cloned()).collect();
+    let order = Vec::from_iter(asked.iter().map(|it| it.id));
+    let tables: HashMap<_, _> = tables.iter().map(|entry| (entry.id, &entry.table)).collect();
+    let mut rows = HashMap::new();
+    for _ in 0..MAX_ROUNDS {
+        let audits = cluster.verify(&asked).await.into_iter();
+        let mut audits = audits.map(|it| ((it.partition, it.node), it)).collect();
+        for partition in &asked {
+            rows.insert(partition.id, rows_of(tables[&partition.table], partition, &mut audits));
         }
+        asked.retain(|it| lacks_only_results(&rows[&it.id]));
+        if asked.is_empty() {
+            break;
+        }
+        // A replica that has moved meanwhile gave no result, and the one in its place has yet to be asked.
+        let catalog = cluster.snapshot(None).await.map_or(cluster.catalog(), |it| it.catalog);
+        let moved = |old: &Arc<Partition>| {
+            let has_layouts = |new: &&Arc<Partition>| {
+                new.replicas.iter().all(|it| it.layout < tables[&old.table].layouts.len())
+            };
+            catalog
+                .partition(old.key())
+                .filter(|new| new.replicas != old.replicas)
+                .filter(has_layouts)
+        };
+        asked = asked.iter().filter_map(moved).cloned().collect();
     }
-    rows
+    order.iter().filter_map(|id| rows.remove(id)).flatten().collect()
+}
+
+fn rows_of(
+    table: &Table,
+    partition: &Partition,
+    audits: &mut HashMap<(PartitionId, NodeId), ReplicaAudit>,
+) -> Vec<Row> {
+    let audit_on = |node| {
+        audits.remove(&(partition.id, node)).unwrap_or_else(|| {
+            let outcome = Err(ErrorKind::Unavailable.error("the replica gave no result"));
+            ReplicaAudit { partition: partition.id, node, index: None, outcome }
+        })
+    };
+    let group = Vec::from_iter(partition.nodes().map(audit_on));
+    let row = |(replica, audit): (&Placement, &ReplicaAudit)| {
+        let (outcome, detail) = judge(audit, &group);
+        let (table, layout) = (table.name.clone(), table.layouts[replica.layout].name.clone());
+        Row { table, layout, audit: audit.clone(), outcome, detail }
+    };
+    partition.replicas.iter().zip(&group).map(row).collect()
+}
+
+/// Whether a partition may be verified again. A fault is reported only once, so a second result must never replace it.
+fn lacks_only_results(rows: &[Row]) -> bool {
+    rows.iter().any(|row| row.outcome == NOT_COMPARED)
+        && rows.iter().all(|row| [OK, NOT_COMPARED].contains(&row.outcome))
 }
 
 /// The verdict on one replica, given the results of all of its partition's, and the reason.
@@ -97,19 +133,19 @@ fn judge(own: &ReplicaAudit, group: &[ReplicaAudit]) -> (&'static str, Option<St
         let outcome = match error.kind {
             ErrorKind::Corrupt => "corrupt",
             ErrorKind::Mismatch => "mismatch",
-            _ => "not_compared",
+            _ => NOT_COMPARED,
         };
         return (outcome, Some(error.message.clone()));
     }
     let comparable = |other: &ReplicaAudit| other.outcome.is_ok() && other.index == own.index;
     let agreeing = group.iter().filter(|other| comparable(other) && other.outcome == own.outcome);
     if agreeing.count() > group.len() / 2 {
-        return ("ok", None);
+        return (OK, None);
     }
     if let Some(other) = group.iter().find(|o| comparable(o) && o.outcome != own.outcome) {
         return ("mismatch", Some(format!("differs from the replica on node {}", other.node)));
     }
-    ("not_compared", Some("too few of its peers have a result to compare".into()))
+    (NOT_COMPARED, Some("too few of its peers have a result to compare".into()))
 }
 
 pub(super) fn columns(columns: &mut Columns<'_, Row>) {
@@ -128,7 +164,7 @@ pub(super) fn columns(columns: &mut Columns<'_, Row>) {
 
 #[cfg(test)]
 mod tests {
-    use trefoil_model::{Audit, LogIndex, NodeId, PartitionId};
+    use trefoil_model::{Audit, LogIndex};
 
     use super::*;
 
@@ -150,6 +186,29 @@ mod tests {
                     ReplicaAudit { partition, node, index: Some(LogIndex(at)), outcome }
                 });
             assert_eq!([0, 2].map(|own| judge(&group[own], &group).0), expected, "{group:?}");
+        }
+    }
+
+    #[test]
+    fn a_partition_with_a_fault_is_never_verified_again() {
+        let row = |outcome| {
+            let (partition, node) = (PartitionId(1), NodeId(1));
+            let audit = ReplicaAudit {
+                partition,
+                node,
+                index: None,
+                outcome: Err(ErrorKind::Unavailable.error("")),
+            };
+            Row { table: String::new(), layout: String::new(), audit, outcome, detail: None }
+        };
+        for (outcomes, expected) in [
+            ([OK, OK, OK], false),
+            ([OK, OK, NOT_COMPARED], true),
+            ([NOT_COMPARED; 3], true),
+            (["corrupt", NOT_COMPARED, NOT_COMPARED], false),
+            (["mismatch", "mismatch", NOT_COMPARED], false),
+        ] {
+            assert_eq!(lacks_only_results(&outcomes.map(row)), expected, "{outcomes:?}");
         }
     }
 
