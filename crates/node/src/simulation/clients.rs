@@ -45,6 +45,8 @@ const STAMPS_AHEAD: Duration = Duration::from_secs(5);
 #[derive(Clone, Copy, PartialEq)]
 enum Recency {
     Fresh,
+    /// Fresh, by the client that looks out for seals. The others must meet enough of those without its help.
+    Sealed,
     Pinned(SnapshotId),
     Stale,
     /// Fresh, and then again at every stamp that the partition has ever been read at.
@@ -124,7 +126,7 @@ impl Clients {
             let some =
                 sealed.map(|it| (it.time.first, it.shard)).choose_multiple(&mut rand::rng(), 2);
             if !some.is_empty() {
-                let call = self.0.spawn(async move { _ = self.read(some, Recency::Fresh).await });
+                let call = self.0.spawn(async move { _ = self.read(some, Recency::Sealed).await });
                 let _ = timeout(IMPATIENCE, call).await;
             }
         }
@@ -238,7 +240,9 @@ impl Clients {
         let prepare = |node: Arc<RunningNode>| async move {
             let began = Instant::now();
             let (Snapshot { stamp, catalog }, began) = match recency {
-                Recency::Fresh | Recency::Audit => (self.snapshot(&node, None).await?, Some(began)),
+                Recency::Fresh | Recency::Sealed | Recency::Audit => {
+                    (self.snapshot(&node, None).await?, Some(began))
+                }
                 Recency::Pinned(id) => (self.snapshot(&node, Some(id)).await?, None),
                 Recency::Stale => {
                     let _lease = node.cluster.lease_stale_reads();
@@ -296,7 +300,9 @@ impl Clients {
                     Some(())
                 };
                 self.on(node, read).await?;
-                checker.count_if(is_sealed, "answers from sealed partitions");
+                let was_sought = recency == Recency::Sealed;
+                checker.count_if(is_sealed && !was_sought, "answers from sealed partitions");
+                checker.count_if(is_sealed && was_sought, "answers sought from sealed partitions");
                 checker.count_if(recency == Recency::Stale, "stale answers");
                 checker.count_if(matches!(recency, Recency::Pinned(_)), "pinned answers");
                 Some(())

@@ -67,7 +67,7 @@ pub(crate) use self::recoveries::{check_is_no_last_copy, note_removal};
 pub(crate) use self::zones::pretend_sizes;
 
 /// What the storms must have brought about, and how often in ten of them at the least.
-const COVERAGE: [(&str, u64); 28] = [
+const COVERAGE: [(&str, u64); 29] = [
     ("writes saved", 500),
     ("writes refused", 1),
     ("writes of unknown outcome", 1),
@@ -75,6 +75,7 @@ const COVERAGE: [(&str, u64); 28] = [
     ("new leaders of the catalog", 5),
     ("new leaders of partitions", 20),
     ("answers from sealed partitions", 200),
+    ("answers sought from sealed partitions", 200),
     ("reopenings", 50),
     ("stale answers", 200),
     ("pinned answers", 200),
