@@ -96,6 +96,8 @@ def test_verify_passes_while_replicas_move(up):
     cluster = up(nodes=4)
     cluster.sql(readings.create(shards=48))
     readings.copy(cluster, grid(20))
+    # Each comparison then waits for this node, so that replicas move before their turn.
+    (cluster.node(1).data / "apply-delay").write_text("500")
     cluster.sql("DRAIN NODE 4")
 
     def has_ended():
