@@ -114,6 +114,9 @@ Why things are as they are, with what was tried and what failed.
 - [Imports that guess nothing, and migrating](imports-that-guess-nothing.md)
 - [Passwords, roles, TLS and the audit log](security.md)
 - [Where grants and row policies are enforced](rights.md)
+- [Teams and owners](teams.md)
+- [Adding a tag to a live table](added-tags.md)
+- [Changes that rewrite rows, and hypertables](rewriting-in-a-transaction.md)
 
 ### Logs and snapshots
 

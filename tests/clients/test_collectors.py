@@ -34,9 +34,35 @@ def test_a_new_measurement_makes_a_table_and_a_new_field_a_column(node):
             ("b", "", 8, None, None, None, 9),
             ("c", "", None, None, None, None, 1),
         ]
-    status, error = send(node, "mast,site=a,boom=north wind=1,other=2 60", "mast,site=d wind=1 60")
-    assert (status, error["saved"]) == (422, 1) and "A tag cannot be added" in error["message"]
-    assert len(node.sql("SELECT * FROM mast")[0]) == 8
+
+
+def test_a_new_tag_joins_the_key_and_a_tag_that_is_left_out_is_empty(node):
+    assert send(node, "rotor,turbine=T1 kw=1 60")[0] == 204
+    lines = ["rotor,turbine=T1,blade=A kw=2 60", "rotor,turbine=T1,blade=B kw=3,new=t 60", "rotor,blade=B kw=4 60"]
+    assert send(node, *lines, "rotor,turbine=T1 kw=5 60")[0] == 204
+    rows = [("T1", "A", 2), ("T1", "B", 3), ("", "B", 4), ("T1", "", 5)]
+    assert node.sql("SELECT turbine, blade, kw FROM rotor ORDER BY kw") == rows
+
+
+def test_a_new_row_gets_the_defaults_and_one_that_exists_keeps_its_values(node):
+    node.sql("""CREATE TABLE graded (time timestamptz, site text DEFAULT 'here', kw real, quality int NOT NULL DEFAULT 192,
+        loaded timestamptz DEFAULT now(), PRIMARY KEY (time, site)) WITH (on_duplicate = 'replace')""")
+    assert send(node, "graded kw=1,quality=7i 1")[0] == 204
+    loaded = node.value("SELECT loaded FROM graded")
+    lines = ["kw=2 1", "kw=3 2", "kw=4,quality=8i 3", "kw=5 3", "kw=6 4", "kw=7,quality=9i 4", "kw=8 4"]
+    assert send(node, *(f"graded {it}" for it in lines))[0] == 204
+    rows = [("here", 2, 7, True), ("here", 3, 192, False), ("here", 5, 8, False), ("here", 8, 9, False)]
+    assert node.sql("SELECT site, kw, quality, loaded = %s FROM graded ORDER BY time", [loaded]) == rows
+
+
+def test_a_field_that_began_as_an_integer_takes_fractions(node):
+    assert send(node, f"meter,k=a kw=0i,total={2**60 + 1}i,ok=t 1")[0] == 204
+    assert send(node, "meter,k=a kw=12.5 2", "meter,k=a,phase=x kw=3i,total=0.5,hz=50i 3", "meter,k=a hz=49.5 4")[0] == 204
+    rows = [(0, 2**60 + 1, True), (12.5, None, None), (3, 0.5, None), (None, None, None)]
+    assert [it[2:5] for it in node.sql("SELECT * FROM meter ORDER BY time")] == rows
+    node.sql("INSERT INTO meter (time, k) VALUES (now(), 'b'); ALTER TABLE meter ADD n bigint; CREATE VIEW ns AS SELECT n FROM meter")
+    status, error = send(node, "meter,k=a n=0.5 5", "meter,k=a n=1 6")
+    assert (status, error["saved"]) == (422, 1) and 'view "ns" uses' in error["message"]
 
 
 def test_collectors_that_start_together_lose_no_field(shared_cluster):
@@ -51,8 +77,8 @@ def test_collectors_that_start_together_lose_no_field(shared_cluster):
 def test_lines_beyond_a_limit_are_refused_by_themselves(node):
     status, error = send(node, *(f"many_{number} n=1 60" for number in range(33)))
     assert (status, error["saved"], error["lines"][0]["line"]) == (422, 32, 33) and "at most 32" in error["message"]
-    status, error = send(node, *(f"wide f{number}=1 60" for number in range(300)))
-    assert (status, error["saved"]) == (422, 255) and "at most 256 columns" in error["message"]
+    status, error = send(node, *(f"wide f{number}=1 60" for number in range(1700)))
+    assert (status, error["saved"]) == (422, 1599) and "at most 1600 columns" in error["message"]
     status, error = send(node, "nul\0name n=1 60", "many_0 n=2 60")
     assert (status, error["saved"]) == (422, 1)
 
@@ -86,12 +112,13 @@ def test_a_column_takes_only_the_first_of_the_names_that_are_cut_to_its_own(node
     assert send(node, f"cut {STEM}=6 64")[0] == 204
 
 
-def test_only_an_admins_lines_change_tables_and_the_audit_log_has_that(node):
+def test_a_line_changes_a_table_only_with_the_right_and_the_audit_log_has_that(node):
     node.sql("CREATE USER collector PASSWORD 'only for a test' IN ROLE writer")
     lines, writer = ["guarded,k=x a=1 60", "guarded,k=x b=1i 60"], {"Authorization": "Token collector:only for a test"}
     status, error = send(node, lines[0], **writer)
     assert status == 404 and 'CREATE TABLE IF NOT EXISTS public."guarded"' in error["message"]
     assert send(node, lines[0])[0] == 204
+    node.sql("REVOKE writer FROM collector; GRANT INSERT ON guarded TO collector")
     status, error = send(node, *lines, **writer)
     assert (status, error["saved"]) == (422, 1)
     node.sql(error["hint"].partition("run: ")[2])

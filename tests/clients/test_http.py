@@ -88,8 +88,6 @@ def test_fields_that_come_in_separate_lines_make_one_row(node):
         ("{table},{tags} value=oops", 400, "22P02", '"oops" is not a number'),
         ("{table},{tags} value=true", 400, "22000", 'column "value"'),
         ("{table},{tags} value=1,value=2", 400, "22000", "twice"),
-        ("{table},{tags},host=h value=1", 400, "42703", '"host"'),
-        ("{table},site=s value=1", 400, "23502", 'column "region"'),
         ("{table},{tags} value=1 1", 400, "22008", "retention"),
         ("{table},{tags}{long} value=1", 400, "54000", "a tag has at most"),
         ("nowhere" * 10 + ",site=s value=1", 404, "42P01", "over 63 bytes"),

@@ -40,7 +40,7 @@ def test_more_shards_apply_to_new_windows_and_old_ones_keep_their_keys(up):
     for statement, sqlstate in [
         ("ALTER TABLE readings SET (shards = 0)", "22023"),
         ("ALTER TABLE nothing SET (shards = 2)", "42P01"),
-        ("ALTER TABLE readings ALTER COLUMN value TYPE real", "0A000"),
+        ("ALTER TABLE readings ALTER COLUMN site TYPE bigint", "0A000"),
     ]:
         with pytest.raises(psycopg.Error) as refusal:
             cluster.sql(statement)

@@ -171,7 +171,7 @@ def test_updates_and_deletions_touch_only_the_users_rows(secure, maker):
     name = maker.name
     restrict(secure, name)
     changes = [f"UPDATE {name} SET kw = 0", f"DELETE FROM {name} WHERE time > '2026-03-01 00:04'"]
-    for statement in [*changes, "CREATE TEMP TABLE mine (n int)", f"DROP POLICY own ON {name}"]:
+    for statement in [*changes, "CREATE TABLE mine (n int)", f"DROP POLICY own ON {name}"]:
         with refused("42501"):
             maker.run("postgres", statement)
     secure.sql(f"GRANT ALL PRIVILEGES ON TABLE {name} TO {name}")
@@ -197,7 +197,7 @@ def test_a_condition_that_could_change_its_meaning_is_refused(secure, maker):
         (f"CREATE POLICY p ON {name} AS RESTRICTIVE USING (true)", "0A000"),
         (f"CREATE POLICY own ON {name} USING (true)", "42710"),
         (f"DROP POLICY p ON {name}", "42704"),
-        (f"GRANT SELECT (kw) ON {name} TO {name}", "0A000"),
+        (f"GRANT DELETE (kw) ON {name} TO {name}", "0A000"),
         (f"GRANT SELECT ON {name} TO nobody_at_all", "42704"),
     ]:
         with refused(state):

@@ -104,7 +104,7 @@ def test_malformed_csv_is_refused_with_its_line(node, data, sqlstate):
         ("DROP TABLE readings, nowhere", "42P01"),
         ("INSERT INTO readings (time, value) VALUES (now(), 1)", "23502"),
         ("INSERT INTO readings SELECT time, region, site, model, turbine, NULL, 1 FROM readings", "23502"),
-        ("UPDATE readings SET site = 'x'", "0A000"),
+        ("UPDATE readings SET site = 'x' RETURNING *", "0A000"),
         ("BEGIN READ ONLY; DROP TABLE readings", "25006"),
         ("SET trefoil.routing = sideways", "22023"),
         ("SELECT 1" + " + 1" * 100_000, "54000"),

@@ -63,7 +63,7 @@ def test_what_cannot_be_done_is_refused_and_changes_nothing(shared_cluster):
     shared_cluster.sql(f"CREATE TABLE kept ({COLUMNS}); {FILL.format('kept')}; CREATE USER eve PASSWORD 'x' IN ROLE reader")
     before = shared_cluster.sql("SELECT * FROM kept ORDER BY 1, 2, 3")
     for sql, code in [
-        ("UPDATE kept SET unit = 9", "0A000"),
+        ("UPDATE kept SET unit = 9", "23505"),
         ("UPDATE kept SET v = 1 RETURNING *", "0A000"),
         ("UPDATE kept SET v = 1 / unit", "22012"),
         ("UPDATE kept SET nothing = 1", "42703"),
@@ -80,10 +80,10 @@ def test_what_cannot_be_done_is_refused_and_changes_nothing(shared_cluster):
         ("DELETE FROM system.nodes", "42501"),
         ("BEGIN READ ONLY; DELETE FROM kept", "25006"),
         ("ALTER TABLE kept ADD COLUMN w real, ADD COLUMN v real", "42701"),
-        ("ALTER TABLE kept ADD COLUMN w real DEFAULT 1", "0A000"),
-        ("ALTER TABLE kept ADD COLUMN w real NOT NULL", "0A000"),
+        ("ALTER TABLE kept ADD COLUMN w real PRIMARY KEY", "0A000"),
+        ("ALTER TABLE kept ADD COLUMN w real NOT NULL", "23502"),
         ("ALTER TABLE kept DROP COLUMN site", "42P16"),
-        ("ALTER TABLE kept ALTER COLUMN v TYPE text", "0A000"),
+        ("ALTER TABLE kept ALTER COLUMN unit TYPE text", "0A000"),
     ]:
         with pytest.raises(psycopg.Error) as refusal:
             shared_cluster.sql(sql)

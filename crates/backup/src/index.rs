@@ -35,6 +35,9 @@ pub struct Backup {
     /// The schemas that users had made.
     #[serde(default)]
     pub schemas: Vec<String>,
+    /// The rights on schemas and on the database.
+    #[serde(default)]
+    pub schema_rights: std::collections::BTreeMap<String, trefoil_model::SchemaRights>,
 }
 
 /// One table of a backup.

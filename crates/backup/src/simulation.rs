@@ -173,6 +173,7 @@ impl World {
 fn record(stamp: SnapshotId, tables: Vec<TableBackup>) -> Backup {
     Backup {
         schemas: Vec::new(),
+        schema_rights: Default::default(),
         format: format::active(),
         snapshot: stamp,
         time: 0,

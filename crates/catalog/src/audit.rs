@@ -67,6 +67,8 @@ pub enum EventKind {
     FailedLogin,
     /// A user lacked the role for a statement.
     Denied,
+    /// A statement by which a user who is no admin defines something. It is kept with such users' passwords.
+    Definition,
 }
 
 impl EventKind {
@@ -78,7 +80,7 @@ impl EventKind {
     /// Its name in `system.audit`.
     pub fn name(self) -> &'static str {
         match self {
-            Self::Statement => "statement",
+            Self::Statement | Self::Definition => "statement",
             Self::Password | Self::AdminsPassword => "password",
             Self::Node => "node",
             Self::FailedLogin => "failed_login",
@@ -100,7 +102,7 @@ impl AuditLog {
             EventKind::Statement | EventKind::AdminsPassword | EventKind::Node => {
                 (&mut self.changes, CHANGES_BYTES)
             }
-            EventKind::Password => (&mut self.passwords, PASSWORDS_BYTES),
+            EventKind::Password | EventKind::Definition => (&mut self.passwords, PASSWORDS_BYTES),
             EventKind::FailedLogin | EventKind::Denied => (&mut self.refusals, REFUSALS_BYTES),
         };
         let events = Arc::make_mut(events);

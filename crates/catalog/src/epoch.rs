@@ -144,6 +144,7 @@ impl Catalog {
             partitions_placed: _,
             users: _,
             schemas: _,
+            schema_rights: _,
             audit: _,
             capacities: _,
             format: _,

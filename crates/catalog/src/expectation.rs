@@ -17,6 +17,8 @@ pub enum Expected {
     Column(usize, String),
     /// It is a view with this text.
     Text(String),
+    /// It has this name, these columns, this retention and these rights, which have been copied to its successor.
+    Definition(std::sync::Arc<trefoil_model::Table>),
 }
 
 impl Catalog {
@@ -50,6 +52,12 @@ impl Catalog {
             }
             (Expected::Text(text), Some(table)) => {
                 (table.view().is_some_and(|it| it.text == *text), &table.name)
+            }
+            (Expected::Definition(then), Some(table)) => {
+                let is_same = table.declared() == then.declared()
+                    && (&table.name, table.retention) == (&then.name, then.retention)
+                    && table.declaration.rights == then.declaration.rights;
+                (is_same, &then.name)
             }
             (_, None) => return Ok(()),
         };

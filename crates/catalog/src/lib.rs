@@ -88,6 +88,6 @@ pub use transactions::{
     TRANSACTION_LEASE, TablePremise, TransactionStep, Transactions, Unpublished, attempt_has_ended,
 };
 pub use trash::{Trash, TrashItem, TrashKey};
-pub use users::{MAX_USER_NAME_BYTES, Secrets, User, UserChange, UserEdit, Users};
+pub use users::{Limits, MAX_USER_NAME_BYTES, Secrets, User, UserChange, UserEdit, Users};
 
 pub use crate::watermarks::{Stamped, WatermarkDelta, WriteWatermarks};

@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trefoil_model::{
-    ColumnEdit, Edit, Error, ErrorKind, PartitionId, Result, Stamp, TEMPORARY, Table, TableId,
-    TimeSet, cut_name, full_name,
+    ColumnEdit, Edit, Error, ErrorKind, PartitionId, Result, SchemaEdit, SchemaRights, Stamp,
+    TEMPORARY, Table, TableId, TimeSet, WHOLE_DATABASE, cut_name, full_name,
 };
 
 use crate::{Catalog, Recomputation, TableEntry};
@@ -53,6 +53,8 @@ pub enum Redefinition {
     Keep(TableId, TimeSet),
     /// Has a continuous aggregate compute buckets again.
     Recompute(TableId, Box<Recomputation>),
+    /// Changes the rights on a schema, or on the database.
+    Schema(String, SchemaEdit),
 }
 
 impl Redefinition {
@@ -69,7 +71,7 @@ impl Redefinition {
             | Self::Keep(table, _)
             | Self::Recompute(table, _)
             | Self::Tie(table, _) => Some(*table),
-            Self::CreateSchema(_) | Self::DropSchema(_) => None,
+            Self::CreateSchema(_) | Self::DropSchema(_) | Self::Schema(..) => None,
         }
     }
 }
@@ -214,6 +216,12 @@ impl Catalog {
                 let table = self.tables_at(stamp).find(|it| it.table.schema() == name);
                 table.map_or(Ok(()), |it| Err(is_needed(&format!("schema \"{name}\""), &it.table)))
             }
+            Redefinition::Schema(name, _)
+                if !["public", WHOLE_DATABASE].contains(&&**name)
+                    && !self.schemas_at(stamp).contains(&**name) =>
+            {
+                Err(ErrorKind::UndefinedSchema.error(format!("schema \"{name}\" does not exist")))
+            }
             Redefinition::CreateSchema(_) if self.schemas.len() >= MAX_SCHEMAS => {
                 Err(ErrorKind::TooLarge.error(format!("there are {MAX_SCHEMAS} schemas already")))
             }
@@ -249,7 +257,14 @@ impl Catalog {
             Redefinition::CreateSchema(name) => {
                 Arc::make_mut(&mut self.schemas).insert(name.clone());
             }
-            Redefinition::DropSchema(name) => _ = Arc::make_mut(&mut self.schemas).remove(name),
+            Redefinition::DropSchema(name) => {
+                Arc::make_mut(&mut self.schemas).remove(name);
+                Arc::make_mut(&mut self.schema_rights).remove(name);
+            }
+            Redefinition::Schema(name, edit) => {
+                let edited = SchemaRights::edited(self.schema_rights.get(name), edit);
+                Arc::make_mut(&mut self.schema_rights).insert(name.clone(), edited);
+            }
             Redefinition::Tie(view, sources) => self.tie(stamp, *view, sources)?,
             Redefinition::Expect(..) => {}
             Redefinition::Outdate(table, windows) => {

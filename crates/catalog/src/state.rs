@@ -76,6 +76,9 @@ pub struct Catalog {
     /// The stamp of the last change that may bear on what a name means, what a table takes or who may write it.
     #[serde(default, deserialize_with = "trefoil_model::format::since_18")]
     pub redefined: Stamp,
+    /// The rights on each schema, and on the database, if they have ever been set.
+    #[serde(default, deserialize_with = "trefoil_model::format::since_18")]
+    pub schema_rights: Arc<BTreeMap<String, trefoil_model::SchemaRights>>,
 }
 
 /// A node of the cluster.

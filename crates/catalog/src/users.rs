@@ -1,5 +1,7 @@
 //! The cluster's users: their roles, their passwords' verifiers and their limits.
 
+mod teams;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -9,6 +11,9 @@ use trefoil_model::{
     Client, Error, ErrorKind, FIRST_USER, Grantee, Problem, Result, Role, Secret, Severity, Stamp,
     UserId, Verifier,
 };
+
+use self::teams::Inherited;
+pub use self::teams::Limits;
 
 /// Every node holds all users, and saves them with each change to the catalog.
 const MAX_USERS: usize = 10_000;
@@ -48,12 +53,21 @@ pub struct User {
     /// The PostgreSQL connections that it may have to each node.
     pub connection_limit: Option<u32>,
     pub(crate) settings: BTreeMap<String, String>,
-    /// When it last got a stronger role, unless that was before format 17.
+    /// When it last got a stronger role or another team, unless that was before format 17.
     #[serde(default, deserialize_with = "since_18")]
     pub(crate) promoted: Option<Stamp>,
     /// Whether a recovery has taken its login away, until an admin confirms it.
     #[serde(default, deserialize_with = "since_18")]
     pub is_unconfirmed: bool,
+    /// The users and roles that have been granted to it.
+    #[serde(default, deserialize_with = "since_18")]
+    pub member_of: BTreeSet<UserId>,
+    /// Those that have been set for it. They hold for its members too.
+    #[serde(default, deserialize_with = "since_18")]
+    pub limits: Limits,
+    /// What follows from its teams and its limits.
+    #[serde(default, deserialize_with = "since_18")]
+    inherited: Inherited,
 }
 
 /// A change to some users, which is made to all of them or to none.
@@ -91,6 +105,14 @@ pub enum UserEdit {
     Set(String, String),
     /// Undoes that for one setting, or for all.
     Reset(Option<String>),
+    /// Makes it a member of the user or role with this name.
+    Join(String),
+    /// Undoes that.
+    Leave(String),
+    /// Sets or lifts the limit on a statement's time.
+    StatementTime(Option<std::time::Duration>),
+    /// The same for the queries that run at once.
+    RunningQueries(Option<u32>),
 }
 
 impl UserChange {
@@ -163,10 +185,11 @@ impl Users {
     /// Fails unless a client is an admin whose password has not been replaced. Only such a one may change
     /// other users, bring some from a backup, or put their verifiers into one.
     pub fn check_may_manage(&self, client: &Client) -> Result<()> {
-        if self.with_password_of(client)?.has(Role::Admin) {
+        self.with_password_of(client)?;
+        if self.holder(client)?.role == Some(Role::Admin) {
             return Ok(());
         }
-        let name = &client.user;
+        let name = client.current_user();
         Err(ErrorKind::Forbidden.error(format!("permission denied: user \"{name}\" is no admin")))
     }
 
@@ -181,7 +204,7 @@ impl Users {
 
     /// Whom a grant or a policy means by a name.
     pub fn grantee(&self, name: &str) -> Result<Grantee> {
-        let role = Role::ALL.into_iter().find(|it| it.name() == name).map(Grantee::Role);
+        let role = Role::named(name).map(Grantee::Role);
         let user = self.get(name).map(|it| Grantee::User(it.id));
         (name == "public")
             .then_some(Grantee::Public)
@@ -228,13 +251,15 @@ impl Users {
             UserChange::Create(name, edits) => {
                 self.check_new(name)?;
                 let mut user = User::new(UserId(request));
-                edits.iter().for_each(|edit| user.edit(edit, request));
+                edits.iter().try_for_each(|edit| user.edit(edit, request, self))?;
                 users.by_name.insert(name.clone(), user.into());
             }
             UserChange::Alter(names, edits) => {
                 for name in names {
                     let user = users.by_name.get_mut(name).ok_or_else(|| no_such_user(name))?;
-                    edits.iter().for_each(|edit| Arc::make_mut(user).edit(edit, request));
+                    edits
+                        .iter()
+                        .try_for_each(|edit| Arc::make_mut(user).edit(edit, request, self))?;
                 }
             }
             UserChange::Drop { names, if_exists } => {
@@ -246,18 +271,21 @@ impl Users {
             }
             UserChange::Confirm => {
                 for user in users.by_name.values_mut().filter(|it| it.is_unconfirmed) {
-                    Arc::make_mut(user).edit(&UserEdit::Login(true), request);
+                    Arc::make_mut(user).edit(&UserEdit::Login(true), request, self)?;
                 }
             }
         }
+        users.settle_teams()?;
         users.check_first_user(self)?;
         Ok(users)
     }
 
-    /// Notes who has a stronger role than `before`.
+    /// Notes who has a stronger role than `before`, or another team.
     pub(crate) fn note_promotions(&mut self, before: &Self, stamp: Stamp) {
         for (name, user) in &mut self.by_name {
-            if user.role() > before.get(name).and_then(|it| it.role()) {
+            let (role, teams) =
+                before.get(name).map_or((None, &[][..]), |it| (it.role(), it.teams()));
+            if user.role() > role || user.teams().iter().any(|it| !teams.contains(it)) {
                 Arc::make_mut(user).promoted = Some(stamp);
             }
         }
@@ -270,6 +298,7 @@ impl Users {
             users.check_new(name)?;
             users.by_name.insert(name.clone(), user.clone());
         }
+        users.settle_teams()?;
         Ok(users)
     }
 
@@ -300,8 +329,11 @@ impl Users {
     fn check_first_user(&self, before: &Self) -> Result<()> {
         let had_password = before.get(FIRST_USER).is_some_and(|user| user.password.is_some());
         let is_intact = |user: &Arc<User>| {
-            let can_connect = user.can_login && user.connection_limit.is_none();
-            user.has(Role::Admin) && can_connect && (user.password.is_some() || !had_password)
+            let can_connect =
+                user.can_login && user.connection_limit.is_none() && !user.is_limited();
+            user.roles.contains(&Role::Admin)
+                && can_connect
+                && (user.password.is_some() || !had_password)
         };
         if self.get(FIRST_USER).is_some_and(is_intact) {
             return Ok(());
@@ -326,6 +358,9 @@ impl User {
             settings,
             promoted,
             is_unconfirmed: false,
+            member_of: BTreeSet::new(),
+            limits: Limits::default(),
+            inherited: Inherited::default(),
         }
     }
 
@@ -334,14 +369,14 @@ impl User {
         self.settings.iter()
     }
 
-    /// When it last got a stronger role, if that is known.
+    /// When it last got a stronger role or another team, if that is known.
     pub fn promoted(&self) -> Option<Stamp> {
         self.promoted
     }
 
-    /// The strongest of its roles.
+    /// The strongest of its roles and of its teams'.
     pub fn role(&self) -> Option<Role> {
-        self.roles.last().copied()
+        self.roles.last().copied().max(self.inherited.role)
     }
 
     /// Whether it may do what this role may.
@@ -349,7 +384,7 @@ impl User {
         self.role() >= Some(role)
     }
 
-    fn edit(&mut self, edit: &UserEdit, request: u64) {
+    fn edit(&mut self, edit: &UserEdit, request: u64, all: &Users) -> Result<()> {
         match edit.clone() {
             UserEdit::Password(password) => (self.password, self.password_id) = (password, request),
             UserEdit::Grant(role) => drop(self.roles.insert(role)),
@@ -360,8 +395,13 @@ impl User {
             UserEdit::ConnectionLimit(limit) => self.connection_limit = limit,
             UserEdit::Set(name, value) => drop(self.settings.insert(name, value)),
             UserEdit::Reset(Some(name)) => drop(self.settings.remove(&name)),
-            UserEdit::Reset(None) => self.settings.clear(),
+            UserEdit::Reset(None) => (self.settings, self.limits) = Default::default(),
+            UserEdit::StatementTime(most) => self.limits.statement_time = most,
+            UserEdit::RunningQueries(most) => self.limits.running_queries = most,
+            UserEdit::Join(team) => drop(self.member_of.insert(all.team_named(&team)?)),
+            UserEdit::Leave(team) => drop(self.member_of.remove(&all.team_named(&team)?)),
         }
+        Ok(())
     }
 }
 
@@ -390,6 +430,7 @@ mod tests {
             user_id: UserId(1),
             password_id: 0,
             outlives_password: true,
+            role: None,
             address: ([127, 0, 0, 1], 1).into(),
             protocol: trefoil_model::Protocol::Postgres,
         };

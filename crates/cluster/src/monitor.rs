@@ -24,6 +24,21 @@ pub enum MonitorRequest {
     Totals(Selection),
     /// Its rows of `system.slow_queries`.
     Slow(Selection),
+    /// Its rows of `system.connections`.
+    Connections(Selection),
+    /// Carries out a signal. The reply has a row for each client with that process id, which says whether it may be sent it.
+    Signal(Signal),
+}
+
+/// What `pg_cancel_backend` or `pg_terminate_backend` asks for.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Signal {
+    /// The process id of a client.
+    pub pid: i32,
+    /// Whether its connection is to end, and not only its statement.
+    pub terminates: bool,
+    /// The user whose client it must be, unless an admin is asking.
+    pub only: Option<UserId>,
 }
 
 /// Which rows about queries are wanted.

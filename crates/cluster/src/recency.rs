@@ -134,7 +134,10 @@ pub async fn confirm_rights(cluster: &dyn Cluster, client: Option<&Client>) -> R
 
 fn predates_role(cluster: &dyn Cluster, settings: &Settings, stamp: Stamp) -> bool {
     let catalog = cluster.catalog();
-    let promoted = settings.client.as_ref().and_then(|it| catalog.users.of(it)?.promoted());
+    let promoted = settings.client.as_ref().and_then(|client| {
+        let taken = client.role.as_ref().and_then(|it| catalog.users.get(&it.0)?.promoted());
+        catalog.users.of(client)?.promoted().max(taken)
+    });
     // A backup may have brought a stamp from a cluster whose clocks were ahead.
     promoted.is_some_and(|it| stamp < it && it <= catalog.changed)
 }

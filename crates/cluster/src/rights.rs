@@ -8,19 +8,14 @@ use serde::{Deserialize, Serialize};
 use trefoil_catalog::{Catalog, TableEntry};
 use trefoil_model::{
     Client, Error, ErrorKind, Filter, Holder, Privilege, Result, Rights, Role, Scope, Stamp, Table,
-    TableId, TableKind,
+    TableId, TableKind, ViewSource,
 };
 
 use crate::Cluster;
 
-/// The client's user, if that still exists.
-pub fn holder<'a>(catalog: &Catalog, client: &'a Client) -> Result<Holder<'a>> {
-    let name = &client.user;
-    let Some(user) = catalog.users.of(client) else {
-        let message = format!("user \"{name}\" has been dropped, locked or given a new password");
-        return Err(ErrorKind::LoginRefused.error(message));
-    };
-    Ok(Holder { name, id: user.id, role: user.role() })
+/// The client's user if that still exists, or else the role that it has set.
+pub fn holder<'a>(catalog: &'a Catalog, client: &'a Client) -> Result<Holder<'a>> {
+    catalog.users.holder(client)
 }
 
 /// Fails unless the client's user still exists, and has `role`.
@@ -41,8 +36,20 @@ pub fn require_on(
     table: &Table,
     privilege: Privilege,
 ) -> Result<Option<Scope>> {
+    require_on_columns(catalog, client, table, (privilege, None))
+}
+
+/// The same, but if columns are given, grants on those will do.
+pub fn require_on_columns(
+    catalog: &Catalog,
+    client: &Client,
+    table: &Table,
+    (privilege, columns): (Privilege, Option<&[usize]>),
+) -> Result<Option<Scope>> {
     let (user, rights) = (holder(catalog, client)?, &table.declaration.rights);
-    if !rights.allow(user, privilege) {
+    if !rights.allow(user, privilege)
+        && !columns.is_some_and(|it| rights.allow_columns(user, privilege, it))
+    {
         return Err(lacks(privilege, table));
     }
     match rights.scope(user, privilege) {
@@ -69,6 +76,8 @@ pub struct Clearance(Option<Arc<Limits>>);
 struct Limits {
     /// The tables and views that it may name, unless it may name all. Each has the snapshots at which it may not.
     granted: Option<BTreeMap<TableId, Vec<Range<Stamp>>>>,
+    /// For those of them of which it may name only some columns, the positions of those.
+    columns: BTreeMap<TableId, BTreeSet<usize>>,
     /// The rows that it sees of each table that hides some, however it comes to read that.
     scopes: BTreeMap<TableId, Scope>,
     /// The materialized views in which rows that are hidden from it may count.
@@ -168,6 +177,37 @@ fn last_replacements(catalog: &Catalog) -> BTreeMap<TableId, Stamp> {
     replaced
 }
 
+/// The views, by their first ids, whose owners may no longer read what they read. No grant on one counts.
+fn unbacked_views(catalog: &Catalog) -> BTreeSet<TableId> {
+    let owned = catalog.tables.values().filter_map(|entry| {
+        let (view, owner) = entry.table.query().zip(entry.table.declaration.rights.owner)?;
+        let (name, owner) = catalog.users.with_id(owner).filter(|it| it.1.role().is_none())?;
+        Some((entry, view, owner.holder(name)))
+    });
+    let (owned, mut unbacked) = (Vec::from_iter(owned), BTreeSet::new());
+    loop {
+        let known = unbacked.len();
+        for &(entry, view, owner) in &owned {
+            let stamp = Stamp(entry.dropped.map_or(i64::MAX, |it| it.0 - 1));
+            let is_closed = |source: &ViewSource| {
+                catalog.table_at(&source.table, stamp).is_some_and(|it| {
+                    let rights = &it.table.declaration.rights;
+                    !rights.allow_columns(owner, Privilege::Select, &source.used)
+                        || unbacked.contains(&it.first_id())
+                })
+            };
+            // A materialized view's earlier copies go by its latest.
+            let is_superseded = entry.dropped.is_some() && entry.table.materialized().is_some();
+            if !is_superseded && view.sources.iter().any(is_closed) {
+                unbacked.insert(entry.first_id());
+            }
+        }
+        if unbacked.len() == known {
+            return unbacked;
+        }
+    }
+}
+
 impl Clearance {
     /// That of a client. One whose user is gone may name no table.
     pub fn of(catalog: &Catalog, client: &Client) -> Self {
@@ -186,8 +226,17 @@ impl Clearance {
         };
         let granted = || {
             let replaced = last_replacements(catalog);
-            all().filter(|it| it.1.allow(user, Privilege::Select)).map(move |(entry, _)| {
-                let mut closed = times_with(entry, |it| !it.allow(user, Privilege::Select));
+            let unbacked = unbacked_views(catalog);
+            let is_granted = move |(entry, rights): &(&Arc<TableEntry>, &Arc<Rights>)| {
+                rights.allow_columns(user, Privilege::Select, &[])
+                    && !unbacked.contains(&entry.first_id())
+            };
+            all().filter(is_granted).map(move |(entry, rights)| {
+                let now = rights.columns_of(user, Privilege::Select).map(Vec::from_iter);
+                let mut closed = times_with(entry, |then| match &now {
+                    Some(columns) => !then.allow_columns(user, Privilege::Select, columns),
+                    None => !then.allow(user, Privilege::Select),
+                });
                 closed.extend(replaced.get(&entry.id).map(|&until| Stamp(i64::MIN)..until));
                 (entry.id, closed)
             })
@@ -214,6 +263,12 @@ impl Clearance {
         let mut limits = Limits {
             narrower: narrower.filter(|it| !it.1.is_empty()).collect(),
             granted: user.role.is_none().then(|| granted().collect()),
+            columns: all()
+                .filter_map(|(it, rights)| {
+                    Some((it.id, rights.columns_of(user, Privilege::Select)?))
+                })
+                .filter(|it| !it.1.is_empty())
+                .collect(),
             scopes: scopes.collect(),
             ..Limits::default()
         };
@@ -232,13 +287,19 @@ impl Clearance {
         self
     }
 
-    /// Whether both give the same tables and rows at the newest snapshot.
-    pub(crate) fn is_now_like(&self, other: &Self) -> bool {
+    /// Whether it gives what a `later` one of this catalog does at the newest snapshot, but perhaps for tables that have come or gone.
+    pub(crate) fn is_borne_out_by(&self, later: &Self, catalog: &Catalog) -> bool {
         let none = Limits::default();
-        let [one, other] = [self, other].map(|it| it.0.as_deref().unwrap_or(&none));
-        let tables =
-            |it: &Limits| it.granted.as_ref().map(|all| Vec::from_iter(all.keys().copied()));
-        (tables(one), &one.scopes, &one.withheld) == (tables(other), &other.scopes, &other.withheld)
+        let [own, later] = [self, later].map(|it| it.0.as_deref().unwrap_or(&none));
+        let is_kept = |id: &TableId, granted: &BTreeMap<TableId, _>| {
+            granted.contains_key(id) && own.columns.get(id) == later.columns.get(id)
+                || !catalog.tables.contains_key(id)
+        };
+        let has_lost_none = match (&own.granted, &later.granted) {
+            (Some(own), Some(later)) => own.keys().all(|id| is_kept(id, later)),
+            (own, later) => own.is_none() == later.is_none(),
+        };
+        has_lost_none && (&own.scopes, &own.withheld) == (&later.scopes, &later.withheld)
     }
 
     /// Fails unless a query at `stamp` may name a table or a view, which must be granted both then and now. What a
@@ -253,6 +314,13 @@ impl Clearance {
             }
             Some(_) => Ok(()),
         }
+    }
+
+    /// The error for naming a column of a table, unless it may.
+    pub fn refusal_of_column(&self, entry: &TableEntry, column: usize) -> Option<Error> {
+        let granted = self.0.as_ref()?.columns.get(&entry.id)?;
+        let name = entry.table.declared_at(column).filter(|_| !granted.contains(&column))?.name;
+        Some(denied(&entry.table).with_hint(format!("You may not read its column \"{name}\".")))
     }
 
     fn granted(&self) -> Option<&BTreeMap<TableId, Vec<Range<Stamp>>>> {
@@ -318,6 +386,7 @@ impl Clearance {
     /// Whether it may read every row of a table.
     pub fn covers(&self, entry: &TableEntry) -> bool {
         self.is_granted(entry.id)
+            && self.0.iter().all(|it| !it.columns.contains_key(&entry.id))
             && self.check_not_withheld(entry).is_ok()
             && self.scope(entry.id).is_none()
     }

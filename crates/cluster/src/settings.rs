@@ -79,9 +79,12 @@ impl Settings {
         }
     }
 
-    /// Fails if its clearance is not the one that a catalog gives, which has come with a statement's snapshot.
+    /// Fails if its clearance is not borne out by a catalog, which has come with a statement's snapshot.
     pub fn check_clearance(&self, catalog: &Catalog) -> Result<()> {
-        if self.newer_clearance(catalog).is_none_or(|it| it.is_now_like(&self.clearance)) {
+        if self
+            .newer_clearance(catalog)
+            .is_none_or(|it| self.clearance.is_borne_out_by(&it, catalog))
+        {
             return Ok(());
         }
         let error =

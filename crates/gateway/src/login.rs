@@ -332,6 +332,7 @@ impl<'a> Attempt<'a> {
             user_id: user.id,
             password_id: user.password_id,
             outlives_password: self.protocol == Protocol::Postgres && self.is_current,
+            role: None,
             address: self.slot.address,
             protocol: self.protocol,
         })

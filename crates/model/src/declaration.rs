@@ -1,6 +1,6 @@
 //! What SQL says of a table, beyond what its replicas store.
 //!
-//! Replicas know one kind of table: a time, tags and values, of a few types, in columns that never change.
+//! Replicas know one kind of table: a time, tags and values, of a few types, in columns that only grow in number.
 //! A declaration lays everything else over that. A table without a time in its key gets one that no
 //! client sees, another type is [stored](SqlType::stored) as an integer or as its text, and a column that is
 //! renamed or dropped stays as it was. A view is a table that stores nothing.
@@ -19,6 +19,8 @@ use crate::{
 
 /// The schema of a connection's temporary tables.
 pub const TEMPORARY: &str = "pg_temp";
+/// The default of a tag that is added, which is what earlier rows have in it.
+pub const EMPTY_TEXT: &str = "''";
 const PUBLIC: &str = "public";
 /// The hidden columns: the time of an ordinary table, and the tag of one that has no key.
 const ROW: &str = "trefoil_row";
@@ -64,7 +66,7 @@ pub struct ColumnNotes {
 /// What tells a table's rows apart.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TableKind {
-    /// Its key has a time.
+    /// Its key has a time, or it has a time and [no key](Table::has_no_key).
     #[default]
     Readings,
     /// Its key has none. Every row is stored at the time 0.
@@ -119,6 +121,9 @@ pub struct Declared {
     pub default: Option<String>,
     /// From `COMMENT ON`.
     pub comment: Option<String>,
+    /// If it has replaced a column of another type, the position by which it is ordered among the table's columns.
+    #[serde(default, deserialize_with = "crate::format::since_18")]
+    pub place: Option<usize>,
 }
 
 /// One of PostgreSQL's types.
@@ -194,7 +199,7 @@ impl fmt::Display for SqlType {
 impl Declared {
     /// A column that takes nulls, and has no default.
     pub fn new(name: impl Into<String>, ty: SqlType) -> Self {
-        Self { name: name.into(), ty, not_null: false, default: None, comment: None }
+        Self { name: name.into(), ty, not_null: false, default: None, comment: None, place: None }
     }
 
     fn as_stored(column: &Column) -> Self {
@@ -222,6 +227,18 @@ pub fn full_name(schema: &str, name: &str) -> String {
 }
 
 impl TableDefinition {
+    /// Gives a definition without a key these columns, of which one is the time of its readings. Its rows may repeat.
+    pub fn with_declared_and_time(mut self, columns: Vec<Declared>, time: &str) -> Result<Self> {
+        self.primary_key = vec![time.into()];
+        self.on_duplicate = Some(OnDuplicate::Replace);
+        let mut stored = self.with_declared(columns)?;
+        stored.hide_in_key(WRITER, ColumnType::Int64);
+        if stored.layouts.is_empty() {
+            stored.layouts = vec![(format!("by_{}", cut_name(time)), vec![time.into()])];
+        }
+        Ok(stored)
+    }
+
     /// Gives a definition that has its key the columns that store these.
     pub fn with_declared(mut self, columns: Vec<Declared>) -> Result<Self> {
         let position = |name: &String| columns.iter().position(|it| it.name == cut_name(name));
@@ -297,6 +314,10 @@ pub(crate) fn needs_a_time() -> crate::Error {
 }
 
 impl Declaration {
+    pub(crate) fn hidden_columns(&self) -> usize {
+        self.columns.values().filter(|it| it.is_none()).count()
+    }
+
     /// Shows the column at a position as this.
     pub(crate) fn declare(&mut self, at: usize, stored: Option<&Column>, column: Declared) {
         match stored.is_some_and(|it| Declared::as_stored(it) == column) {
@@ -364,11 +385,23 @@ impl Table {
         }
     }
 
-    /// The columns that SQL sees, each with its position.
+    /// The columns that SQL sees, in its order, each with its position.
     pub fn declared(&self) -> Vec<(usize, Declared)> {
         let end = self.declaration.columns.keys().last().map_or(0, |last| last + 1);
         let all = 0..end.max(self.columns.len());
-        all.filter_map(|at| Some((at, self.declared_at(at)?))).collect()
+        let mut columns = Vec::from_iter(all.filter_map(|at| Some((at, self.declared_at(at)?))));
+        columns.sort_by_key(|(at, column)| column.place.unwrap_or(*at));
+        columns
+    }
+
+    /// The positions of those alone.
+    pub fn shown_columns(&self) -> Vec<usize> {
+        let mut shown = Vec::from_iter((0..self.columns.len()).filter(|&at| !self.hides(at)));
+        shown.sort_by_key(|at| {
+            let declared = self.declaration.columns.get(at).and_then(Option::as_ref);
+            declared.and_then(|it| it.place).unwrap_or(*at)
+        });
+        shown
     }
 
     /// The position of the column that a client means by a name.
@@ -404,7 +437,10 @@ impl Table {
                 let has_heir = self.declared_named(&old.name).is_ok_and(|heir| heir != at);
                 (new.is_none() || has_heir).then_some(old)
             }
-            (None, new) if !columns.contains(&at) => new.filter(|it| it.default.is_some()),
+            (None, new) if !columns.contains(&at) => {
+                let is_implied = |it: &str| self.is_added_tag(at) && it == EMPTY_TEXT;
+                new.filter(|it| it.default.as_deref().is_some_and(|it| !is_implied(it)))
+            }
             _ => None,
         };
         let Some(column) = (0..self.columns.len()).find_map(changed) else { return Ok(()) };
@@ -415,14 +451,20 @@ impl Table {
 
     /// The columns of the primary key that SQL sees, with the time first.
     pub fn key(&self) -> Vec<usize> {
-        [self.time].iter().chain(&self.tags).copied().filter(|&at| !self.hides(at)).collect()
+        let key = [self.time].into_iter().chain(self.tags_in_key_order());
+        key.filter(|&at| !self.hides(at) && !self.has_no_key()).collect()
+    }
+
+    /// Whether its rows may repeat, since a hidden tag that their writer chooses tells them apart.
+    pub fn has_no_key(&self) -> bool {
+        self.tags.iter().any(|&at| self.columns[at].ty == ColumnType::Int64 && self.hides(at))
     }
 
     /// Whether rows are stored just as clients write them, under the same names.
     pub fn is_plain(&self) -> bool {
         self.declaration.columns.iter().all(|(&at, column)| match (column, self.columns.get(at)) {
             (Some(it), Some(stored)) => {
-                let has_rule = it.not_null || it.default.is_some();
+                let has_rule = it.not_null || it.default.is_some() || it.place.is_some();
                 it.name == stored.name && it.ty.is(stored.ty) && !has_rule
             }
             (column, stored) => column.is_none() && stored.is_none(),

@@ -28,6 +28,8 @@ pub enum Edit {
     Query(View, Vec<Declared>),
     /// Sets or removes a continuous aggregate's [`start_offset`](crate::Continuous::start_offset).
     StartOffset(Option<Duration>),
+    /// Like `Reserve`, for a tag. Until it is shown, others' rows have the empty text in it.
+    ReserveTag(Column),
 }
 
 /// A change to one column.
@@ -55,11 +57,11 @@ impl Table {
                 Arc::make_mut(&mut Arc::make_mut(&mut table.declaration).rights).edit(edit)?;
             }
             Edit::Options(changes) => table = self.altered(changes)?,
-            Edit::Reserve(column) if self.column(&column.name).is_some() => {
-                return Err(self.has_column_already(&column.name));
-            }
-            Edit::Reserve(column) => {
-                table.add_column(column)?;
+            Edit::Reserve(column) | Edit::ReserveTag(column) => {
+                if self.column(&column.name).is_some() {
+                    return Err(self.has_column_already(&column.name));
+                }
+                table.add_column(column, matches!(edit, Edit::ReserveTag(_)))?;
                 Arc::make_mut(&mut table.declaration).columns.insert(self.columns.len(), None);
             }
             Edit::Show(stored, column) => {

@@ -191,6 +191,8 @@ pub enum ErrorKind {
     Deadlock,
     /// A wait for a lock passed `lock_timeout`.
     LockNotAvailable,
+    /// `pg_terminate_backend` has ended the connection.
+    Terminated,
 }
 
 impl ErrorKind {
@@ -258,6 +260,7 @@ impl ErrorKind {
             Self::ActiveTransaction => "25001",
             Self::IdleTransaction => "25P03",
             Self::IdleSession => "57P05",
+            Self::Terminated => "57P01",
             Self::UndefinedDatabase => "3D000",
             Self::UndefinedSchema => "3F000",
             Self::DuplicateSchema => "42P06",

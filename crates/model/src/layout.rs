@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::table::{MAX_COLUMNS, MAX_WINDOW, first_repeat, invalid, resolve};
+use crate::table::{MAX_WINDOW, first_repeat, invalid, resolve};
 use crate::{Column, ErrorKind, Result, Table, TableChanges, check_name};
 
 const MAX_LAYOUTS: usize = 3;
@@ -18,7 +18,8 @@ pub type NamedLayout = (String, Vec<String>);
 pub struct Layout {
     /// The name that `EXPLAIN` and `trefoil.layout` use.
     pub name: String,
-    /// Every key column, most significant first: those that were named, then [the rest of the key](Table::order_beginning).
+    /// The key's columns, most significant first: those that were named, then [the rest of the key](Table::order_beginning).
+    /// [Added tags](Table::tags_sorted_by) that were not named are left out.
     pub order: Vec<usize>,
     /// The length of the periods by which it sorts time, if one was declared. Within a period, rows are
     /// sorted by the rest of `order` before their exact time, so that each series lies together.
@@ -32,11 +33,14 @@ impl Layout {
     }
 }
 
-/// Some of a table's columns, by their positions.
+/// Some of a table's [first](Self::CAPACITY) columns, by their positions.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct ColumnSet([u64; MAX_COLUMNS / 64]);
+pub struct ColumnSet([u64; ColumnSet::CAPACITY / 64]);
 
 impl ColumnSet {
+    /// It leaves out the columns from this position on. Files have it at this size.
+    pub const CAPACITY: usize = 256;
+
     /// Whether it has this one.
     pub fn contains(self, column: usize) -> bool {
         self.0.get(column / 64).is_some_and(|word| word >> (column % 64) & 1 == 1)
@@ -51,7 +55,7 @@ impl ColumnSet {
 impl FromIterator<usize> for ColumnSet {
     fn from_iter<I: IntoIterator<Item = usize>>(columns: I) -> Self {
         let mut set = Self::default();
-        for column in columns.into_iter().filter(|&column| column < MAX_COLUMNS) {
+        for column in columns.into_iter().filter(|&column| column < Self::CAPACITY) {
             set.0[column / 64] |= 1 << (column % 64);
         }
         set
@@ -86,10 +90,18 @@ impl Table {
         completed(named, &self.key_columns(), self.time)
     }
 
+    /// Those that it was created with. An order has an added tag only if it names it, so that adding one changes no order.
     fn key_columns(&self) -> Vec<usize> {
-        let mut key = self.tags.clone();
+        let mut key = Vec::from_iter(self.first_tags().map(|tag| self.tags[tag]));
         key.insert(self.tags_before_time.min(key.len()), self.time);
         key
+    }
+
+    /// The positions in [`Self::tags`] by which an order sorts: its own, and then the added tags that it lacks.
+    pub fn tags_sorted_by(&self, order: &[usize]) -> Vec<usize> {
+        let lacking = self.tags_in_key_order().into_iter().filter(|it| !order.contains(it));
+        let columns = order.iter().copied().chain(lacking.filter(|&it| self.is_added_tag(it)));
+        columns.filter_map(|column| self.tags.iter().position(|&it| it == column)).collect()
     }
 
     /// Its layouts after some changes. Unless those give grains, a layout has the grain that its name had.
@@ -166,7 +178,8 @@ pub(crate) fn layouts(
     if named.is_empty() {
         // Keys tend to run from the broadest tag to the finest, and queries to name either end.
         let mut leading = vec![time];
-        leading.extend(tags.first().into_iter().chain(tags.last()));
+        let mut own = key.iter().filter(|&&column| column != time);
+        leading.extend(own.clone().next().into_iter().chain(own.next_back()));
         leading.dedup();
         let led_by = |first: usize| {
             let order = if first == time { vec![time] } else { vec![first, time] };
@@ -187,7 +200,7 @@ pub(crate) fn layouts(
             return Err(invalid("a layout cannot be called \"auto\"".into()));
         }
         let order = resolve(columns, named, &format!("layout \"{name}\""))?;
-        match order.iter().find(|column| !key.contains(column)) {
+        match order.iter().find(|column| **column != time && !tags.contains(column)) {
             Some(&value) => Err(invalid(format!(
                 "layout \"{name}\" names \"{}\", which is not in the primary key",
                 columns[value].name

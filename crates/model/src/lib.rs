@@ -35,11 +35,13 @@ mod transaction;
 mod untrusted;
 mod user;
 
+pub use columns::{KnownColumns, place_of_tag};
 pub use content::Content;
 pub use conventions::{Conventions, DateOrder, Namespace, SearchPath};
 pub use cost::Cost;
 pub use declaration::{
-    Declaration, Declared, SqlType, TEMPORARY, TableKind, View, ViewSource, full_name, stored_name,
+    Declaration, Declared, EMPTY_TEXT, SqlType, TEMPORARY, TableKind, View, ViewSource, full_name,
+    stored_name,
 };
 pub use deletion::{Deletion, Fit};
 pub use duplicates::OnDuplicate;
@@ -64,7 +66,10 @@ pub use profile::{Cardinalities, Profile, Stretch};
 pub use report::{
     Audit, Estimate, ReplicaAudit, ReplicaReport, ReplicaState, ReplicaStats, Task, TaskProgress,
 };
-pub use rights::{Grantee, Holder, Policy, Privilege, Rights, RightsEdit, Scope};
+pub use rights::{
+    Grantee, Holder, Policy, Privilege, Rights, RightsEdit, SchemaEdit, SchemaRights, Scope,
+    WHOLE_DATABASE,
+};
 pub use rows::{
     Assignment, Collisions, DISTINCT_TAG_BYTES, EncodedRows, Expectation, Gathered, Keys,
     MAX_ENCODED_BYTES, MAX_KEPT_TEXT_BYTES, MAX_PART_BYTES, MAX_TAG_BYTES, Nulls, OnConflict,

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use crate::format::since_18;
 use crate::{ErrorKind, Result, Role, Tag, TagSet, UserId};
 
 /// Every node holds them all.
@@ -14,13 +15,46 @@ const MAX_POLICIES: usize = 1000;
 pub struct Rights {
     /// What has been granted, and to whom.
     pub grants: BTreeSet<(Grantee, Privilege)>,
-    /// Whether all but admins reach only the rows that a policy gives them.
+    /// Whether all but admins and its owner reach only the rows that a policy gives them.
     pub has_row_security: bool,
     /// By name.
     pub policies: BTreeMap<String, Policy>,
+    /// Who may do anything with it, besides admins. One that an admin has made has none.
+    #[serde(default, deserialize_with = "since_18")]
+    pub owner: Option<UserId>,
+    /// What has been granted on single columns, by their positions.
+    #[serde(default, deserialize_with = "since_18")]
+    pub column_grants: BTreeSet<(Grantee, Privilege, usize)>,
 }
 
-/// Something that can be done with a table's rows.
+/// Who may make tables in a schema, or schemas in [the database](WHOLE_DATABASE), and what new tables grant.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SchemaRights {
+    /// Who may change these rights, and drop the schema and its tables.
+    pub owner: Option<UserId>,
+    /// Those who have `CREATE` on it.
+    pub creators: BTreeSet<Grantee>,
+    /// What each user's new tables grant, and to whom.
+    pub defaults: BTreeSet<(UserId, Grantee, Privilege)>,
+}
+
+/// The name under which [`SchemaRights`] are for the database, and so for all its schemas.
+pub const WHOLE_DATABASE: &str = "";
+
+/// A change to those. A flag says whether it grants, or else revokes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SchemaEdit {
+    /// Gives the schema to a user, or to the admins.
+    Owner(Option<UserId>),
+    /// Changes who has `CREATE`.
+    Creators(bool, Vec<Grantee>),
+    /// Changes what a user's new tables grant.
+    Defaults(bool, UserId, Vec<Privilege>, Vec<Grantee>),
+    /// Takes those of a backup, unless the schema's have ever been set here.
+    Restore(SchemaRights),
+}
+
+/// Something that can be done with a table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "they are named after their SQL")]
 pub enum Privilege {
@@ -29,6 +63,8 @@ pub enum Privilege {
     Update,
     Delete,
     Truncate,
+    /// Adding tags and values that change no stored row.
+    Extend,
 }
 
 /// Whom a grant or a policy is for.
@@ -49,8 +85,10 @@ pub struct Holder<'a> {
     pub name: &'a str,
     /// Its id.
     pub id: UserId,
-    /// The strongest of its roles.
+    /// The strongest of its roles and of its teams'.
     pub role: Option<Role>,
+    /// The users and roles of which it is a member, also through others.
+    pub teams: &'a [UserId],
 }
 
 /// Lets some users reach some rows. Policies only add to one another, so losing one never shows a row.
@@ -85,21 +123,25 @@ pub enum RightsEdit {
     CreatePolicy(String, Policy),
     /// Removes one, if it is there.
     DropPolicy(String),
+    /// Gives the table to a user, or to the admins.
+    Owner(Option<UserId>),
+    /// Grants these privileges, each on one column, to each of the grantees, or else revokes them.
+    Columns(bool, Vec<(Privilege, usize)>, Vec<Grantee>),
 }
 
 impl Privilege {
-    /// All of them.
+    /// Those on rows, which `GRANT ALL` gives.
     pub const ALL: [Self; 5] =
         [Self::Select, Self::Insert, Self::Update, Self::Delete, Self::Truncate];
 
     /// Its name in SQL.
     pub fn name(self) -> &'static str {
-        ["SELECT", "INSERT", "UPDATE", "DELETE", "TRUNCATE"][self as usize]
+        ["SELECT", "INSERT", "UPDATE", "DELETE", "TRUNCATE", "EXTEND"][self as usize]
     }
 
     /// The one with this name, in any case.
     pub fn named(name: &str) -> Option<Self> {
-        Self::ALL.into_iter().find(|it| it.name().eq_ignore_ascii_case(name))
+        Self::ALL.into_iter().chain([Self::Extend]).find(|it| it.name().eq_ignore_ascii_case(name))
     }
 
     /// The role that has it on every table.
@@ -112,8 +154,46 @@ impl Holder<'_> {
     /// Each grantee that it is, or is one of.
     pub fn grantees(self) -> impl Iterator<Item = Grantee> {
         let roles = Role::ALL.into_iter().filter(move |&it| Some(it) <= self.role);
-        [Grantee::Public, Grantee::User(self.id)].into_iter().chain(roles.map(Grantee::Role))
+        let teams = self.teams.iter().copied().map(Grantee::User);
+        [Grantee::Public, Grantee::User(self.id)]
+            .into_iter()
+            .chain(roles.map(Grantee::Role))
+            .chain(teams)
     }
+
+    /// Whether it has an owner's rights: as that user, as a member of it, or as an admin.
+    pub fn acts_for(self, owner: Option<UserId>) -> bool {
+        self.role == Some(Role::Admin)
+            || owner.is_some_and(|it| it == self.id || self.teams.contains(&it))
+    }
+}
+
+impl SchemaRights {
+    /// Whether a user has `CREATE`.
+    pub fn let_create(&self, user: Holder) -> bool {
+        user.acts_for(self.owner) || user.grantees().any(|it| self.creators.contains(&it))
+    }
+
+    /// The rights of a schema after a change, given those that it has had, if any.
+    pub fn edited(before: Option<&Self>, edit: &SchemaEdit) -> Self {
+        let mut rights = before.cloned().unwrap_or_default();
+        match edit {
+            SchemaEdit::Owner(owner) => rights.owner = *owner,
+            SchemaEdit::Creators(grants, to) => {
+                change(&mut rights.creators, *grants, to.iter().copied())
+            }
+            SchemaEdit::Defaults(grants, maker, privileges, to) => {
+                let of_one = |&to: &Grantee| privileges.iter().map(move |&it| (*maker, to, it));
+                change(&mut rights.defaults, *grants, to.iter().flat_map(of_one));
+            }
+            SchemaEdit::Restore(saved) => return before.unwrap_or(saved).clone(),
+        }
+        rights
+    }
+}
+
+fn change<T: Ord>(set: &mut BTreeSet<T>, adds: bool, items: impl Iterator<Item = T>) {
+    items.for_each(|it| _ = if adds { set.insert(it) } else { set.remove(&it) });
 }
 
 impl Policy {
@@ -124,15 +204,36 @@ impl Policy {
 }
 
 impl Rights {
-    /// Whether a user has a privilege, by its role or by a grant.
+    /// Whether a user has a privilege on the whole table, by its role, as its owner or by a grant.
     pub fn allow(&self, user: Holder, privilege: Privilege) -> bool {
         user.role >= Some(privilege.role())
+            || user.acts_for(self.owner)
             || user.grantees().any(|it| self.grants.contains(&(it, privilege)))
+    }
+
+    /// Whether it has it on each of these columns, and on at least one of the table's.
+    pub fn allow_columns(&self, user: Holder, privilege: Privilege, columns: &[usize]) -> bool {
+        self.columns_of(user, privilege)
+            .is_none_or(|own| !own.is_empty() && columns.iter().all(|it| own.contains(it)))
+    }
+
+    /// The columns on which it has it, unless it has it on the whole table.
+    pub fn columns_of(&self, user: Holder, privilege: Privilege) -> Option<BTreeSet<usize>> {
+        let own = |to| self.column_grants.range((to, privilege, 0)..=(to, privilege, usize::MAX));
+        let columns = || user.grantees().flat_map(own).map(|it| it.2).collect();
+        (!self.allow(user, privilege)).then(columns)
+    }
+
+    /// Keeps only the grants that other rights have too, and takes their owner.
+    pub fn narrow_to(&mut self, other: &Self) {
+        self.grants.retain(|it| other.grants.contains(it));
+        self.column_grants.retain(|it| other.column_grants.contains(it));
+        self.owner = other.owner;
     }
 
     /// The rows to which the policies keep a user who has a privilege, unless those are all.
     pub fn scope(&self, user: Holder, privilege: Privilege) -> Option<Scope> {
-        (self.has_row_security && user.role != Some(Role::Admin)).then_some(())?;
+        (self.has_row_security && !user.acts_for(self.owner)).then_some(())?;
         let applies = |it: &&Policy| it.command.is_none_or(|it| it == privilege) && it.is_for(user);
         let own = |&tag: &usize| BTreeMap::from([(tag, TagSet::of([user.name.into()]))]);
         let boxes = self.policies.values().filter(applies).flat_map(|policy| {
@@ -148,7 +249,14 @@ impl Rights {
                 self.grants.extend(grantees.iter().flat_map(of_one));
             }
             RightsEdit::Revoke(privileges, grantees) => {
-                self.grants.retain(|(to, it)| !(grantees.contains(to) && privileges.contains(it)));
+                let stays = |to, it| !(grantees.contains(&to) && privileges.contains(&it));
+                self.grants.retain(|&(to, it)| stays(to, it));
+                self.column_grants.retain(|&(to, it, _)| stays(to, it));
+            }
+            RightsEdit::Owner(owner) => self.owner = *owner,
+            RightsEdit::Columns(grants, columns, grantees) => {
+                let of_one = |&to: &Grantee| columns.iter().map(move |&(it, at)| (to, it, at));
+                change(&mut self.column_grants, *grants, grantees.iter().flat_map(of_one));
             }
             RightsEdit::RowSecurity(is_on) => self.has_row_security = *is_on,
             RightsEdit::CreatePolicy(name, _) if self.policies.contains_key(name) => {

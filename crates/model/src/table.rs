@@ -15,8 +15,8 @@ use crate::{
     TableKind, Tag, TimeRange, check_name, find_named,
 };
 
-/// The most columns that a table has.
-pub const MAX_COLUMNS: usize = 256;
+/// The most columns that a table has, as in PostgreSQL. Those that SQL does not see count too, except for a hidden key.
+pub const MAX_COLUMNS: usize = 1600;
 const MAX_SHARDS: u32 = 1024;
 const DEFAULT_WINDOW: Duration = Duration::from_secs(86_400);
 const MIN_WINDOW: Duration = Duration::from_secs(1);
@@ -177,7 +177,7 @@ pub struct Table {
     pub columns: Vec<Column>,
     /// The time column.
     pub time: usize,
-    /// The rest of the primary key, in the key's order. One combination of tags is a *series*.
+    /// The rest of the primary key, in the key's order but for [added ones](Self::ordinal_of_tag). One combination of tags is a *series*.
     pub tags: Vec<usize>,
     /// The columns outside the key.
     pub values: Vec<usize>,
@@ -211,6 +211,9 @@ pub struct Table {
     /// Once its layouts have been changed, the [tags of its cohorts](Self::cohort_tags) before the first change.
     #[serde(default, deserialize_with = "since_15")]
     pub replaced_cohort_tags: Option<ColumnSet>,
+    /// How many of its tags were added after it was created.
+    #[serde(default, deserialize_with = "since_18")]
+    pub added_tags: usize,
 }
 
 /// Times are divided by it, so it is checked even when it comes from a peer or a file.
@@ -226,7 +229,7 @@ impl Table {
         let TableDefinition { name, columns, .. } = &definition;
         check_name(name)?;
         columns.iter().try_for_each(|column| check_name(&column.name))?;
-        if columns.len() > MAX_COLUMNS {
+        if columns.len() - definition.declaration.hidden_columns() > MAX_COLUMNS {
             return Err(invalid(format!("a table has at most {MAX_COLUMNS} columns")));
         }
         if let Some(twice) = first_repeat(columns.iter().map(|column| &column.name)) {
@@ -275,6 +278,7 @@ impl Table {
             adapts_windows: definition.time_window.is_none(),
             tags_before_time: key.iter().take_while(|&&column| column != time).count(),
             replaced_cohort_tags: None,
+            added_tags: 0,
         };
         table.check_declared_names()?;
         Ok(Self { split_by: table.split_columns(&definition.split_by)?, ..table })
@@ -284,7 +288,7 @@ impl Table {
     pub fn altered(&self, changes: &TableChanges) -> Result<Self> {
         let split_by = changes.split_by.as_ref().map(|names| self.split_columns(names));
         let mut wider = self.clone();
-        changes.added_columns.iter().try_for_each(|column| wider.add_column(column))?;
+        changes.added_columns.iter().try_for_each(|column| wider.add_column(column, false))?;
         wider.check_declared_names()?;
         let is_of_time = changes.retention.or(changes.max_ahead).flatten().is_some()
             || changes.time_window.is_some()
@@ -386,6 +390,9 @@ impl Table {
     /// The columns with these names, if they can divide the rows of one shard key.
     fn split_columns(&self, names: &[String]) -> Result<Vec<usize>> {
         let columns = resolve(&self.columns, names, "split_by")?;
+        if columns.iter().any(|&it| self.is_added_tag(it)) {
+            return Err(invalid("split_by cannot name a tag that was added".into()));
+        }
         match columns.iter().find(|it| !self.tags.contains(it) || self.shard_by.contains(it)) {
             None => Ok(columns),
             Some(&column) => {

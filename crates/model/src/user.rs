@@ -20,6 +20,16 @@ pub enum Role {
 }
 
 impl Role {
+    /// The one with this name.
+    pub fn named(name: &str) -> Option<Self> {
+        Self::ALL.into_iter().find(|it| it.name() == name)
+    }
+
+    /// What a connection owns its tables as, once it has set this role.
+    pub fn id(self) -> UserId {
+        UserId(u64::MAX - self as u64)
+    }
+
     /// Every role, weakest first.
     pub const ALL: [Self; 3] = [Self::Reader, Self::Writer, Self::Admin];
 
@@ -83,9 +93,17 @@ pub struct Client {
     pub address: SocketAddr,
     /// The protocol that it speaks.
     pub protocol: Protocol,
+    /// The role whose rights it uses instead of its user's, after `SET ROLE`.
+    #[serde(default, deserialize_with = "crate::format::since_18")]
+    pub role: Option<(String, UserId)>,
 }
 
 impl Client {
+    /// What `current_user` gives.
+    pub fn current_user(&self) -> &str {
+        self.role.as_ref().map_or(&self.user, |it| &it.0)
+    }
+
     /// What stands for the id of PostgreSQL's process, for the client at an address.
     pub fn pid_at(address: SocketAddr) -> i32 {
         let hash = xxhash_rust::xxh3::xxh3_64(address.to_string().as_bytes());

@@ -134,7 +134,6 @@ impl Cluster for ClusterHandle {
     ) -> BoxFuture<'_, Result<View>> {
         Box::pin(async move {
             let replica = self.local.counted_replica(partition).await.map_err(as_missing)?;
-            self.local.show_added_columns(&replica).await;
             self.local.context.throttle.note_query();
             match threshold {
                 Some(threshold) => {

@@ -27,7 +27,7 @@ const SCHEMAS: [(i64, &str); 4] = [
     (INFORMATION_SCHEMA, "information_schema"),
     (SYSTEM, "system"),
 ];
-/// The first user, who is shown as the owner of everything.
+/// The first user, who is shown as the owner of all that has no other.
 pub(crate) const OWNER: i64 = 10;
 const FIRST_VIEW: i64 = 12_000;
 /// Tools take the oids below this one for the system's own.
@@ -453,13 +453,30 @@ impl Catalog {
     /// The user with a name, as rights know it.
     pub fn holder(&self, name: &str) -> Option<Holder<'_>> {
         let user = self.database.users.iter().find(|user| user.name == name)?;
-        Some(Holder { name: &user.name, id: user.id, role: self.strongest_role(name) })
+        Some(Holder { name: &user.name, id: user.id, role: user.role, teams: &user.teams })
+    }
+
+    /// The oid and the name of a user. The first user stands for the admins, and for one who is gone.
+    pub fn owner(&self, id: Option<trefoil_model::UserId>) -> (i64, &str) {
+        let users = self.roles().skip(Role::ALL.len()).zip(&self.database.users);
+        let found = id.and_then(|id| users.into_iter().find(|it| it.1.id == id));
+        found.map_or((OWNER, FIRST_USER), |it| it.0)
+    }
+
+    /// The same for the owner of a relation.
+    pub fn owner_of(&self, relation: &Relation) -> (i64, &str) {
+        self.owner(relation.table.as_ref().and_then(|it| it.declaration.rights.owner))
+    }
+
+    /// The same for the owner of a schema.
+    pub fn owner_of_schema(&self, name: &str) -> (i64, &str) {
+        self.owner(self.database.schema_rights.get(name).and_then(|it| it.owner))
     }
 
     /// The strongest role that a user or a role has.
     pub fn strongest_role(&self, name: &str) -> Option<Role> {
         match self.database.users.iter().find(|user| user.name == name) {
-            Some(user) => user.roles.iter().copied().max(),
+            Some(user) => user.role,
             None => Role::ALL.into_iter().find(|role| role.name() == name),
         }
     }

@@ -20,7 +20,7 @@ pub struct Database {
     pub schemas: Vec<String>,
     /// What each table takes on the disks, by its name, if the query may ask for that.
     pub sizes: BTreeMap<String, Size>,
-    /// The queries that are running, if the query may ask for them.
+    /// The clients, if the query may ask for them.
     pub activity: Vec<Activity>,
     /// What `pg_backend_pid()` gives.
     pub pid: i32,
@@ -29,7 +29,11 @@ pub struct Database {
     /// Every user.
     pub users: Vec<User>,
     /// The name of the connection's user.
+    pub session_user: String,
+    /// The same, or that of the role which it has set.
     pub current_user: String,
+    /// The rights on schemas and on the database.
+    pub schema_rights: Arc<BTreeMap<String, trefoil_model::SchemaRights>>,
     /// The connection's settings, for `pg_settings`.
     pub settings: Vec<(String, String)>,
     /// Its prepared statements and cursors.
@@ -61,21 +65,21 @@ pub struct Size {
     pub all_copies: i64,
 }
 
-/// A query that is running.
+/// A client that is connected, or that has a query running.
 #[derive(Clone, Debug)]
 pub struct Activity {
-    /// Its id in `system.queries`.
-    pub id: i64,
-    /// That of its connection.
-    pub pid: i32,
-    /// Who sent it.
+    /// Its user.
     pub user: String,
-    /// From where.
+    /// Where it is.
     pub address: SocketAddr,
-    /// When, in microseconds since 1970.
-    pub started: i64,
-    /// Its text.
-    pub text: String,
+    /// Its `application_name`.
+    pub application: String,
+    /// What it is doing.
+    pub state: String,
+    /// Since when, and when it connected, in microseconds since 1970.
+    pub since: (i64, Option<i64>),
+    /// The id in `system.queries`, the start and the text of the query that it is running.
+    pub query: Option<(i64, i64, String)>,
 }
 
 /// One who may log in.
@@ -87,6 +91,12 @@ pub struct User {
     pub id: trefoil_model::UserId,
     /// The roles that it has been granted.
     pub roles: Vec<Role>,
+    /// The strongest of those and of its teams'.
+    pub role: Option<Role>,
+    /// The other users and roles that it has been granted.
+    pub member_of: Vec<trefoil_model::UserId>,
+    /// Those, and all of which they are members.
+    pub teams: Vec<trefoil_model::UserId>,
     /// Whether it may log in now.
     pub can_login: bool,
     /// The connections that it may have to each node.

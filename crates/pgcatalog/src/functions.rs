@@ -67,7 +67,8 @@ static OF_ANY_QUERY: &[Function] = functions! {
     "current_database current_catalog" ("") -> "name" = |_, _| give(DATABASE);
     "current_schema" ("") -> "name" =
         |_, catalog| give(catalog.database.listed().first().copied());
-    "current_user session_user current_role user" ("") -> "name" =
+    "session_user" ("") -> "name" = |_, catalog| give(&*catalog.database.session_user);
+    "current_user current_role user" ("") -> "name" =
         |_, catalog| give(&*catalog.database.current_user);
     "now current_timestamp transaction_timestamp" ("") -> "timestamptz" =
         |_, catalog| give(catalog.database.now);
@@ -141,13 +142,18 @@ static OF_THE_CATALOG: &[Function] = functions! {
         give(procedure(given).map(names).map(|names: Vec<_>| names.join(", ")))
     };
 
-    "has_table_privilege has_any_column_privilege" ("text text text?") -> "bool" =
-        |given, catalog| has_table_privilege(given, 3, catalog);
-    "has_schema_privilege has_database_privilege
-     has_function_privilege has_type_privilege has_tablespace_privilege has_sequence_privilege"
+    "has_table_privilege" ("text text text?") -> "bool" =
+        |given, catalog| has_table_privilege(given, (3, false), catalog);
+    "has_any_column_privilege" ("text text text?") -> "bool" =
+        |given, catalog| has_table_privilege(given, (3, true), catalog);
+    "has_schema_privilege" ("text text text?") -> "bool" =
+        |given, catalog| has_schema_privilege(given, false, catalog);
+    "has_database_privilege" ("text text text?") -> "bool" =
+        |given, catalog| has_schema_privilege(given, true, catalog);
+    "has_function_privilege has_type_privilege has_tablespace_privilege has_sequence_privilege"
         ("text text text?") -> "bool" = |given, catalog| has_privilege(given, 3, catalog);
     "has_column_privilege" ("text text text text?") -> "bool" =
-        |given, catalog| has_table_privilege(given, 4, catalog);
+        |given, catalog| has_table_privilege(given, (4, true), catalog);
     "pg_has_role" ("text text text?") -> "bool" = |given, catalog| {
         let (Some(user), Some(role)) = (subject(given, 3, catalog)?, given[given.len() - 2].non_null())
         else {
@@ -155,7 +161,9 @@ static OF_THE_CATALOG: &[Function] = functions! {
         };
         let (role, held) = (role_name(role, catalog)?, catalog.strongest_role(&user));
         let includes = |wanted: Role| wanted.name() == role && held >= Some(wanted);
-        give(user == role || held == Some(Role::Admin) || Role::ALL.into_iter().any(includes))
+        let team = catalog.holder(&role).map(|it| it.id);
+        let is_member = catalog.holder(&user).is_some_and(|it| it.acts_for(team));
+        give(user == role || is_member || held == Some(Role::Admin) || Role::ALL.into_iter().any(includes))
     };
 
     "obj_description" ("oid name?") -> "text" = |given, catalog| {
@@ -242,18 +250,45 @@ fn subject(given: &[Value], full: usize, catalog: &Catalog) -> Result<Option<Str
 }
 
 /// The table comes after the user, if that is given.
-fn has_table_privilege(given: &[Value], full: usize, catalog: &Catalog) -> Result<Value> {
+fn has_table_privilege(
+    given: &[Value],
+    (full, by_columns): (usize, bool),
+    catalog: &Catalog,
+) -> Result<Value> {
     let Some(user) = subject(given, full, catalog)? else { return Ok(Value::Null) };
     let oid = catalog.find(Object::Relation, given[given.len() + 1 - full].text())?;
     let table = catalog.users_relations().find(|it| it.0.oid == oid).map(|it| it.1);
     let wanted = given[given.len() - 1].text().split(',');
     let mut wanted = wanted.filter_map(|it| Privilege::named(it.trim()));
-    match table.zip(catalog.holder(&user)) {
-        Some((table, user)) if wanted.any(|it| table.declaration.rights.allow(user, it)) => {
-            give(true)
-        }
-        _ => has_privilege(given, full, catalog),
+    let allows = |(table, user): (&std::sync::Arc<trefoil_model::Table>, _)| {
+        let (rights, column) = (&table.declaration.rights, given[given.len() - 2].text());
+        let mut columns = (1..).zip(table.declared());
+        let named =
+            columns.find(|(number, it)| it.1.name == column || column.parse() == Ok(*number));
+        let columns = Vec::from_iter((full == 4).then(|| named.map_or(usize::MAX, |it| it.1.0)));
+        wanted.any(|it| {
+            rights.allow(user, it) || by_columns && rights.allow_columns(user, it, &columns)
+        })
+    };
+    match table.zip(catalog.holder(&user)).is_some_and(allows) {
+        true => give(true),
+        false => has_privilege(given, full, catalog),
     }
+}
+
+fn has_schema_privilege(given: &[Value], is_database: bool, catalog: &Catalog) -> Result<Value> {
+    let Some(user) = subject(given, 3, catalog)? else { return Ok(Value::Null) };
+    let named = given[given.len() - 2].text();
+    let by_oid = catalog.schemas().find(|it| named.parse() == Ok(it.0)).map_or(named, |it| it.1);
+    let name = if is_database { trefoil_model::WHOLE_DATABASE } else { by_oid };
+    let (rights, mut wanted) =
+        (catalog.database.schema_rights.get(name), given[given.len() - 1].text().split(','));
+    let may_create =
+        rights.zip(catalog.holder(&user)).is_some_and(|(it, user)| it.let_create(user));
+    let is_implied = |it: &str| {
+        ["create", "usage", "connect"].iter().any(|known| it.trim().eq_ignore_ascii_case(known))
+    };
+    if may_create && wanted.any(is_implied) { give(true) } else { has_privilege(given, 3, catalog) }
 }
 
 /// Roles apply to all objects alike, so the object is not looked at.

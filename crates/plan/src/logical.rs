@@ -197,9 +197,10 @@ impl<'a> Planner<'a> {
         self.is_generic
     }
 
-    /// Who is connected, if only that connection will use the plan.
-    pub fn user(&self) -> Option<&str> {
-        Some(self.settings?.client.as_ref().map_or(FIRST_USER, |client| &client.user))
+    /// Who is connected and whose rights it uses, if only that connection will use the plan.
+    pub fn user(&self) -> Option<[&str; 2]> {
+        let client = self.settings?.client.as_ref();
+        Some(client.map_or([FIRST_USER; 2], |client| [&client.user, client.current_user()]))
     }
 
     /// See [`Settings::aggregate_part`].

@@ -38,6 +38,9 @@ pub fn database(snapshot: &Snapshot, system: &dyn SystemTables, settings: &Setti
         name: name.into(),
         id: user.id,
         roles: user.roles.iter().copied().collect(),
+        role: user.role(),
+        member_of: user.member_of.iter().copied().collect(),
+        teams: user.teams().into(),
         can_login: user.can_login,
         connection_limit: user.connection_limit,
     });
@@ -54,7 +57,9 @@ pub fn database(snapshot: &Snapshot, system: &dyn SystemTables, settings: &Setti
         pid: settings.client.as_ref().map_or(0, |client| Client::pid_at(client.address)),
         system_tables: system::TABLES.iter().filter_map(columns).collect(),
         users: users.collect(),
-        current_user: settings.client.as_ref().map_or(FIRST_USER, |client| &client.user).into(),
+        session_user: settings.client.as_ref().map_or(FIRST_USER, |client| &client.user).into(),
+        current_user: settings.client.as_deref().map_or(FIRST_USER, Client::current_user).into(),
+        schema_rights: catalog.schema_rights.clone(),
         settings: settings.variables.to_vec(),
         inventory: settings.inventory.clone(),
         zone: settings.time_zone.as_str().into(),
@@ -95,13 +100,42 @@ pub async fn ask_the_nodes(
         }
     }
     if mentions(text, ACTIVITY) {
+        let columns =
+            ["client", "user_name", "application_name", "state", "state_changed", "connected"];
+        for row in rows("connections", &columns).await? {
+            let Ok(address) = row[0].text().parse() else { continue };
+            let [user, application, state] = [1, 2, 3].map(|at| row[at].text().into());
+            let since = (row[4].int(), Some(row[5].int()));
+            database.activity.push(Activity {
+                user,
+                address,
+                application,
+                state,
+                since,
+                query: None,
+            });
+        }
         for row in
             rows("queries", &["state", "id", "user_name", "client", "started", "sql"]).await?
         {
             let (Ok(address), "running") = (row[3].text().parse(), row[0].text()) else { continue };
-            let (id, user, started) = (row[1].int(), row[2].text().into(), row[4].int());
-            let (pid, text) = (Client::pid_at(address), row[5].text().into());
-            database.activity.push(Activity { id, pid, user, address, started, text });
+            let (query, all) =
+                (Some((row[1].int(), row[4].int(), row[5].text().into())), &mut database.activity);
+            match all.iter_mut().find(|it| it.address == address && it.query.is_none()) {
+                Some(connection) => connection.query = query,
+                None => {
+                    let [user, application, state] =
+                        [row[2].text(), "", "active"].map(String::from);
+                    all.push(Activity {
+                        user,
+                        address,
+                        application,
+                        state,
+                        since: (row[4].int(), None),
+                        query,
+                    });
+                }
+            }
         }
     }
     Ok(())

@@ -11,6 +11,7 @@ use trefoil_model::Result;
 pub const TABLES: &[&str] = &[
     "audit",
     "clocks",
+    "connections",
     "continuous_aggregates",
     "memory",
     "nodes",

@@ -165,6 +165,12 @@ impl Engine {
         cancel_query(&*self.cluster, id).await
     }
 
+    /// Sends a signal to whichever node has its client. Says whether it may be sent, unless no node that answers has.
+    pub async fn signal(&self, signal: trefoil_cluster::Signal) -> Option<bool> {
+        let all = crate::monitor::rows_of_all(self.cluster.clone(), MonitorRequest::Signal(signal));
+        all.await.into_iter().map(|(_, is_allowed): (_, bool)| is_allowed).max()
+    }
+
     /// Fails if one of these queries does not parse.
     pub async fn check_syntax(&self, mut queries: Vec<&Query>, settings: &Settings) -> Result<()> {
         let slot = |query: &Query| self.plans.get(&Key::new(query.shape.as_ref()?, settings, &[])?);
@@ -323,6 +329,7 @@ impl Engine {
     ) -> Result<Answer> {
         let answer = contain(async {
             recency::confirm_rights(&*self.cluster, settings.client.as_deref()).await?;
+            running.check_limits(&self.cluster.catalog().users)?;
             let permit = self.admit(query, settings)?;
             let (mut refused, run) = (Box::pin(permit.refused()), Some((running.clone(), permit)));
             running.enter(Phase::Planning);
@@ -608,7 +615,10 @@ impl QueryService for Engine {
         self: Arc<Self>,
         request: MonitorRequest,
     ) -> BoxFuture<'static, Result<Bytes>> {
-        Box::pin(self.monitor.clone().answer(request))
+        match self.system.queries.answer_about_connections(request) {
+            Some(reply) => Box::pin(std::future::ready(Ok(reply.into()))),
+            None => Box::pin(self.monitor.clone().answer(request)),
+        }
     }
 
     fn worker_usage(&self) -> WorkerUsage {

@@ -21,5 +21,5 @@ mod worker;
 pub use engine::Engine;
 pub use monitor::{Overview, is_refusal};
 pub use prepared::PreparedQuery;
-pub use system::{Queries, Running};
+pub use system::{ConnectionState, Connections, ListedConnection, Queries, Running};
 pub use worker::{WorkerCommand, run_worker};

@@ -112,7 +112,7 @@ impl Session {
         parameters: &[ScalarValue],
         types: &[DataType],
     ) -> Result<Outcome> {
-        if matches!(access, Access::Admin | Access::Rescue) {
+        if matches!(access, Access::Admin | Access::Define | Access::Rescue) {
             statement.check_can_be_recorded()?;
         }
         if let Command::CancelQuery(_) = *statement.0 {
@@ -132,6 +132,9 @@ impl Session {
             Access::Admin => {
                 audit.begin(EventKind::Statement, &self.client, &statement.summary()).await?
             }
+            Access::Define => {
+                audit.begin(EventKind::Definition, &self.client, &statement.summary()).await?
+            }
             Access::Own => {
                 let kind =
                     if self.is_admin() { EventKind::AdminsPassword } else { EventKind::Password };
@@ -140,6 +143,7 @@ impl Session {
             Access::Rescue => audit.begin_unrecorded(&self.client, &statement.summary()),
         };
         // Recording has brought the catalog up to date too.
+        self.variables.settings.clear_by(&self.engine.cluster().catalog());
         let outcome = match self.authorize(statement) {
             Ok(_) if self.variables.settings.snapshot.is_none() => {
                 self.command(statement, parameters, types).await.map_err(recency::for_unpinned)
@@ -147,6 +151,11 @@ impl Session {
             Ok(_) => self.command(statement, parameters, types).await,
             Err(error) => Err(error),
         };
+        let is_refused = access == Access::Define
+            && outcome.as_ref().is_err_and(|it| it.kind == ErrorKind::Forbidden)
+            && !self.progress.lock().is_refusal_recorded;
+        let outcome =
+            if is_refused { self.recorded(outcome, || statement.summary()) } else { outcome };
         self.record(entry, outcome).await
     }
 
@@ -167,7 +176,9 @@ impl Session {
     async fn query(&mut self, query: &Query, parameters: Vec<ScalarValue>) -> Result<Answer> {
         let answer = self.query_as_cleared(query, parameters.clone()).await;
         let catalog = self.engine.cluster().catalog();
-        if self.variables.settings.check_clearance(&catalog).is_ok() {
+        let may_be_granted = answer.as_ref().is_err_and(|it| it.kind == ErrorKind::Forbidden)
+            && !self.variables.settings.is_cleared_by(&catalog);
+        if !may_be_granted && self.variables.settings.check_clearance(&catalog).is_ok() {
             return answer;
         }
         drop(answer);
@@ -238,6 +249,7 @@ impl Session {
             Command::InsertQuery(target, query) => {
                 let parameters = coerce(parameters, types, &self.variables.settings)?;
                 let load = self.load(target).await?;
+                self.variables.settings.clear_by(&engine.cluster().catalog());
                 let settings = &self.at_held_snapshot(Cow::Borrowed(&self.variables.settings));
                 let rows = insert::query(load, engine, settings, target, query, parameters);
                 Outcome::Inserted(rows.await?)
@@ -303,6 +315,11 @@ impl Session {
                 engine.cancel_query(*id).await?;
                 Outcome::Done("CANCEL QUERY")
             }
+            Command::Signal(call, query) => {
+                let parameters = coerce(parameters, types, &self.variables.settings)?;
+                let ids = engine.run(query, parameters, &self.variables.settings).await?;
+                Outcome::Rows(self.signal(call, ids).await?)
+            }
             Command::Users(statement) => {
                 self.change_users(statement.change(&self.client)?).await?;
                 Outcome::Done(statement.tag)
@@ -347,6 +364,7 @@ impl Session {
                 return Err(ErrorKind::ActiveTransaction.error(message));
             }
             Command::DiscardAll => {
+                self.set_role("none", false).await?;
                 self.reset(None, false).await?;
                 self.drop_temporary();
                 Outcome::Named(Named::DiscardAll)

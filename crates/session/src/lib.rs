@@ -9,6 +9,7 @@ mod definitions;
 mod execute;
 mod holding;
 mod modification;
+mod moving;
 mod parameters;
 mod prepare;
 mod progress;
@@ -18,6 +19,7 @@ mod rerun;
 mod rights;
 mod setting_functions;
 mod settings;
+mod signals;
 mod transaction;
 mod upkeep;
 mod write;
@@ -151,6 +153,11 @@ impl Session {
     fn settle(&mut self) {
         self.variables.in_transaction = self.transaction.modes();
         self.variables.publish();
+        if let Some(client) =
+            self.variables.settings.client.as_ref().filter(|it| it.role != self.client.role)
+        {
+            self.client = client.clone();
+        }
         let users = self.transaction.users().iter();
         self.variables.settings.uncommitted_users =
             users.map(|(request, change)| (*request, change.without_passwords())).collect();

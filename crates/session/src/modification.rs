@@ -27,11 +27,12 @@ use trefoil_scalar::Type;
 use trefoil_sql::Query;
 use trefoil_sql::statement::{ASSIGN, Modification, Noun};
 
+use super::moving::changes_key;
 use super::write::{Ingest, check_not_materialized, insert};
 use super::{Access, Outcome, Session};
 
 /// How often a statement reads its rows before it gives way to those who keep changing them.
-const TRIES: usize = 30;
+pub(super) const TRIES: usize = 30;
 /// They go into each partition's log.
 const MAX_COMBINATIONS: usize = 100_000;
 const MAX_COMBINATION_BYTES: usize = 8 << 20;
@@ -46,11 +47,16 @@ impl Session {
     ) -> Result<Outcome> {
         self.check_may_change(&statement.table)?;
         let fresh = self.snapshot_in_turn(&statement.table).await?;
+        self.variables.settings.clear_by(&self.engine.cluster().catalog());
         let snapshot = self.variables.settings.view(fresh.clone());
         let entry = self.find_as(&snapshot, &statement.table, None)?;
         let settings =
             &Box::pin(self.settings_to_modify(statement, &parameters, (&snapshot, &entry))).await?;
-        if !statement.assignments.is_empty() {
+        if changes_key(statement, &entry.table) {
+            let steps = self.begin_steps();
+            let rows = Box::pin(self.move_rows(statement, &parameters, settings, fresh)).await;
+            return self.end_steps(steps, rows).await.map(|rows| Outcome::Counted("UPDATE", rows));
+        } else if !statement.assignments.is_empty() {
             let rows =
                 Box::pin(self.modify_rows(statement, &parameters, settings, Some(fresh))).await?;
             return Ok(Outcome::Counted("UPDATE", rows));
@@ -124,7 +130,7 @@ impl Session {
         loop {
             tries -= 1;
             match self
-                .try_to_modify_rows(statement, parameters.into(), settings, fresh.take())
+                .try_to_modify_rows([statement; 2], parameters.into(), settings, fresh.take())
                 .await
             {
                 Err(error) if error.kind == ErrorKind::Conflict && tries > 0 => {
@@ -135,9 +141,10 @@ impl Session {
         }
     }
 
-    async fn try_to_modify_rows(
+    /// Runs a `statement` that is the client's, or else a step of the one that it has `asked` for.
+    pub(super) async fn try_to_modify_rows(
         &mut self,
-        statement: &Modification,
+        [statement, asked]: [&Modification; 2],
         parameters: Vec<ScalarValue>,
         settings: &Settings,
         fresh: Option<Snapshot>,
@@ -147,13 +154,9 @@ impl Session {
             Some(snapshot) => self.load_in_transaction_at(snapshot, name, privilege),
             None => self.load_in_transaction(name, privilege).await,
         }?;
-        let mut statement = statement.clone();
-        for (name, value) in statement.assignments.iter_mut().filter(|it| it.1.is_none()) {
-            let column = load.table().declared_at(load.table().declared_named(name)?);
-            *value = column.and_then(|it| trefoil_sql::bucket_zones::as_run(&it));
-        }
-        let (query, columns) = new_rows(&statement, load.table())?;
+        let (query, columns) = new_rows(statement, load.table())?;
         let load = load.of_stored_rows(&columns, statement.assignments.is_empty());
+        load.check_rights()?;
         let (table, read) = load.stored_rows_read();
         let settings = insert::at_snapshot_of(&load, settings);
         let answer = self.engine.run(&query, parameters.clone(), &settings).await?;
@@ -161,7 +164,7 @@ impl Session {
         let rows = ingest
             .append_all(answer, (&self.engine, &settings), (&query, &parameters))
             .await? as u64;
-        let consequences = self.consequences_of(&statement, &parameters, table, read, rows);
+        let consequences = self.consequences_of(asked, &parameters, table, read, rows);
         let consequences = Box::pin(consequences).await?;
         self.define_unchecked(consequences);
         ingest.load.set_commits(self.commits_by_rows());
@@ -318,26 +321,35 @@ fn privilege_for(statement: &Modification) -> Privilege {
 /// The query for the rows that a statement writes, and the table's column for each of its own.
 pub(super) fn new_rows(statement: &Modification, table: &Table) -> Result<(Query, Vec<usize>)> {
     let mut columns = [&[table.time], &table.tags[..]].concat();
-    let (key, mut expressions) =
-        (Vec::from_iter(columns.iter().map(|&at| stored_name(table, at))), Vec::new());
+    let key = stored_key(table);
+    let (assigned, expressions): (Vec<_>, Vec<_>) =
+        assignments(statement, table)?.into_iter().unzip();
+    columns.extend(assigned);
+    Ok((statement.keys_and(&key, &expressions), columns))
+}
+
+/// The names by which a query selects all that tells a table's rows apart.
+pub(super) fn stored_key(table: &Table) -> Vec<String> {
+    [table.time].iter().chain(&table.tags).map(|&at| stored_name(table, at)).collect()
+}
+
+/// The columns that a statement sets, each with the expression for its new value.
+pub(super) fn assignments(statement: &Modification, table: &Table) -> Result<Vec<(usize, String)>> {
+    let mut all = Vec::<(usize, String)>::new();
     for (name, expression) in &statement.assignments {
         let at = table.declared_named(name)?;
-        if !table.values.contains(&at) {
-            let message =
-                format!("changing \"{name}\", which is in the primary key, is not supported");
-            return Err(ErrorKind::Unsupported
-                .error(message)
-                .with_hint("INSERT the new rows, and DELETE the old."));
-        } else if columns.contains(&at) {
+        if all.iter().any(|it| it.0 == at) {
             return Err(ErrorKind::Syntax.error(format!("column \"{name}\" is set twice")));
         }
         let column = table.declared_at(at).expect("it has just been found");
-        let value = expression.as_deref().or(column.default.as_deref()).unwrap_or("NULL");
-        let ty = Type::named(&column.ty.name).unwrap_or(Type::Text);
-        expressions.push(format!("\"{ASSIGN}\"(({value}), CAST(NULL AS {ty}))"));
-        columns.push(at);
+        let value = expression.clone().or_else(|| trefoil_sql::bucket_zones::as_run(&column));
+        let (value, ty) = (
+            value.as_deref().unwrap_or("NULL"),
+            Type::named(&column.ty.name).unwrap_or(Type::Text),
+        );
+        all.push((at, format!("\"{ASSIGN}\"(({value}), CAST(NULL AS {ty}))")));
     }
-    Ok((statement.keys_and(&key, &expressions), columns))
+    Ok(all)
 }
 
 fn tags_in(column: &ArrayRef) -> Result<Vec<Tag>> {

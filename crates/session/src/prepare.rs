@@ -77,6 +77,10 @@ impl Session {
                 let (query, _) = modification::new_rows(update, &entry.table)?;
                 (engine.prepare(&query, declared, settings).await?.parameters, None)
             }
+            Command::Signal(call, query) => {
+                let prepared = engine.prepare(query, declared, settings).await?;
+                (prepared.parameters, Some(crate::signals::schema(call, &prepared.schema)))
+            }
             Command::InsertQuery(_, query)
             | Command::CopyOut(query, _)
             | Command::Modify(trefoil_sql::statement::Modification { rows: query, .. }) => {

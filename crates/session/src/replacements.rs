@@ -40,6 +40,13 @@ impl Replacements {
         self.deleted_from.extend(self.since.contains_key(&table).then_some(table));
     }
 
+    /// Notes that all of a table's rows are copied, at a snapshot that is `held` or else from after its writers were held back.
+    pub fn note_whole_copy(&mut self, table: TableId, held: Option<Stamp>) {
+        self.has_copied = true;
+        self.note_deletion(table);
+        self.copied.extend(held.map(|stamp| ((table, None), stamp)));
+    }
+
     /// The tables that nobody else may have written to, and since when, if these changes are to be made.
     pub fn of(&self, changes: &[Redefinition], before: &Catalog) -> Vec<(TableId, Stamp)> {
         if self.is_empty()

@@ -9,7 +9,7 @@
 use std::borrow::Cow;
 
 use trefoil_cluster::recency::confirm_rights;
-use trefoil_cluster::{Clearance, Settings, holder, require, require_on};
+use trefoil_cluster::{Clearance, Settings, holder, require, require_on_columns};
 use trefoil_model::{Client, Error, ErrorKind, FIRST_USER, Privilege, Result, Role, Scope, Table};
 use trefoil_sql::statement::{Command, Definition, Statement};
 
@@ -26,6 +26,8 @@ pub(super) enum Access {
     Write,
     /// It changes tables, users or nodes. It is recorded before it runs.
     Admin,
+    /// It defines something, and its user is no admin. Each change is held against that user's rights, and it is recorded before it runs.
+    Define,
     /// It is for admins too, but must work when the catalog has no majority. It is recorded afterwards.
     Rescue,
     /// It changes the user's own password. It is recorded before it runs.
@@ -42,13 +44,15 @@ impl Access {
                 Self::Anyone
             }
             Savepoint(_) | Release(_) | RollbackTo(_) => Self::Anyone,
-            Query(_) | CopyOut(..) | Declare(..) => Self::Read,
+            Query(_) | CopyOut(..) | Declare(..) | Signal(..) => Self::Read,
             // What they name is checked itself, each time that it is run or fetched from.
             Named(_) => Self::Anyone,
             InsertValues(..) | InsertQuery(..) | CopyIn(..) | Modify(_) => Self::Write,
             Users(statement) if statement.sets_own_password(client) => Self::Own,
             Define(it) if matches!(**it, Definition::DropTemporary) => Self::Anyone,
-            CreateTable { .. } | Define(_) | Users(_) => Self::Admin,
+            Define(it) if matches!(**it, Definition::RestoreWindows { .. }) => Self::Admin,
+            CreateTable { .. } | Define(_) => Self::Define,
+            Users(_) => Self::Admin,
             Checkpoint | Drain { .. } | RemoveNode(_) | AcceptClocks | FinishUpgrade | Trash(_) => {
                 Self::Admin
             }
@@ -63,7 +67,7 @@ impl Access {
             Self::Anyone | Self::Own => None,
             Self::Read => Some(Role::Reader),
             Self::Write => Some(Role::Writer),
-            Self::Admin | Self::Rescue => Some(Role::Admin),
+            Self::Admin | Self::Define | Self::Rescue => Some(Role::Admin),
         }
     }
 
@@ -72,6 +76,7 @@ impl Access {
         use Privilege::*;
         match self {
             Self::Read => &Privilege::ALL,
+            Self::Define => &[Extend],
             Self::Write => &[Insert, Update, Delete, Truncate],
             _ => &[],
         }
@@ -121,10 +126,12 @@ impl Session {
     /// Fails unless the user may run this statement now.
     pub(super) fn authorize(&self, statement: &Statement) -> Result<Access> {
         let access = match Access::of(&statement.0, &self.client) {
-            Access::Admin if self.defines_only_temporary(&statement.0) => {
-                let catalog = self.engine.cluster().catalog();
-                let outcome = require(&catalog, &self.client, Some(Role::Writer));
-                return self.recorded(outcome.map(|()| Access::Write), || statement.summary());
+            Access::Define if self.defines_only_temporary(&statement.0) => {
+                return self.require(Access::Read, || statement.summary()).map(|()| Access::Write);
+            }
+            Access::Define if self.is_admin() => Access::Admin,
+            Access::Read if matches!(*statement.0, Command::Signal(..)) && self.is_admin() => {
+                Access::Rescue
             }
             access => access,
         };
@@ -136,10 +143,10 @@ impl Session {
         self.recorded(self.check_access(access), action)
     }
 
-    /// Brings the catalog up to date if it would refuse a read or a write, since a grant may have passed this node by.
+    /// Brings the catalog up to date if it would refuse a read, a write or a definition, since a grant may have passed this node by.
     pub(super) async fn look_for_grant(&self, statement: &Statement) -> Result<()> {
         let access = Access::of(&statement.0, &self.client);
-        if matches!(access, Access::Read | Access::Write)
+        if matches!(access, Access::Read | Access::Write | Access::Define)
             && self.check_access(access).is_err_and(|it| it.kind == ErrorKind::Forbidden)
         {
             self.engine.cluster().snapshot(None).await?;
@@ -148,28 +155,40 @@ impl Session {
     }
 
     pub(super) fn is_admin(&self) -> bool {
-        self.engine.cluster().catalog().users.of(&self.client).is_some_and(|it| it.has(Role::Admin))
+        require(&self.engine.cluster().catalog(), &self.client, Some(Role::Admin)).is_ok()
     }
 
     pub(super) fn check_access(&self, access: Access) -> Result<()> {
         let catalog = self.engine.cluster().catalog();
         require(&catalog, &self.client, access.role()).or_else(|refusal| {
+            // One who has lost the role that it has set can still reset that.
+            if access == Access::Anyone && catalog.users.of(&self.client).is_some() {
+                return Ok(());
+            }
             let user = holder(&catalog, &self.client)?;
             let live = catalog.tables.values().filter(|it| it.dropped.is_none());
             let mut rights = live.map(|it| &it.table.declaration.rights);
-            let has_one =
-                rights.any(|all| access.privileges().iter().any(|&it| all.allow(user, it)));
+            let has_one = rights
+                .any(|all| access.privileges().iter().any(|&it| all.allow_columns(user, it, &[])))
+                || matches!(access, Access::Read | Access::Define)
+                    && catalog.schema_rights.values().any(|it| it.let_create(user));
             has_one.then_some(()).ok_or(refusal)
         })
     }
 
     /// Fails unless the user may write to a table in this way. Returns the rows that it may, unless those are all.
     pub(super) fn require_on(&self, table: &Table, privilege: Privilege) -> Result<Option<Scope>> {
-        let outcome = require_on(&self.engine.cluster().catalog(), &self.client, table, privilege);
+        // A write that has grants on only some columns is held against those once it has named its own.
+        let catalog = self.engine.cluster().catalog();
+        let outcome = require_on_columns(&catalog, &self.client, table, (privilege, Some(&[])));
         self.recorded(outcome, || trefoil_sql::statement::writing_to(&table.name))
     }
 
-    fn recorded<T>(&self, outcome: Result<T>, action: impl FnOnce() -> String) -> Result<T> {
+    pub(super) fn recorded<T>(
+        &self,
+        outcome: Result<T>,
+        action: impl FnOnce() -> String,
+    ) -> Result<T> {
         outcome.inspect_err(|error| {
             self.progress.lock().is_refusal_recorded = true;
             self.engine.audit().denied(&self.client, &action(), error);

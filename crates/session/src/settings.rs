@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use arrow::array::timezone::Tz;
 use trefoil_cluster::Answer;
-use trefoil_model::{Error, ErrorKind, Result};
+use trefoil_model::{Client, Error, ErrorKind, Result, Role};
 use trefoil_scalar::{TimeStyle, Zone};
 use trefoil_sql::modes::{GivenModes, Modes};
 use trefoil_sql::variables;
@@ -44,9 +44,12 @@ impl Session {
         TimeStyle { zone: Zone::of_arrow(self.zone()), order }
     }
 
-    /// Resolves when a statement that starts now has used up `statement_timeout`.
+    /// Resolves when a statement that starts now has used up `statement_timeout`, or its role's limit.
     pub fn time_out(&self) -> impl Future<Output = Error> + use<> {
-        let limit = self.variables.statement_timeout;
+        let own = Some(self.variables.statement_timeout).filter(|it| !it.is_zero());
+        let catalog = self.engine.cluster().catalog();
+        let of_role = catalog.users.get(&self.client.user).and_then(|it| it.most_statement_time());
+        let limit = own.into_iter().chain(of_role).min().unwrap_or_default();
         let start = tokio::time::Instant::now();
         async move {
             if limit.is_zero() {
@@ -67,6 +70,9 @@ impl Session {
     }
 
     pub(crate) async fn set(&mut self, name: &str, value: &str, local: bool) -> Result<()> {
+        if name.eq_ignore_ascii_case("role") {
+            return Box::pin(self.set_role(value, local)).await;
+        }
         let mut changed = self.variables.clone();
         changed.set(name, value)?;
         if variables::is_of_transaction(name) {
@@ -86,15 +92,39 @@ impl Session {
         Ok(())
     }
 
-    /// Resets one variable, or all.
+    /// `SET ROLE`. The user must be a member of it, or an admin.
+    pub(crate) async fn set_role(&mut self, name: &str, local: bool) -> Result<()> {
+        let mut role = None;
+        if name != "none" {
+            let users = self.engine.cluster().snapshot(None).await?.catalog.users.clone();
+            let id = Role::named(name).map_or_else(|| users.team_named(name), |it| Ok(it.id()))?;
+            role = Some((name.to_owned(), id));
+            users.holder(&Client { role: role.clone(), ..Client::clone(&self.client) })?;
+        }
+        let context = self.context();
+        if !local {
+            context.after_commit.set_role(role.clone());
+        }
+        self.variables.set_role(role);
+        self.settle();
+        Ok(())
+    }
+
+    /// Resets one variable, or all but the role.
     pub(crate) async fn reset(&mut self, name: Option<&str>, local: bool) -> Result<()> {
         if let Some(name) = name {
             // One that the application made up goes back to being empty.
             let initial = self.initial.get(name).map_or("", |(_, value)| value).to_owned();
             return self.set(name, &initial, local).await;
         }
-        self.context().after_commit = self.initial.clone();
-        self.variables = self.initial.clone();
+        let initial = self.initial.clone();
+        let reset = |variables: &mut variables::Variables| {
+            let role = variables.settings.client.as_ref().and_then(|it| it.role.clone());
+            *variables = initial.clone();
+            variables.set_role(role);
+        };
+        reset(&mut self.context().after_commit);
+        reset(&mut self.variables);
         Ok(())
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 use arrow::array::timezone::Tz;
 use trefoil_catalog::{ClusterId, User};
 use trefoil_cluster::{Distribute, Settings};
-use trefoil_model::{Client, DateOrder, Error, ErrorKind, Result, Role, SnapshotId};
+use trefoil_model::{Client, DateOrder, Error, ErrorKind, Result, Role, SnapshotId, UserId};
 use trefoil_router::Policy;
 
 use super::literal::{self, excerpt};
@@ -84,6 +84,7 @@ const VARIABLES: &[(&str, &str, Rule)] = &[
         "0",
         Rule::Applied(|it, value| limit(&mut it.idle_session_timeout, value)),
     ),
+    ("role", "none", Rule::Only(|it| it == "none")),
     ("row_security", "on", Rule::Applied(row_security)),
     ("synchronize_seqscans", "on", Rule::Remembered),
     ("lc_messages", "C", Rule::Only(|it| is_c_locale(it) || it.starts_with("en"))),
@@ -156,6 +157,15 @@ impl Variables {
             let _ = variables.set(name, value);
         }
         variables
+    }
+
+    /// Has the connection use a role's rights, or else its user's again. Only a session can tell whether it may.
+    pub fn set_role(&mut self, role: Option<(String, UserId)>) {
+        self.shown.insert("role", role.as_ref().map_or("none", |it| &it.0).into());
+        self.settings.cleared_at = Default::default();
+        if let Some(client) = &mut self.settings.client {
+            Arc::make_mut(client).role = role;
+        }
     }
 
     /// Tells it which cluster a client may name.
@@ -262,10 +272,17 @@ pub fn is_of_transaction(name: &str) -> bool {
 
 fn find(name: &str) -> Result<&'static (&'static str, &'static str, Rule)> {
     VARIABLES.iter().find(|(known, ..)| known.eq_ignore_ascii_case(name)).ok_or_else(|| {
-        if ["session_authorization", "role", "is_superuser"].contains(&&*name.to_lowercase()) {
+        if ["session_authorization", "is_superuser"].contains(&&*name.to_lowercase()) {
             return ErrorKind::Unsupported
                 .error(format!("the setting \"{name}\" is not supported"))
                 .with_hint("SELECT current_user names the user who is connected.");
+        }
+        if ["trefoil.max_statement_time", "trefoil.max_running_queries"]
+            .contains(&&*name.to_lowercase())
+        {
+            return ErrorKind::Forbidden
+                .error(format!("permission denied: {name} is a role's limit"))
+                .with_hint("An admin sets it with ALTER ROLE, and system.users shows it.");
         }
         ErrorKind::UndefinedObject
             .error(format!("there is no setting \"{}\"", excerpt(name.as_bytes())))

@@ -72,6 +72,7 @@ impl View {
     /// they become those of some that are here. `seed` decides which.
     pub fn counterpart(&self, mut filter: Filter, seed: usize) -> Result<Filter> {
         const STRIDE: usize = 1_000_003;
+        self.0.check_columns(filter.tag_columns())?;
         let version = self.0.awake()?;
         let listed = Filter { tags: filter.tags.clone(), ..Filter::default() };
         if Selection::matching(&version.dictionary, &listed).is_some_and(|it| it.len() == 0) {

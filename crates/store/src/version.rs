@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicI64, Ordering};
 
 use serde::{Deserialize, Serialize};
 use trefoil_exact::Digest;
-use trefoil_model::{ErrorKind, LogPosition, Result, Rows, Stamp, Table, TimeRange};
+use trefoil_model::{ErrorKind, KnownColumns, LogPosition, Result, Rows, Stamp, Table, TimeRange};
 
 use crate::Owner;
 use crate::alarm::Alarm;
@@ -265,19 +265,32 @@ impl Version {
         if columns.all(|column| self.table.knows_column(column)) {
             return Ok(());
         }
-        Err(ErrorKind::Unavailable.error("the replica has yet to hear of a column that was added"))
+        Err(has_yet_to_hear())
     }
 
     /// Its table with the columns that some rows have gained, if they have any. The log does not wait for the
     /// catalog, which will bring their names.
     pub fn table_for(&self, rows: &Rows) -> Option<Table> {
-        let added = rows.values.get(self.table.values.len()..).filter(|it| !it.is_empty())?;
-        self.table.with_unnamed_values(added.iter().map(|it| it.data_type()))
+        let is_wider = rows.values.len() > self.table.values.len()
+            || rows.keys.tags.len() > self.table.tags.len() && rows.keys.is_sound();
+        is_wider.then(|| self.table.with_known(&KnownColumns::of_rows(rows)))?
     }
 
-    /// Takes another definition of its table, whose other columns are null. Its files and its memtable stay as they are.
-    pub fn widen(&mut self, table: Table) {
+    /// Takes a later definition of its table. Its files and its memtable stay as they are, and its series keep their ids.
+    /// Says whether it has other tags, in which case what was known of series by their tags is void.
+    pub fn widen(&mut self, table: Table) -> bool {
+        let has_other_tags = table.tags != self.table.tags;
         self.table = Arc::new(table);
+        if has_other_tags {
+            self.dictionary = match self.series_file.clone().filter(|_| self.dictionary.is_empty())
+            {
+                Some(file) => Handle::to_file(file),
+                None => Handle::holding(self.dictionary.widened(Arc::clone(&self.table))),
+            };
+            // Earlier views keep the old dictionary, and must find no cached answer with series that it lacks.
+            self.changes = Arc::default();
+        }
+        has_other_tags
     }
 
     /// The numbered files that the manifest names.
@@ -355,4 +368,8 @@ impl Version {
             WithReplacements::with(Arc::clone(segment), own)
         }));
     }
+}
+
+pub fn has_yet_to_hear() -> trefoil_model::Error {
+    ErrorKind::Unavailable.error("the replica has yet to hear of a column that was added")
 }

@@ -236,7 +236,7 @@ impl Catalog {
             let entry = Arc::make_mut(self.table_mut(id)?);
             entry.lineage.copy_of = Some(first_id);
             let own = &mut Arc::make_mut(&mut Arc::make_mut(&mut entry.table).declaration).rights;
-            Arc::make_mut(own).grants.retain(|it| rights.grants.contains(it));
+            Arc::make_mut(own).narrow_to(&rights);
         }
         let entry = Arc::make_mut(self.table_mut(id)?);
         entry.trash.table_absences.push((dropped..stamp, entry.table.name.clone()));

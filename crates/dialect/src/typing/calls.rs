@@ -133,11 +133,14 @@ impl Typer<'_> {
             ("current_time", _) => {
                 Err(refusal("the type time with time zone", "Use localtime or now()."))
             }
-            ("current_user" | "session_user" | "current_role" | "user", 0) => {
+            (which @ ("current_user" | "session_user" | "current_role" | "user"), 0) => {
                 let shared =
                     || refusal("the user's name in a shared plan", "Plan the query in full.");
                 Ok(self
-                    .constant(self.user.ok_or_else(shared)?.into(), Type::Text)?
+                    .constant(
+                        self.user.ok_or_else(shared)?[usize::from(which != "session_user")].into(),
+                        Type::Text,
+                    )?
                     .labelled(Label::Name))
             }
             ("current_schema", 0) => {

@@ -136,8 +136,8 @@ pub struct Typer<'a> {
     first_uses: RefCell<HashMap<String, (Type, Option<Label>)>>,
     /// Whether the query's text may have [`blanks`].
     has_blanks: bool,
-    /// Who is connected, unless the plan is for every user.
-    user: Option<&'a str>,
+    /// Who is connected and whose rights it uses, unless the plan is for every user.
+    user: Option<[&'a str; 2]>,
     zone: Arc<str>,
     /// How dates and names are read.
     pub conventions: Conventions,
@@ -164,7 +164,7 @@ impl<'a> Typer<'a> {
         functions: &'a dyn ContextProvider,
         parameters: &'a [Option<DataType>],
         has_blanks: bool,
-        user: Option<&'a str>,
+        user: Option<[&'a str; 2]>,
         conventions: Conventions,
     ) -> Self {
         let zone = functions.options().execution.time_zone.as_deref().unwrap_or("+00:00").into();

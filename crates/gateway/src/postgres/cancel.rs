@@ -35,7 +35,7 @@ pub(super) struct Registry {
 pub(super) struct Registration<'a> {
     pub key: Key,
     user: UserId,
-    signal: Arc<Notify>,
+    pub signal: Arc<Notify>,
     registry: &'a Registry,
 }
 
@@ -114,6 +114,7 @@ mod tests {
             user_id: UserId(1),
             password_id: 0,
             outlives_password: true,
+            role: None,
             address,
             protocol,
         }

@@ -15,6 +15,7 @@ use pgwire::messages::response::{self, EmptyQueryResponse, ReadyForQuery};
 use pgwire::messages::startup::{Authentication, BackendKeyData, ParameterStatus, SecretKey};
 use trefoil_cluster::Answer;
 use trefoil_model::{ErrorKind, Result};
+use trefoil_query::{ConnectionState, ListedConnection};
 use trefoil_session::{CopyIn, Outcome, Session, TransactionStatus};
 use trefoil_sql::statement::{Named, Statement};
 
@@ -53,12 +54,18 @@ pub(super) struct Connection<'a> {
     pub statements: ByName<Arc<Prepared>>,
     pub portals: ByName<Portal>,
     pub pipeline: Pipeline,
+    listed: &'a ListedConnection<'a>,
     /// What the client was last told of each of [`REPORTED`].
     reported: [Option<String>; REPORTED.len()],
 }
 
 impl<'a> Connection<'a> {
-    pub fn new(mut session: Session, inbox: &'a mut Inbox, outbox: &'a mut Outbox) -> Self {
+    pub fn new(
+        mut session: Session,
+        inbox: &'a mut Inbox,
+        outbox: &'a mut Outbox,
+        listed: &'a ListedConnection<'a>,
+    ) -> Self {
         use ErrorKind::{DuplicatePortal, DuplicateStatement, UndefinedPortal, UndefinedStatement};
         session.batch_inserts();
         let socket = inbox.descriptor;
@@ -71,7 +78,7 @@ impl<'a> Connection<'a> {
         );
         let portals = ByName::new("portal", UndefinedPortal, DuplicatePortal, MAX_PORTALS);
         let (pipeline, reported) = Default::default();
-        Self { session, inbox, outbox, statements, portals, pipeline, reported }
+        Self { session, inbox, outbox, statements, portals, pipeline, listed, reported }
     }
 
     /// Serves the client until it says goodbye. An error ends the connection.
@@ -91,6 +98,9 @@ impl<'a> Connection<'a> {
                     tokio::time::timeout(limit, self.inbox.next()).await.map_err(|_| error)??,
                 ),
             };
+            if is_ready {
+                self.listed.enter(ConnectionState::Active, None);
+            }
             // A pause in a batch of inserts is taken as a Flush.
             let tag = frame.as_ref().map_or(b'H', |frame| frame.tag);
             let outcome = match (tag, frame) {
@@ -144,6 +154,12 @@ impl<'a> Connection<'a> {
                 response::TransactionStatus::Idle
             }
         }));
+        let state = match self.session.transaction_status() {
+            TransactionStatus::Open => ConnectionState::InTransaction,
+            TransactionStatus::Failed => ConnectionState::InFailedTransaction,
+            TransactionStatus::Idle => ConnectionState::Idle,
+        };
+        self.listed.enter(state, self.session.setting("application_name").ok());
         self.pipeline = Pipeline::default();
         self.outbox.flush().await
     }

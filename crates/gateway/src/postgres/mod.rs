@@ -37,7 +37,7 @@ use std::time::Duration;
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use trefoil_auth::{Listener, Slot};
-use trefoil_model::{Client, Result};
+use trefoil_model::{Client, ErrorKind, Result};
 
 use crate::Shared;
 use cancel::{Key, Registry};
@@ -111,6 +111,8 @@ async fn attend(door: Arc<Door>, socket: TcpStream, slot: Slot) {
         startup.check_database()?;
         let registration = door.registry.register(&client, limit)?;
         let dropped = until_dropped(&door.shared, client.clone());
+        let connections = &door.shared.engine.queries().connections;
+        let listed = connections.list(client.clone(), registration.signal.clone());
         let mut session = door.shared.session(client);
         for (name, value) in startup.settings {
             session.configure(&name, &value).await?;
@@ -118,8 +120,12 @@ async fn attend(door: Arc<Door>, socket: TcpStream, slot: Slot) {
         let mut inbox = Inbox::new(reader, descriptor, door.shared.messages.reservation());
         tokio::select! {
             biased;
-            outcome = Connection::new(session, &mut inbox, &mut outbox).run(&registration) => outcome,
-            // With no error, which could be taken for the refusal of a write that was under way.
+            outcome = Connection::new(session, &mut inbox, &mut outbox, &listed).run(&registration) => outcome,
+            // An error could be taken for the refusal of a write that was under way.
+            is_active = listed.terminated() => match is_active {
+                true => Ok(()),
+                false => Err(ErrorKind::Terminated.error("terminating connection due to administrator command")),
+            },
             () = dropped => Ok(()),
         }
     };

@@ -3,11 +3,13 @@
 //! A machine sends its readings one after another, all with one time. Consecutive rows like that, which differ only in
 //! their last tag, are a *burst*. Its time and its other tags are kept, checked, routed and looked up once.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::Tag;
+use crate::place_of_tag;
 
 /// One tag of many rows.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -105,20 +107,47 @@ impl Keys {
         &self.tags[tag].dictionary[self.code(tag, place) as usize]
     }
 
-    /// A hash of each row's key, which is the same on every node.
+    /// A hash of each row's key, which is the same on every node, and before and after a tag is added.
     pub fn hashes(&self) -> Vec<u64> {
-        let of_tag = |tag: &Tag| match tag {
-            Tag::Integer(integer) => xxh3_64(&integer.to_le_bytes()),
-            Tag::Text(text) => xxh3_64(text.as_bytes()),
+        let of_column = |(at, column): (usize, &TagColumn)| {
+            let seed = if self.is_last(at) { u64::MAX } else { at as u64 };
+            Vec::from_iter(column.dictionary.iter().map(|tag| match tag {
+                Tag::Integer(integer) => Some(xxh3_64_with_seed(&integer.to_le_bytes(), seed)),
+                Tag::Text(text) if text.is_empty() => None,
+                Tag::Text(text) => Some(xxh3_64_with_seed(text.as_bytes(), seed)),
+            }))
         };
-        let of_column = |column: &TagColumn| Vec::from_iter(column.dictionary.iter().map(of_tag));
-        let tags = Vec::from_iter(self.tags.iter().map(of_column));
+        let tags = Vec::from_iter(self.tags.iter().enumerate().map(of_column));
         let of_row = |place: (usize, usize)| {
-            let own = tags.iter().enumerate().map(|(tag, all)| all[self.code(tag, place) as usize]);
+            let own = tags.iter().enumerate();
+            let own = own.filter_map(|(tag, all)| all[self.code(tag, place) as usize]);
             let time = xxh3_64(&self.times[place.0].to_le_bytes());
             own.fold(time, |hash, tag| xxh3_64_with_seed(&tag.to_le_bytes(), hash))
         };
         self.rows().map(of_row).collect()
+    }
+
+    /// The keys as a definition of their table with so many tags has them. A tag that they lack is empty.
+    pub fn with_tags(&self, count: usize) -> Cow<'_, Self> {
+        if count == self.tags.len() {
+            return Cow::Borrowed(self);
+        }
+        let column = |tag| match place_of_tag(tag, count, self.tags.len()) {
+            Some(own) => self.tags[own].clone(),
+            None => {
+                let codes = vec![0; if tag + 1 == count { self.len() } else { self.ends.len() }];
+                TagColumn { dictionary: vec!["".into()], codes }
+            }
+        };
+        let (ends, times) = (self.ends.clone(), self.times.clone());
+        Cow::Owned(Self { ends, times, tags: (0..count).map(column).collect() })
+    }
+
+    /// Whether a row has nothing in the tags that a definition with only so many lacks.
+    pub fn fits_tags(&self, count: usize, place: (usize, usize)) -> bool {
+        let mut lost =
+            (0..self.tags.len()).filter(|&it| place_of_tag(it, self.tags.len(), count).is_none());
+        lost.all(|tag| self.tag(tag, place).is_empty())
     }
 
     /// The time of each row.

@@ -42,6 +42,13 @@ fn text<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Arc<str>, D::Error
     <&str>::deserialize(deserializer).map(Arc::from)
 }
 
+impl Tag {
+    /// Whether it is the empty text, which is what a series has in a tag that was added after it.
+    pub fn is_empty(&self) -> bool {
+        matches!(self, Self::Text(text) if text.is_empty())
+    }
+}
+
 impl From<&str> for Tag {
     fn from(text: &str) -> Self {
         Self::Text(text.into())

@@ -7,7 +7,7 @@ use arrow::array::{ArrayRef, AsArray, UInt32Array};
 use arrow::compute::take;
 
 use super::{Nulls, Rows, is_all_null};
-use crate::{ColumnRole, ShardKey, ShardMap, Table, TimeRange};
+use crate::{ColumnRole, ShardKey, ShardMap, Table, TimeRange, place_of_tag};
 
 impl Rows {
     /// Whether these and the `next` can be [joined](Self::join).
@@ -16,6 +16,7 @@ impl Rows {
             |rows: &Self| Vec::from_iter(rows.values.iter().map(|it| it.data_type().clone()));
         self.on_conflict == next.on_conflict
             && types(self) == types(next)
+            && self.keys.tags.len() == next.keys.tags.len()
             && self.rounded.is_empty()
             && next.rounded.is_empty()
     }
@@ -69,7 +70,8 @@ impl Rows {
     ) -> Vec<((i64, u32), Self)> {
         let (keys, mut partitions) = (&self.keys, BTreeMap::<_, Vec<Range<u32>>>::new());
         let tag = |column: &usize| match table.role(*column) {
-            ColumnRole::Tag(tag) => tag,
+            ColumnRole::Tag(tag) => place_of_tag(tag, table.tags.len(), keys.tags.len())
+                .expect("no added tag picks a shard"),
             _ => unreachable!("only tags pick a shard"),
         };
         let key_at = |columns: &[usize], place| {

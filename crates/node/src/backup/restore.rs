@@ -144,11 +144,17 @@ impl Job<'_> {
                 && !backup.users.is_empty()
             {
                 report.notes.push(format!("no user is brought back: {}", why.message));
-                (backup.users, backup.decoys) = Default::default();
+                (backup.users, backup.decoys, backup.schema_rights) = Default::default();
             }
             report.notes.extend(notes(&snapshot, &backup));
-            if !backup.schemas.is_empty() {
+            if !backup.schemas.is_empty() || !backup.schema_rights.is_empty() {
                 let schemas = backup.schemas.iter().cloned().map(Redefinition::CreateSchema);
+                let schemas = schemas.chain(backup.schema_rights.iter().map(|(name, rights)| {
+                    Redefinition::Schema(
+                        name.clone(),
+                        trefoil_model::SchemaEdit::Restore(rights.clone()),
+                    )
+                }));
                 self.change(Change::Redefine(schemas.collect())).await?;
             }
             if !ties.is_empty() {
@@ -395,7 +401,7 @@ fn part_from_sources(
     let ties = sources.filter_map(|(at, it)| Some((at, find(&it.table)?))).collect();
     let mut parted = view.with_source_names(|_, _| Some(String::new()));
     let rights = Arc::make_mut(&mut Arc::make_mut(&mut parted.declaration).rights);
-    rights.grants.clear();
+    rights.narrow_to(&Rights::default());
     rights.has_row_security |= any_is_guarded
         && view.materialized().is_some()
         && query.sources.iter().any(|it| find(&it.table).is_none());
@@ -409,7 +415,7 @@ fn narrow(backup: &mut Backup, table: &str, name: String, here: &[&str]) -> Resu
         return Err(ErrorKind::InvalidParameter.error("a table cannot have an empty name"));
     }
     trefoil_model::check_name(&name)?;
-    (backup.users, backup.decoys) = Default::default();
+    (backup.users, backup.decoys, backup.schema_rights) = Default::default();
     let find = |name| {
         trefoil_model::find_named(
             backup.tables.iter().map(|it| (&*it.table.name, &it.table.name)),
@@ -437,6 +443,7 @@ fn narrow(backup: &mut Backup, table: &str, name: String, here: &[&str]) -> Resu
     } else {
         restored.moved(schema, trefoil_model::cut_name(own))
     });
+    backup.schema_rights.clear();
     backup.schemas.retain(|schema| schema == only.table.schema());
     Ok(())
 }

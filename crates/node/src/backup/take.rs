@@ -202,6 +202,7 @@ impl Job<'_> {
             time: snapshot.now(),
             tables: entries.iter().map(table).collect(),
             users: catalog.users.iter().map(|(name, user)| (name.into(), user.clone())).collect(),
+            schema_rights: (*catalog.schema_rights).clone(),
             schemas: catalog.schemas_at(*stamp).into_iter().map(Into::into).collect(),
             decoys: catalog.secrets.map(|secrets| secrets.decoys),
         };

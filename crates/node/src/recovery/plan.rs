@@ -228,7 +228,7 @@ fn holders<'a>(catalog: &Catalog, all: &'a [Holdings]) -> (Holders<'a>, BTreeMap
             // A change that was never committed may have given the same ids to another window.
             let is_same = own.get(id).map_or(id.0 <= committed, |own| own == place);
             let known: &Table = widened.get(table).unwrap_or(&catalog.tables[table].table);
-            let Some(wider) = known.with_values(&holding.values).filter(|_| is_same) else {
+            let Some(wider) = known.with_known(&holding.columns).filter(|_| is_same) else {
                 continue;
             };
             if wider != *known {
@@ -520,7 +520,7 @@ mod tests {
                 fitness: Fitness::Whole,
                 reaches: last,
                 rests_on: LogIndex::default(),
-                values: Vec::new(),
+                columns: Default::default(),
                 writes: Default::default(),
             };
             let holders = [(disk.member.node, &holding)];
@@ -538,7 +538,7 @@ mod tests {
             fitness: Fitness::Whole,
             reaches: last.index,
             rests_on: base.index,
-            values: Vec::new(),
+            columns: Default::default(),
             writes: Default::default(),
         };
         let source = holding(at(96, FORCED_TERMS), at(108, FORCED_TERMS));

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::{Applicant, Basis, Catalog, SurvivingWrites};
 use trefoil_log::{Log, Outline};
-use trefoil_model::{Column, LogIndex, MemberId, PartitionId, Result, Stamp, Term};
+use trefoil_model::{KnownColumns, LogIndex, MemberId, PartitionId, Result, Stamp, Term};
 
 use super::Parts;
 use super::plan::Plan;
@@ -50,7 +50,7 @@ pub(super) struct Holding {
     /// If its store is not whole: how far another must have got, for this log to supply all the rest.
     pub rests_on: LogIndex,
     /// The value columns that its store and its log have, some perhaps without names.
-    pub values: Vec<Column>,
+    pub columns: KnownColumns,
     /// The writes and the staged parts that they have.
     pub writes: SurvivingWrites,
 }
@@ -135,7 +135,7 @@ impl Holdings {
         }
         self.ceiling = self.ceiling.max(reach.last_write.unwrap_or_default());
         let holding =
-            Holding { log: outline, fitness, reaches, rests_on, values: reach.values, writes };
+            Holding { log: outline, fitness, reaches, rests_on, columns: reach.columns, writes };
         self.replicas.insert(id, holding);
         Ok(())
     }

@@ -129,6 +129,8 @@ impl Replica {
                 if outcome.is_err() {
                     turn = None;
                     self.unfinished.lock().take();
+                    // A deletion may name a tag that it has yet to hear of.
+                    self.show_added_columns(&context.peers.catalog()).await;
                 }
                 // Not from each wake-up, since queries and new entries may never cease to come.
                 idle_since = tokio::time::Instant::now();
@@ -165,6 +167,18 @@ impl Replica {
                 }
             };
             self.cope(outcome, &mut backoff).await?;
+        }
+    }
+
+    /// Tells its store of the columns that its table has gained.
+    pub(super) async fn show_added_columns(self: &Arc<Self>, catalog: &trefoil_catalog::Catalog) {
+        let table = self.partition.lock().table;
+        if let Some(entry) = catalog.tables.get(&table)
+            && !entry.columns_added.is_empty()
+            && !self.store.knows_columns_of(&entry.table)
+        {
+            let (replica, table) = (self.clone(), entry.table.clone());
+            blocking(move || replica.store.add_columns_of(&table)).await;
         }
     }
 

@@ -189,7 +189,6 @@ impl LocalReplicas {
         leaders: &Leaders,
     ) -> Result<(Arc<Replica>, View)> {
         let replica = self.counted_replica(partition).await?;
-        self.show_added_columns(&replica).await;
         if let Some(staged) = staged {
             replica.wait_for_entry(staged.logged, CATCH_UP_PATIENCE).await?;
         }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use trefoil_catalog::SurvivingWrites;
 use trefoil_log::Entry;
 use trefoil_model::{
-    Column, EncodedRows, LogIndex, PartChange, PartitionId, Result, Stamp, TransactionId,
+    EncodedRows, KnownColumns, LogIndex, PartChange, PartitionId, Result, Stamp, TransactionId,
 };
 use trefoil_store::{Owner, Reach};
 
@@ -39,7 +39,7 @@ pub(crate) struct Stored {
     /// Whether it has fetched the files of a backup.
     has_staged: bool,
     /// The value columns of the rows that each transaction stages in those entries. Only a commit adds them to the store.
-    staged_values: BTreeMap<TransactionId, Vec<Column>>,
+    staged_columns: BTreeMap<TransactionId, KnownColumns>,
 }
 
 impl Stored {
@@ -52,14 +52,14 @@ impl Stored {
             (false, Some(_)) => Fitness::Damaged,
             (false, None) => Fitness::Hollow,
         };
-        let staged_values = BTreeMap::new();
+        let staged_columns = BTreeMap::new();
         Self {
             flushed: reach.position.index,
             reach,
             committed: None,
             fitness,
             has_staged,
-            staged_values,
+            staged_columns,
         }
     }
 
@@ -81,30 +81,29 @@ impl Stored {
                 numbers.extend(parts.iter().map(|part| part.number));
                 for part in &parts {
                     if let PartChange::Rows(rows) = &part.change {
-                        add_values(self.staged_values.entry(transaction).or_default(), rows);
+                        add_columns(self.staged_columns.entry(transaction).or_default(), rows);
                     }
                 }
                 return;
             }
             Command::Discard { transaction } => {
                 self.reach.staged.remove(&transaction);
-                self.staged_values.remove(&transaction);
+                self.staged_columns.remove(&transaction);
                 return;
             }
             Command::Publish { transaction, stamp, parts, tables } => {
                 let staged = self.reach.staged.remove(&transaction).unwrap_or_default();
-                let values = self.staged_values.remove(&transaction).unwrap_or_default();
+                let columns = self.staged_columns.remove(&transaction).unwrap_or_default();
                 if Some(stamp) > self.reach.last_write
                     && parts.iter().all(|it| staged.contains(&it))
                 {
-                    let known = self.reach.values.len();
-                    self.reach.values.extend(values.into_iter().skip(known));
+                    self.reach.columns.extend(&columns);
                     // The store may have applied the entries that staged them.
                     for number in parts.iter() {
                         let change =
                             self.reach.staged_part(transaction, number).map(|it| it.change);
                         if let Some(PartChange::Rows(rows)) = change {
-                            add_values(&mut self.reach.values, &rows);
+                            add_columns(&mut self.reach.columns, &rows);
                         }
                     }
                     self.reach.last_commits.extend(tables.into_iter().map(|table| (table, stamp)));
@@ -112,7 +111,7 @@ impl Stored {
                 stamp
             }
             Command::Write { id: _, stamp, rows } => {
-                rows.first().inspect(|part| add_values(&mut self.reach.values, part));
+                rows.first().inspect(|part| add_columns(&mut self.reach.columns, part));
                 stamp
             }
             Command::Delete { stamp, .. } | Command::DeleteAsCounted { stamp, .. } => stamp,
@@ -133,10 +132,8 @@ impl Stored {
 }
 
 /// Adds the value columns that some rows have beyond the `known` ones.
-fn add_values(known: &mut Vec<Column>, rows: &EncodedRows) {
-    let values = rows.decode().map(|rows| rows.values).unwrap_or_default();
-    let added = values.iter().skip(known.len());
-    known.extend(added.map_while(|it| Column::unnamed(it.data_type())));
+fn add_columns(known: &mut KnownColumns, rows: &EncodedRows) {
+    rows.decode().iter().for_each(|rows| known.extend(&KnownColumns::of_rows(rows)));
 }
 
 impl LocalReplicas {

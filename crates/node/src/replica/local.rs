@@ -239,28 +239,17 @@ impl LocalReplicas {
         }
     }
 
-    /// The same, if the catalog has accepted it. One that is being built speaks for nothing.
+    /// The same, if the catalog has accepted it, and told of any new columns. One that is being built speaks for nothing.
     pub async fn counted_replica(&self, partition: PartitionId) -> Result<Arc<Replica>> {
         let replica = self.replica(partition).await?;
         if let Some(conflict) = replica.conflict() {
             return Err(replica.unavailable(&format!("is not served: {}", conflict.message)));
         }
-        match replica.counts_for(self.context.peers.me) {
-            true => Ok(replica),
-            false => Err(replica.unavailable("is being rebuilt")),
+        if !replica.counts_for(self.context.peers.me) {
+            return Err(replica.unavailable("is being rebuilt"));
         }
-    }
-
-    /// Tells a replica of the columns that its table has gained, before it is read.
-    pub async fn show_added_columns(&self, replica: &Arc<Replica>) {
-        let (catalog, table) = (self.catalog.copy.get(), replica.partition.lock().table);
-        if let Some(entry) = catalog.tables.get(&table)
-            && !entry.columns_added.is_empty()
-            && !replica.store.knows_columns_of(&entry.table)
-        {
-            let (replica, table) = (replica.clone(), entry.table.clone());
-            blocking(move || replica.store.add_columns_of(&table)).await;
-        }
+        replica.show_added_columns(&self.catalog.copy.get()).await;
+        Ok(replica)
     }
 
     async fn wait_for_slot(
@@ -522,6 +511,8 @@ impl LocalReplicas {
         let failures = match known {
             Some((Some(_), known, _)) if known == revision => return None,
             Some((Some(replica), ..)) => {
+                // Its new layout may name a tag that was added.
+                replica.show_added_columns(&self.catalog.copy.get()).await;
                 self.context.relayout.arrange(&replica, &posting.table, layout).await;
                 self.slots.send_modify(|slots| {
                     slots.get_mut(&id).expect("only this task removes it").revise(posting)

@@ -1,6 +1,5 @@
 //! The SQL standard's views of the same tables, columns and keys.
 
-use trefoil_model::FIRST_USER;
 use trefoil_scalar::Type;
 
 use super::{Rows, row};
@@ -26,7 +25,7 @@ pub(super) fn character_sets(rows: &mut Rows, _: &Catalog) {
 
 pub(super) fn schemata(rows: &mut Rows, catalog: &Catalog) {
     for (_, name) in catalog.schemas() {
-        row!(rows, catalog_name: DATABASE, schema_name: name, schema_owner: FIRST_USER);
+        row!(rows, catalog_name: DATABASE, schema_name: name, schema_owner: catalog.owner_of_schema(name).1);
     }
 }
 

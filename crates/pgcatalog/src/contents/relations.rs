@@ -2,11 +2,9 @@
 //!
 //! Sizes and statistics are shown as PostgreSQL shows those of a table that was never analysed.
 
-use trefoil_model::FIRST_USER;
-
 use super::server::{BTREE, TREFOIL};
 use super::{Rows, array, row};
-use crate::catalog::{Catalog, Kind, OWNER, primary_key};
+use crate::catalog::{Catalog, Kind, primary_key};
 use crate::types;
 
 pub(super) fn pg_class(rows: &mut Rows, catalog: &Catalog) {
@@ -18,7 +16,7 @@ pub(super) fn pg_class(rows: &mut Rows, catalog: &Catalog) {
             Kind::Index => ("i", BTREE),
         };
         let has_key = it.has_key();
-        row!(rows, oid: it.oid, relname: &*it.name, relnamespace: it.schema, relowner: OWNER,
+        row!(rows, oid: it.oid, relname: &*it.name, relnamespace: it.schema, relowner: catalog.owner_of(it).0,
             relam: method, reltuples: -1.0, relhasindex: has_key, relkind: kind,
             relpersistence: if it.is_temporary() { "t" } else { "p" }, relhasrules: it.view().is_some(),
             relnatts: it.columns.len(), relispopulated: it.is_populated(), relrowsecurity: it.has_row_security(),
@@ -64,21 +62,21 @@ pub(super) fn pg_constraint(rows: &mut Rows, catalog: &Catalog) {
 
 pub(super) fn pg_tables(rows: &mut Rows, catalog: &Catalog) {
     for it in catalog.relations().filter(|it| it.kind == Kind::Table) {
-        row!(rows, schemaname: it.schema_name(), tablename: &*it.name, tableowner: FIRST_USER,
+        row!(rows, schemaname: it.schema_name(), tablename: &*it.name, tableowner: catalog.owner_of(it).1,
             hasindexes: it.has_key(), hasrules: false, hastriggers: false, rowsecurity: it.has_row_security());
     }
 }
 
 pub(super) fn pg_views(rows: &mut Rows, catalog: &Catalog) {
     for it in catalog.relations().filter(|it| it.kind == Kind::View) {
-        row!(rows, schemaname: it.schema_name(), viewname: &*it.name, viewowner: FIRST_USER,
+        row!(rows, schemaname: it.schema_name(), viewname: &*it.name, viewowner: catalog.owner_of(it).1,
             definition: catalog.definition(it));
     }
 }
 
 pub(super) fn pg_matviews(rows: &mut Rows, catalog: &Catalog) {
     for it in catalog.relations().filter(|it| it.kind == Kind::Materialized) {
-        row!(rows, schemaname: it.schema_name(), matviewname: &*it.name, matviewowner: FIRST_USER,
+        row!(rows, schemaname: it.schema_name(), matviewname: &*it.name, matviewowner: catalog.owner_of(it).1,
             hasindexes: false, ispopulated: it.is_populated(), definition: catalog.definition(it));
     }
 }

@@ -44,7 +44,7 @@ pub(super) fn pg_type(rows: &mut Rows, _: &Catalog) {
 
 pub(super) fn pg_namespace(rows: &mut Rows, catalog: &Catalog) {
     for (oid, name) in catalog.schemas() {
-        row!(rows, oid: oid, nspname: name, nspowner: OWNER);
+        row!(rows, oid: oid, nspname: name, nspowner: catalog.owner_of_schema(name).0);
     }
 }
 
@@ -118,15 +118,16 @@ pub(super) fn pg_user(rows: &mut Rows, catalog: &Catalog) {
     for ((oid, name), user) in catalog.roles().skip(Role::ALL.len()).zip(&catalog.database.users) {
         if user.can_login {
             row!(rows, usename: name, usesysid: oid, usecreatedb: false, userepl: false,
-                usesuper: user.roles.contains(&Role::Admin), usebypassrls: false, passwd: "********");
+                usesuper: user.role == Some(Role::Admin), usebypassrls: false, passwd: "********");
         }
     }
 }
 
 pub(super) fn pg_auth_members(rows: &mut Rows, catalog: &Catalog) {
     for ((oid, _), user) in catalog.roles().skip(Role::ALL.len()).zip(&catalog.database.users) {
-        for &role in &user.roles {
-            row!(rows, roleid: role_oid(role), member: oid, grantor: OWNER, inherit_option: true);
+        let teams = user.member_of.iter().map(|&it| catalog.owner(Some(it)).0);
+        for role in user.roles.iter().copied().map(role_oid).chain(teams) {
+            row!(rows, roleid: role, member: oid, grantor: OWNER, inherit_option: true);
         }
     }
 }

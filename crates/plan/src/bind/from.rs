@@ -216,6 +216,7 @@ impl Binder<'_> {
                 let stored = self.stored(&qualifier, entry.clone(), as_then)?;
                 if within.is_none() {
                     self.uses.offer(&entry.table, &stored.relation.columns);
+                    self.uses.forbid(&entry, &stored, &self.planner.clearance);
                 }
                 return Ok((stored, Some(schema)));
             }

@@ -74,6 +74,7 @@ pub(super) fn bind(
     if let Some(parameters) = binder.typer.with_exact_decimals() {
         return bind(planner, query, &parameters);
     }
+    binder.uses.check_allowed().map_err(trefoil_sql::failure::into_datafusion)?;
     planner.first_uses.replace(binder.typer.first_uses());
     binder.uses.note_in(&mut planner.named.borrow_mut().sources);
     let times = binder.typer.time_literals.take().into_iter();

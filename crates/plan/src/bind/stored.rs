@@ -229,7 +229,10 @@ impl Binder<'_> {
         self.typer.has_old_buckets = had_old_buckets;
         ((self.ctes, self.levels), self.typer.literal_style) = (around, style);
         let mut relation = relation?;
-        if self.views.is_empty() && self.reads_ungranted(&relation.plan) {
+        // The text around it is a user's too if that is a view with an owner.
+        let is_within_users_text =
+            self.views.last().is_none_or(|it| it.declaration.rights.owner.is_some());
+        if is_within_users_text && self.reads_ungranted(&relation.plan) {
             relation.plan = with_barriers(relation.plan)?;
         }
         Ok(relation)

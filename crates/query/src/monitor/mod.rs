@@ -70,6 +70,9 @@ impl Monitor {
                 MonitorRequest::Memory => postcard::to_stdvec(&memory::rows(&self.status())),
                 MonitorRequest::Totals(wanted) => postcard::to_stdvec(&self.totals.rows(wanted)),
                 MonitorRequest::Slow(wanted) => postcard::to_stdvec(&self.slow.rows(wanted)),
+                MonitorRequest::Connections(_) | MonitorRequest::Signal(_) => {
+                    unreachable!("the list of queries answers these")
+                }
             };
             reply.expect("replies always serialise").into()
         })

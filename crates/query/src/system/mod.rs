@@ -7,6 +7,7 @@ mod aggregates;
 mod cancel;
 mod clocks;
 mod computed;
+mod connections;
 mod monitoring;
 mod problems;
 mod queries;
@@ -28,6 +29,7 @@ use trefoil_plan::system::SystemTables;
 use trefoil_scan::route::Dispatcher;
 
 use self::computed::{Describe, computed, fallible, guarded};
+pub use self::connections::{ConnectionState, Connections, ListedConnection};
 pub use self::queries::Queries;
 pub use self::queries::Running;
 pub(crate) use self::queries::cancel_query;
@@ -156,6 +158,14 @@ impl SystemTables for System {
                 of_queries!(queries::columns),
                 || Ok(()),
                 move || queries::list(queries.clone(), cluster.clone(), only()),
+            ),
+            "connections" => self.personal(
+                connections::columns,
+                || Ok(()),
+                move || {
+                    let wanted = Selection::new(&*cluster, only());
+                    rows_of_all(cluster.clone(), MonitorRequest::Connections(wanted))
+                },
             ),
             "query_totals" => self.personal(
                 of_queries!(monitoring::totals_columns),

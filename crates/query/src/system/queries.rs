@@ -8,7 +8,11 @@ use std::time::{Duration, Instant};
 use chrono::Utc;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use trefoil_cluster::{Answer, Cluster, Phase, PhaseTimes, QueriesRequest, QueryReport, Stopwatch};
+use trefoil_catalog::Users;
+use trefoil_cluster::{
+    Answer, Cluster, MonitorRequest, Phase, PhaseTimes, QueriesRequest, QueryReport, Signal,
+    Stopwatch,
+};
 use trefoil_model::{Client, Error, ErrorKind, NodeId, Result, SnapshotId, Table, UserId};
 use trefoil_resources::metrics;
 use trefoil_router::Class;
@@ -18,6 +22,7 @@ use trefoil_store::Reads;
 
 use super::cancel::Canceller;
 use super::computed::Columns;
+use super::connections::{Connections, reaches};
 use super::monitoring::millis;
 use crate::monitor::{Ending, Monitor, Outcome};
 
@@ -56,6 +61,8 @@ pub struct Queries {
     records: Mutex<Records>,
     monitor: Arc<Monitor>,
     interrupt: OnceLock<Box<dyn Fn(i32, i32) + Send + Sync>>,
+    /// The node's PostgreSQL clients.
+    pub connections: Connections,
 }
 
 #[derive(Default)]
@@ -75,7 +82,8 @@ pub struct Running {
 
 impl Queries {
     pub(crate) fn new(node: NodeId, monitor: Arc<Monitor>) -> Self {
-        Self { node, records: Mutex::default(), monitor, interrupt: OnceLock::new() }
+        let (records, interrupt, connections) = Default::default();
+        Self { node, records, monitor, interrupt, connections }
     }
 
     /// Lists a query as running.
@@ -126,6 +134,34 @@ impl Queries {
     /// Names the function that carries out another node's [`QueriesRequest::Interrupt`].
     pub fn interrupt_with(&self, interrupt: impl Fn(i32, i32) + Send + Sync + 'static) {
         self.interrupt.get_or_init(|| Box::new(interrupt));
+    }
+
+    /// The reply to a request that is about connections.
+    pub(crate) fn answer_about_connections(&self, request: MonitorRequest) -> Option<Vec<u8>> {
+        let reply = match request {
+            MonitorRequest::Connections(wanted) => {
+                postcard::to_stdvec(&self.connections.reports(wanted))
+            }
+            MonitorRequest::Signal(signal) => postcard::to_stdvec(&self.signal(signal)),
+            _ => return None,
+        };
+        Some(reply.expect("replies always serialise"))
+    }
+
+    /// A client of another protocol has no connection that is listed, and only its queries can be stopped.
+    fn signal(&self, signal: Signal) -> Vec<bool> {
+        let mut outcomes = self.connections.signal(signal);
+        if outcomes.is_empty() {
+            let running = Vec::from_iter(self.records.lock().running.values().cloned());
+            for record in running {
+                let is_allowed = record.client.as_ref().and_then(|it| reaches(signal, it));
+                if is_allowed == Some(true) {
+                    self.answer(&QueriesRequest::Cancel(record.id));
+                }
+                outcomes.extend(is_allowed);
+            }
+        }
+        outcomes
     }
 
     pub(crate) fn answer(&self, request: &QueriesRequest) -> Vec<QueryReport> {
@@ -190,6 +226,26 @@ impl Queries {
 }
 
 impl Running {
+    /// Fails if its user, or a team of that, had as many queries running on this node as it may when this one began.
+    pub(crate) fn check_limits(&self, users: &Users) -> Result<()> {
+        let user_of = |record: &Record| users.get(&record.client.as_ref()?.user);
+        for &(team, most) in user_of(&self.record).map_or(&[][..], |it| it.limits_on_queries()) {
+            let records = self.queries.records.lock();
+            let earlier = records.running.range(..self.record.id).filter_map(|it| user_of(it.1));
+            if earlier.filter(|it| it.id == team || it.teams().contains(&team)).count()
+                >= most as usize
+            {
+                let name = users.with_id(team).map_or("", |it| it.0);
+                return Err(ErrorKind::TooManyConnections
+                    .error(format!(
+                        "role \"{name}\" may run only {most} queries at once on each node"
+                    ))
+                    .with_hint("Send it again once one has ended."));
+            }
+        }
+        Ok(())
+    }
+
     /// Starts the query, in such a way that `CANCEL QUERY` can stop it before or after its first row.
     pub async fn unless_cancelled(
         &self,

@@ -6,24 +6,36 @@ use trefoil_catalog::{Catalog, Event, User};
 
 use super::computed::Columns;
 
-type UserRow = (String, Arc<User>);
+type UserRow = (String, Arc<User>, Vec<String>);
 
 pub(super) fn users(catalog: &Catalog) -> Vec<UserRow> {
-    catalog.users.iter().map(|(name, user)| (name.to_owned(), user.clone())).collect()
+    let names =
+        std::collections::BTreeMap::from_iter(catalog.users.iter().map(|(name, it)| (it.id, name)));
+    let teams = |user: &User| {
+        user.member_of.iter().filter_map(|it| Some(names.get(it)?.to_string())).collect()
+    };
+    catalog.users.iter().map(|(name, user)| (name.to_owned(), user.clone(), teams(user))).collect()
 }
 
 pub(super) fn user_columns(columns: &mut Columns<'_, UserRow>) {
-    columns.text("user_name", |(name, _)| Some(name.clone()));
-    columns.text("role", |(_, user)| Some(user.role()?.name().into()));
-    columns.text("granted", |(_, user)| {
-        Some(user.roles.iter().map(|role| role.name()).collect::<Vec<_>>().join(", "))
+    columns.text("user_name", |(name, ..)| Some(name.clone()));
+    columns.text("role", |(_, user, _)| Some(user.role()?.name().into()));
+    columns.text("granted", |(_, user, teams)| {
+        let roles = user.roles.iter().map(|role| role.name());
+        Some(Vec::from_iter(roles.chain(teams.iter().map(String::as_str))).join(", "))
     });
-    columns.boolean("can_login", |(_, user)| Some(user.can_login));
-    columns.boolean("has_password", |(_, user)| Some(user.password.is_some()));
-    columns.integer("connection_limit", |(_, user)| user.connection_limit);
-    columns.text("settings", |(_, user)| {
+    columns.boolean("can_login", |(_, user, _)| Some(user.can_login));
+    columns.boolean("has_password", |(_, user, _)| Some(user.password.is_some()));
+    columns.integer("connection_limit", |(_, user, _)| user.connection_limit);
+    columns.text("settings", |(_, user, _)| {
         let settings = user.settings().map(|(name, value)| format!("{name}={value}"));
         Some(settings.collect::<Vec<_>>().join(", "))
+    });
+    columns.float("max_statement_ms", |(_, user, _)| {
+        super::monitoring::millis(user.most_statement_time()?)
+    });
+    columns.integer("max_running_queries", |(_, user, _)| {
+        user.limits_on_queries().iter().map(|it| it.1).min()
     });
 }
 

@@ -21,6 +21,7 @@ fn connect(cluster: &TestCluster) -> Session {
         user_id: user.id,
         password_id: user.password_id,
         outlives_password: true,
+        role: None,
         address: ([127, 0, 0, 1], 1).into(),
         protocol: Protocol::Postgres,
     };

@@ -55,10 +55,11 @@ impl Dispatcher {
             let (mut rest, mut is_apart) = (&listings[..], true);
             for &count in &windows {
                 let window = rest.split_off(..count).expect("the windows have all the partitions");
-                is_apart = is_apart && do_not_meet(window, tag, wanted.as_ref()).await;
+                is_apart = is_apart && do_not_meet(window, (table, tag), wanted.as_ref()).await;
             }
             if is_apart
-                && (windows.len() == 1 || do_not_meet(&listings, tag, wanted.as_ref()).await)
+                && (windows.len() == 1
+                    || do_not_meet(&listings, (table, tag), wanted.as_ref()).await)
             {
                 sets.push(vec![*column]);
             } else if is_apart {
@@ -72,12 +73,12 @@ impl Dispatcher {
 /// Whether it is certain that no `wanted` value of a tag is in two of the partitions.
 pub(super) async fn do_not_meet(
     listings: &[Option<Arc<Listing>>],
-    tag: usize,
+    (table, tag): (&trefoil_model::Table, usize),
     wanted: Option<&TagSet>,
 ) -> bool {
     let mut seen = HashSet::default();
     for listing in listings.iter().filter(|_| listings.len() > 1) {
-        let Some(list) = listing.as_ref().and_then(|it| it.list(tag)) else { return false };
+        let Some(list) = listing.as_ref().and_then(|it| it.list(table, tag)) else { return false };
         let values = list.values.within(wanted);
         if values.iter().any(|value| seen.contains(value)) {
             return false;

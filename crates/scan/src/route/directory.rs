@@ -73,8 +73,9 @@ pub(super) struct List {
 
 impl Listing {
     /// The values of one of the table's tags, if they are known.
-    pub fn list(&self, tag: usize) -> Option<&List> {
-        self.tags.get(tag)?.as_deref()
+    pub fn list(&self, table: &Table, tag: usize) -> Option<&List> {
+        // It may be from before or after a tag was added.
+        self.tags[trefoil_model::place_of_tag(tag, table.tags.len(), self.tags.len())?].as_deref()
     }
 }
 
@@ -177,7 +178,7 @@ impl Dispatcher {
         let (mut matching, mut judged) = (Vec::new(), HashMap::default());
         'partitions: for (partition, listing) in partitions.into_iter().zip(listings) {
             for &(tag, &column) in &tags {
-                let list = listing.as_ref().and_then(|it| it.list(tag));
+                let list = listing.as_ref().and_then(|it| it.list(table, tag));
                 let Some(list) = list else { continue };
                 let may_match = match judged.get(&(list.id, tag)) {
                     Some(&known) => known,

@@ -83,7 +83,8 @@ impl Fetch {
         let mut judged = HashMap::default();
         let listings = self.dispatcher.listings(partitions, route.stamp, false).await;
         let may_add = listings.iter().map(|listing| {
-            let lists = grouping.tags.iter().map(|column| listing.as_ref()?.list(tag(column)?));
+            let lists =
+                grouping.tags.iter().map(|column| listing.as_ref()?.list(table, tag(column)?));
             let Some(lists) = lists.collect::<Option<Vec<_>>>() else { return true };
             *judged.entry(Vec::from_iter(lists.iter().map(|list| list.id))).or_insert_with(|| {
                 !are_all_settled(&lists, (&grouping.tags, &route.filter), &settled)

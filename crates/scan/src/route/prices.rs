@@ -80,7 +80,7 @@ impl Dispatcher {
                 let values = known.counts.values[tag].max(1.0);
                 let share = match listing
                     .as_ref()
-                    .and_then(|it| it.list(tag))
+                    .and_then(|it| it.list(table, tag))
                     .filter(|_| points != Some(1))
                 {
                     Some(list) if let Some(&share) = judged.get(&(list.id, tag)) => share,

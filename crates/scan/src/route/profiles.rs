@@ -166,7 +166,10 @@ impl Dispatcher {
         stamp: Stamp,
         freshness: Freshness,
     ) -> Vec<Option<Arc<Known>>> {
-        let recall = || Vec::from_iter(partitions.iter().map(|it| self.profiles.0.get(&it.id)));
+        // What was known before a tag was added has the tags in other places.
+        let fits = |known: &Arc<Known>| known.counts.values.len() == table.tags.len();
+        let recall =
+            || Vec::from_iter(partitions.iter().map(|it| self.profiles.0.get(&it.id).filter(fits)));
         let (known, now) = (recall(), Instant::now());
         let will_do = |partition: &Partition, known: &Known| match freshness {
             Freshness::New => false,

@@ -53,12 +53,15 @@ impl Dispatcher {
         for (tag, column) in
             route.entry.table.tags.iter().enumerate().filter(|it| tags.contains(it.1))
         {
-            let lists = listings.iter().map(|it| Some(it.as_ref()?.list(tag)?.id));
+            let lists =
+                listings.iter().map(|it| Some(it.as_ref()?.list(&route.entry.table, tag)?.id));
             let Some(lists) = lists.collect::<Option<Vec<_>>>() else { continue };
             let mut is_apart = self.directory.are_apart.get(&lists);
             if is_apart.is_none() {
-                let (found, bytes) =
-                    (do_not_meet(&listings, tag, None).await, 64 + size_of_val(&lists[..]));
+                let (found, bytes) = (
+                    do_not_meet(&listings, (&route.entry.table, tag), None).await,
+                    64 + size_of_val(&lists[..]),
+                );
                 self.directory.are_apart.insert(lists, *is_apart.insert(found), bytes as u64);
             }
             apart.extend((is_apart == Some(true)).then_some(column));

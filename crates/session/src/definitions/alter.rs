@@ -6,6 +6,7 @@ use trefoil_catalog::{Change, Expected, Redefinition, TableEntry, table_was_drop
 use trefoil_cluster::Snapshot;
 use trefoil_model::{
     Column, ColumnEdit, Declared, Edit, ErrorKind, Result, RightsEdit, TEMPORARY, Table, TableId,
+    TableKind,
 };
 use trefoil_sql::statement::{Alteration, Noun};
 
@@ -13,6 +14,7 @@ pub(super) use self::reserved::Reserved;
 use super::Uncommitted;
 use super::drop::drops;
 use super::names::check_schema;
+use super::owners::check_may_make;
 use super::uncommitted::never_seen;
 use crate::Session;
 
@@ -65,15 +67,20 @@ impl Session {
             Table::clone(&snapshot.catalog.tables.get(&id).ok_or_else(table_was_dropped)?.table);
         for alteration in alterations {
             let mut edits = self.edits(&snapshot, &table, alteration).await?;
-            if let [Edit::Reserve(stored), Edit::Show(_, column)] = &edits[..] {
+            if let [
+                reserve @ (Edit::Reserve(stored) | Edit::ReserveTag(stored)),
+                Edit::Show(_, column),
+            ] = &edits[..]
+            {
                 // A new column comes after all that are shown. Another stored name would pass for a rename.
-                let after = table.declared().last().map_or(0, |it| it.0);
+                let after = table.shown_columns().into_iter().max().unwrap_or(0);
                 let spare = snapshot.catalog.tables[&id].lineage.spare_columns.range(after + 1..);
                 let spare = spare.copied().find(|&at| {
                     table
                         .columns
                         .get(at)
                         .is_some_and(|it| it.ty == stored.ty && it.name == column.name)
+                        && table.tags.contains(&at) == matches!(reserve, Edit::ReserveTag(_))
                 });
                 added.push(spare.map_or(stored, |at| &table.columns[at]).name.clone());
                 if let Some(at) = spare {
@@ -101,6 +108,8 @@ impl Session {
                 changes.push(Redefinition::Edit(id, edit));
             }
         }
+        let signed = Vec::from_iter(changes.iter().map(|it| (it, Some(&*self.client))));
+        check_may_make(&self.with_committed_users(&snapshot), &signed)?;
         if table.view().is_none() {
             self.check_defaults(&table).await?;
         }
@@ -112,8 +121,9 @@ impl Session {
             }
         }
         // Rows can be written to a new column before the others see it, so the replicas must know of it now.
-        let is_reserve =
-            |it: &mut Redefinition| matches!(it, Redefinition::Edit(_, Edit::Reserve(_)));
+        let is_reserve = |it: &mut Redefinition| {
+            matches!(it, Redefinition::Edit(_, Edit::Reserve(_) | Edit::ReserveTag(_)))
+        };
         if self.defers() || table.schema() == TEMPORARY {
             let reserves = Vec::from_iter(changes.extract_if(.., is_reserve));
             if !reserves.is_empty() {
@@ -144,6 +154,7 @@ impl Session {
             alteration,
             Alteration::Rename(_)
                 | Alteration::SetSchema(_)
+                | Alteration::Owner(_)
                 | Alteration::Column { edit: ColumnEdit::Rename(_), .. }
         );
         let is_of_columns =
@@ -165,15 +176,31 @@ impl Session {
             }
             Alteration::RowSecurity(is_on) => Edit::Rights(RightsEdit::RowSecurity(*is_on)),
             Alteration::Options(options) => Edit::Options(options.clone()),
-            Alteration::AddColumn { column, if_not_exists } => {
+            Alteration::Owner(name) => {
+                Edit::Rights(RightsEdit::Owner(self.owner_named(snapshot, name)?))
+            }
+            Alteration::AddKey(_) | Alteration::Retype { .. } => {
+                unreachable!("they take several steps")
+            }
+            Alteration::AddColumn { is_tag: true, .. }
+                if table.declaration.kind != TableKind::Readings || table.has_no_key() =>
+            {
+                return Err(ErrorKind::Unsupported
+                    .error("a tag can be added only to the key of a table of readings"));
+            }
+            Alteration::AddColumn { column, if_not_exists, is_tag } => {
+                let reserve = if *is_tag { Edit::ReserveTag } else { Edit::Reserve };
                 let stored = Column { name: table.free_name(&column.name), ty: column.ty.stored() };
                 return match table.declared_named(&column.name) {
                     Ok(_) if *if_not_exists => Ok(Vec::new()),
                     Ok(_) => Err(table.has_column_already(&column.name)),
-                    Err(_) => Ok(vec![
-                        Edit::Reserve(stored.clone()),
-                        Edit::Show(stored.name, column.clone()),
-                    ]),
+                    Err(_) => {
+                        let column = Declared {
+                            default: self.fixed_default(column).await?,
+                            ..column.clone()
+                        };
+                        Ok(vec![reserve(stored.clone()), Edit::Show(stored.name, column)])
+                    }
                 };
             }
             Alteration::Column { name, edit, if_exists, .. } => {

@@ -63,7 +63,7 @@ impl Session {
         self.check_writable()?;
         let snapshot @ Snapshot { catalog, stamp } = &self.fresh_snapshot().await?;
         let name = self.free_name(snapshot, name)?;
-        let mut table = table.moved(schema_of(&name), &name);
+        let mut table = self.placed(snapshot, table, &name)?;
         // Clients find a key by its name, so one that is taken gives way to the usual one.
         let is_taken = |key: &str| {
             let all = catalog.tables_at(*stamp).map(|it| &it.table);
@@ -78,7 +78,7 @@ impl Session {
             table = table.edited(&Edit::Column(at, ColumnEdit::Default(default)))?;
         }
         self.check_defaults(&table).await?;
-        if !self.defers() && table.schema() != TEMPORARY {
+        if !self.defers() && table.schema() != TEMPORARY && self.is_admin() {
             return self.define(self.engine.cluster().create_table(table)).await;
         }
         let created = self.create_unseen(&table).await?;
@@ -182,7 +182,7 @@ impl Session {
         stored.declaration.rounded = quotients.chain(means.map(|it| it.0)).collect();
         let columns = stored_columns(&prepared, columns)?;
         let table = Table::new(stored.with_declared(columns)?)?;
-        let created = self.create_unseen(&table.moved(schema_of(&name), &name)).await?;
+        let created = self.create_unseen(&self.placed(snapshot, &table, &name)?).await?;
         if !with_data {
             return self.redefine(created).await.map(|()| done);
         }
@@ -281,7 +281,7 @@ impl Session {
         self.free_name(snapshot, &name)?;
         let stored = TableDefinition { name: str::to_owned(&name), ..Default::default() };
         let table = Table::new(stored.with_view(view, columns))?;
-        let mut created = self.create_unseen(&table.moved(schema_of(&name), &name)).await?;
+        let mut created = self.create_unseen(&self.placed(snapshot, &table, &name)?).await?;
         let id = created.new_table();
         created.append(vec![Redefinition::Tie(id, sources)].into());
         Ok(created)

@@ -1,11 +1,12 @@
-//! `GRANT` and `REVOKE` on tables, and row policies.
+//! `GRANT` and `REVOKE` on tables and schemas, default privileges, owners and row policies.
 
 use std::sync::Arc;
 
 use trefoil_catalog::{Redefinition, TableEntry};
 use trefoil_cluster::{Settings, Snapshot};
 use trefoil_model::{
-    Edit, Error, ErrorKind, Grantee, Policy, Result, RightsEdit, Scope, Table, TimeRange,
+    Edit, Error, ErrorKind, Grantee, Policy, Privilege, Result, RightsEdit, SchemaEdit, Scope,
+    Table, TimeRange, WHOLE_DATABASE,
 };
 use trefoil_sql::statement::{Alternative, Granted, Noun, RightsStatement, TableName};
 
@@ -26,8 +27,47 @@ impl Session {
         };
         let (tables, edit) = match statement {
             RightsStatement::Grant { revokes, privileges, on, to } => {
-                let edit = if *revokes { RightsEdit::Revoke } else { RightsEdit::Grant };
-                (self.granted(snapshot, on)?, edit(privileges.clone(), grantees(to)?))
+                let (to, mut changes) = (grantees(to)?, Vec::new());
+                for entry in self.granted(snapshot, on)? {
+                    let edits = grants(&entry.table, *revokes, privileges, &to)?;
+                    changes.extend(edits.map(|it| Redefinition::Edit(entry.id, Edit::Rights(it))));
+                }
+                return Ok(changes);
+            }
+            RightsStatement::GrantCreate { revokes, schemas, to } => {
+                return of_schemas(
+                    snapshot,
+                    schemas,
+                    SchemaEdit::Creators(!revokes, grantees(to)?),
+                );
+            }
+            RightsStatement::Defaults { makers, schemas, revokes, privileges, to } => {
+                let mut changes = Vec::new();
+                for maker in makers {
+                    let (maker, to) = (self.id_of(snapshot, maker)?, grantees(to)?);
+                    let edit = SchemaEdit::Defaults(!revokes, maker, privileges.clone(), to);
+                    changes.extend(of_schemas(snapshot, schemas, edit)?);
+                }
+                return Ok(changes);
+            }
+            RightsStatement::SchemaOwner { schema, owner } => {
+                let edit = SchemaEdit::Owner(self.owner_named(snapshot, owner)?);
+                return of_schemas(snapshot, std::slice::from_ref(schema), edit);
+            }
+            RightsStatement::Reassign { from, to } => {
+                let from = from.iter().map(|it| self.id_of(snapshot, it).map(Some));
+                let (from, to) =
+                    (from.collect::<Result<Vec<_>>>()?, self.owner_named(snapshot, to)?);
+                let Snapshot { stamp, catalog } = snapshot;
+                let tables = catalog
+                    .tables_at(*stamp)
+                    .filter(|it| from.contains(&it.table.declaration.rights.owner));
+                let tables =
+                    tables.map(|it| Redefinition::Edit(it.id, Edit::Rights(RightsEdit::Owner(to))));
+                let schemas = catalog.schema_rights.iter().filter(|it| from.contains(&it.1.owner));
+                let schemas =
+                    schemas.map(|it| Redefinition::Schema(it.0.clone(), SchemaEdit::Owner(to)));
+                return Ok(tables.chain(schemas).collect());
             }
             RightsStatement::CreatePolicy { name, on, command, to, condition } => {
                 let entry = self.find_as(snapshot, on, Some(Noun::Table))?;
@@ -109,6 +149,39 @@ impl Session {
         }
         Ok((scope, owner_tags))
     }
+}
+
+/// The edits that grant or revoke some privileges, each on a whole table or on some of its columns.
+fn grants(
+    table: &Table,
+    revokes: bool,
+    privileges: &[(Privilege, Vec<String>)],
+    to: &[Grantee],
+) -> Result<impl Iterator<Item = RightsEdit> + use<>> {
+    let whole = Vec::from_iter(privileges.iter().filter(|it| it.1.is_empty()).map(|it| it.0));
+    let columns = privileges
+        .iter()
+        .flat_map(|(it, names)| names.iter().map(|name| Ok((*it, table.declared_named(name)?))));
+    let (columns, edit) = (
+        columns.collect::<Result<Vec<_>>>()?,
+        if revokes { RightsEdit::Revoke } else { RightsEdit::Grant },
+    );
+    let whole = (!whole.is_empty()).then(|| edit(whole, to.into()));
+    Ok(whole
+        .into_iter()
+        .chain((!columns.is_empty()).then(|| RightsEdit::Columns(!revokes, columns, to.into()))))
+}
+
+fn of_schemas(
+    snapshot: &Snapshot,
+    schemas: &[String],
+    edit: SchemaEdit,
+) -> Result<Vec<Redefinition>> {
+    schemas
+        .iter()
+        .filter(|it| *it != WHOLE_DATABASE)
+        .try_for_each(|it| check_schema(snapshot, it))?;
+    Ok(schemas.iter().map(|it| Redefinition::Schema(it.clone(), edit.clone())).collect())
 }
 
 fn too_free() -> Error {

@@ -214,7 +214,7 @@ impl Session {
         };
         let is_populated = new.with_data || new.is_continuous;
         stored.declaration.materialized = Some(Materialized { view, is_populated, continuous });
-        let table = Table::new(stored)?.moved(schema_of(&name), &name);
+        let table = self.placed(snapshot, &Table::new(stored)?, &name)?;
         let mut created = self.create_unseen(&table).await?;
         let mut rows = None;
         if new.with_data && !new.is_continuous {
@@ -270,6 +270,7 @@ impl Session {
                 plan_cache: false,
                 ..settings
             };
+            let settings = self.as_owner_of(&copy, settings);
             let query = Query::new(&format!("SELECT * FROM {}", sql_name(&copy)));
             let name = TableName::new(copy.schema(), copy.own_name());
             self.fill_unseen(name, &changes, (&query, Vec::new(), &settings)).await?;

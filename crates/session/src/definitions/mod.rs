@@ -9,17 +9,21 @@ mod drop;
 mod grants;
 mod materialized;
 mod names;
+mod owners;
+mod rekeying;
 mod restored_windows;
+mod rewriting;
 mod uncommitted;
 
 use datafusion::common::ScalarValue;
 use trefoil_catalog::{Catalog, Redefinition};
 use trefoil_cluster::Snapshot;
 use trefoil_model::{ErrorKind, Result};
-use trefoil_sql::statement::{Definition, Noun};
+use trefoil_sql::statement::{Definition, Materialization, Noun};
 
 pub(crate) use self::materialized::policy_answer;
 pub(crate) use self::names::find;
+pub(crate) use self::owners::{check_may_create, check_own_nothing};
 pub(crate) use self::uncommitted::{Uncommitted, never_seen};
 use crate::{Access, Outcome, Session};
 
@@ -62,6 +66,17 @@ impl Session {
         }
         self.check_writable()?;
         let snapshot = &self.fresh_snapshot().await?;
+        // These act before they change a definition, or change none.
+        if let Definition::Materialize { name, .. }
+        | Definition::CreateIndex { name, .. }
+        | Definition::Hypertable { name, .. } = definition
+            && !matches!(
+                definition,
+                Definition::Materialize { action: Materialization::Create(_), .. }
+            )
+        {
+            self.check_owns(snapshot, &*self.find_as(snapshot, name, None)?)?;
+        }
         let changes = match definition {
             Definition::CreateTableAs { .. } => {
                 return Box::pin(self.create_table_as(snapshot, definition, parameters)).await;
@@ -78,6 +93,11 @@ impl Session {
                     Err(error) if *if_exists && error.kind == ErrorKind::UndefinedTable => {
                         return Ok(done);
                     }
+                    entry if alterations.iter().any(rewriting::rewrites_rows) => {
+                        let (id, steps) = (entry?.id, self.begin_steps());
+                        let outcome = Box::pin(self.alter_in_steps(id, alterations)).await;
+                        return self.end_steps(steps, outcome).await.map(|()| done);
+                    }
                     entry => self.alter(entry?.id, alterations).await?,
                 }
             }
@@ -88,15 +108,35 @@ impl Session {
             Definition::Drop { noun, names, if_exists, cascade } => {
                 self.drop_tables(snapshot, *noun, names, *if_exists, *cascade)?.into()
             }
-            Definition::CreateIndex { name, columns } => {
+            Definition::Hypertable { name, function, wanted } => {
+                if let Some(wanted) = wanted {
+                    let (entry, steps) = (self.find_as(snapshot, name, None)?, self.begin_steps());
+                    let outcome = Box::pin(self.make_hypertable(&entry, wanted)).await;
+                    self.end_steps(steps, outcome).await?;
+                }
+                return Ok(definition
+                    .function()
+                    .map_or(done, |_| Outcome::Rows(policy_answer(function))));
+            }
+            Definition::CreateIndex { name, key: Some(key), .. } => {
+                let (id, steps) =
+                    (self.find_as(snapshot, name, Some(Noun::Table))?.id, self.begin_steps());
+                let outcome = Box::pin(self.add_key(id, key)).await;
+                return self.end_steps(steps, outcome).await.map(|_| done);
+            }
+            Definition::CreateIndex { name, columns, key: None } => {
                 let stored = self.find_as(snapshot, name, Some(Noun::MaterializedView));
                 let table =
                     &stored.or_else(|_| self.find_as(snapshot, name, Some(Noun::Table)))?.table;
                 columns.iter().try_for_each(|column| table.declared_named(column).map(drop))?;
                 return Ok(done);
             }
-            Definition::CreateSchema { name, if_not_exists } => {
-                create::schema(snapshot, name, *if_not_exists)?.into()
+            Definition::CreateSchema { name, if_not_exists, owner } => {
+                let mut changes = create::schema(snapshot, name, *if_not_exists)?;
+                if !changes.is_empty() {
+                    changes.extend(self.owning(snapshot, name, owner.as_deref())?);
+                }
+                changes.into()
             }
             Definition::DropSchemas { names, if_exists, cascade } => {
                 drop::schemas(snapshot, names, *if_exists, *cascade)?.into()
@@ -111,18 +151,39 @@ impl Session {
     }
 
     /// Adds one statement's changes to its transaction, and commits them if it is alone in that.
-    async fn redefine(&mut self, changes: Uncommitted) -> Result<()> {
+    async fn redefine(&mut self, mut changes: Uncommitted) -> Result<()> {
+        changes.sign(&self.client);
+        self.redefine_as_signed(changes).await
+    }
+
+    /// The same, where those that are not signed need no right.
+    async fn redefine_as_signed(&mut self, changes: Uncommitted) -> Result<()> {
         if changes.is_empty() {
             return Ok(());
         }
-        let Snapshot { stamp, catalog } = self.fresh_snapshot().await?;
+        let snapshot = self.fresh_snapshot().await?;
+        changes.check_rights(&self.with_committed_users(&snapshot))?;
+        let Snapshot { stamp, catalog } = snapshot;
         Catalog::clone(&catalog).redefine(stamp, &changes.list())?;
         changes.check_room_beside(&self.variables.settings.uncommitted)?;
         if self.defers() {
             self.reserve_for(&changes.list()).await?;
         }
         self.transaction.definitions.append(changes);
+        self.settle();
         self.commit_if_alone().await
+    }
+
+    /// A snapshot in which the transaction's own changes of users do not count yet, as they do not for its other rights.
+    fn with_committed_users(&self, snapshot: &Snapshot) -> Snapshot {
+        if self.transaction.users().is_empty() {
+            return snapshot.clone();
+        }
+        let users = self.engine.cluster().catalog().users.clone();
+        Snapshot {
+            catalog: Catalog { users, ..Catalog::clone(&snapshot.catalog) }.into(),
+            ..*snapshot
+        }
     }
 
     /// Adds to the transaction changes that follow from a statement's rows. They need no right, and are not audited.

@@ -7,8 +7,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
 use trefoil_catalog::{Catalog, Change, RESTORE_LEASE, Redefinition, RestoreStep, was_lost};
-use trefoil_cluster::Cluster;
-use trefoil_model::{Error, ErrorKind, Result, TEMPORARY, Table, TableId, full_name};
+use trefoil_cluster::{Cluster, Snapshot};
+use trefoil_model::{Client, Error, ErrorKind, Result, TEMPORARY, Table, TableId, full_name};
 use trefoil_scalar::quote_name;
 
 use super::alter::Reserved;
@@ -45,11 +45,13 @@ struct Entry {
     unseen: Option<Arc<Unseen>>,
     /// Whether it follows from a change of rows, and no statement has asked for it.
     is_implied: bool,
+    /// Whose rights must cover it, now and at the commit, unless it only follows from a change that they have covered.
+    by: Option<Arc<Client>>,
 }
 
 impl From<Redefinition> for Entry {
     fn from(change: Redefinition) -> Self {
-        Self { change, unseen: None, is_implied: false }
+        Self { change, unseen: None, is_implied: false, by: None }
     }
 }
 
@@ -75,6 +77,20 @@ impl Uncommitted {
     /// Changes that follow from a change of rows.
     pub fn implied(changes: Vec<Redefinition>) -> Self {
         Self::of(changes.into_iter().map(|it| Entry { is_implied: true, ..it.into() }).collect())
+    }
+
+    /// Makes them a client's.
+    pub(super) fn sign(&mut self, client: &Arc<Client>) {
+        self.entries
+            .iter_mut()
+            .filter(|it| !it.is_implied)
+            .for_each(|it| it.by = Some(client.clone()));
+    }
+
+    /// Fails unless those who have asked for them may make them after a snapshot.
+    pub fn check_rights(&self, before: &Snapshot) -> Result<()> {
+        let changes = self.entries.iter().map(|it| (&it.change, it.by.as_deref()));
+        super::owners::check_may_make(before, &Vec::from_iter(changes))
     }
 
     /// Whether a statement has asked for any of them.
@@ -248,6 +264,8 @@ impl Uncommitted {
                 Redefinition::CreateSchema(name) => {
                     Some(format!("CREATE SCHEMA {}", quote_name(name)))
                 }
+                Redefinition::Schema(name, _) if name.is_empty() => Some("ALTER DATABASE".into()),
+                Redefinition::Schema(name, _) => Some(format!("ALTER SCHEMA {}", quote_name(name))),
                 Redefinition::DropSchema(name) => Some(format!("DROP SCHEMA {}", quote_name(name))),
             });
         let more = (each.clone().count() > MAX_SUMMARISED).then(|| "and more".into());

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use trefoil_catalog::{Change, EventKind, Redefinition, UserChange};
-use trefoil_cluster::Commit;
+use trefoil_cluster::{Commit, Snapshot};
 use trefoil_model::{Client, ErrorKind, Result, Stamp, TableId};
 use trefoil_sql::modes::Isolation;
 
+use crate::Session;
 use crate::definitions::Uncommitted;
-use crate::{Access, Session};
 
 /// Each statement of the transaction goes through them all.
 const MAX_USER_CHANGES: usize = 1000;
@@ -42,6 +42,9 @@ impl Session {
             let message = format!("a transaction has at most {MAX_USER_CHANGES} changes of users");
             return Err(ErrorKind::TooLarge.error(message).with_hint("COMMIT in between."));
         }
+        if let UserChange::Drop { names, .. } = &change {
+            crate::definitions::check_own_nothing(&self.fresh_snapshot().await?, names)?;
+        }
         let mut all = self.transaction.users.clone();
         all.push((rand::random(), change));
         if self.defers() {
@@ -71,15 +74,21 @@ impl Session {
         let summary = self.summary_of(&lasting, &users);
         let entry = match summary.as_ref().filter(|_| have_waited) {
             Some(summary) => {
-                // Anyone else can only have set its own password, and such events must not crowd out the others.
-                let kind = if self.is_admin() { EventKind::Statement } else { EventKind::Password };
+                // The events of other users must not crowd out those of admins.
+                let kind = match (self.is_admin(), lasting.has_stated()) {
+                    (true, _) => EventKind::Statement,
+                    (false, true) => EventKind::Definition,
+                    (false, false) => EventKind::Password,
+                };
                 Some(self.engine.audit().begin(kind, &self.client, summary).await?)
             }
             None => None,
         };
         let outcome = async {
             if lasting.has_stated() {
-                self.require(Access::Admin, || summary.unwrap_or_default())?;
+                let catalog = self.engine.cluster().catalog();
+                let now = Snapshot { stamp: catalog.changed, catalog };
+                self.recorded(lasting.check_rights(&now), || summary.unwrap_or_default())?;
             }
             self.commit_with(lasting, users).await?;
             self.temporary.add_temporary(temporary);
@@ -128,7 +137,9 @@ impl Session {
             }
         }
         definitions.keep();
-        self.log_in_as(client);
+        if client.password_id != self.client.password_id {
+            self.log_in_as(client);
+        }
         if must_spread {
             self.in_doubt_during(async {
                 cluster.spread_catalog().await;
@@ -157,7 +168,8 @@ impl Session {
         let context = self.transaction.context.iter_mut();
         let saved = context.flat_map(|it| [&mut it.after_commit, &mut it.after_rollback]);
         for variables in saved.chain([&mut self.variables, &mut self.initial]) {
-            variables.settings.client = Some(client.clone());
+            let role = variables.settings.client.take().and_then(|it| it.role.clone());
+            variables.settings.client = Some(Client { role, ..Client::clone(&client) }.into());
         }
         self.client = client;
     }

@@ -46,7 +46,7 @@ impl Session {
         self.prepare_snapshot(true, false).await
     }
 
-    async fn prepare_snapshot(&mut self, is_write: bool, reads: bool) -> Result<()> {
+    pub(crate) async fn prepare_snapshot(&mut self, is_write: bool, reads: bool) -> Result<()> {
         self.transaction.has_queried = true;
         if is_write {
             self.freshen_time().await?;

@@ -135,6 +135,28 @@ impl Session {
         self.transaction.is_block() || self.is_in_message
     }
 
+    /// Has the statement that is running take several steps, of which none commits. Returns what [`Self::end_steps`] needs.
+    pub(crate) fn begin_steps(&mut self) -> bool {
+        std::mem::replace(&mut self.is_in_message, true)
+    }
+
+    /// Commits those steps or rolls them back, if their statement is a transaction by itself.
+    pub(crate) async fn end_steps<T>(
+        &mut self,
+        was_in_message: bool,
+        outcome: Result<T>,
+    ) -> Result<T> {
+        self.is_in_message = was_in_message;
+        match outcome {
+            Ok(done) => self.commit_if_alone().await.map(|()| done),
+            Err(error) if self.defers() => Err(error),
+            Err(error) => {
+                self.end(false);
+                Err(error)
+            }
+        }
+    }
+
     /// Waits until no write of a statement that has failed can land. Only then may its client hear of that, and correct the rows.
     pub async fn until_settled(&self) {
         while self.sender.is_unsettled() {

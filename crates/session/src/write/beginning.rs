@@ -20,7 +20,7 @@ impl Session {
             load.id,
             matches!(target.conflict, Some(Conflict { assignments: None, .. })),
         );
-        if load.table.declaration.kind == TableKind::Readings {
+        if load.table.declaration.kind == TableKind::Readings && !load.table.has_no_key() {
             let now = self.variables.settings.now(&load.snapshot);
             let ties = Ties::new(
                 self.transaction.dated_keys.clone(),

@@ -30,7 +30,10 @@ fn check_is_primary_key(table: &Table, arbiter: &Arbiter) -> Result<()> {
             .error(format!("table \"{}\" has no constraint \"{name}\"", table.name)),
         Arbiter::Columns(names) => {
             let columns = names.iter().map(|name| find_column(table, name));
-            if columns.collect::<Result<BTreeSet<_>>>()? == key {
+            let columns = columns.collect::<Result<BTreeSet<_>>>()?;
+            // A program goes on working when a collector adds a tag.
+            if columns.is_subset(&key) && key.difference(&columns).all(|&it| table.is_added_tag(it))
+            {
                 return Ok(());
             }
             ErrorKind::InvalidColumnReference

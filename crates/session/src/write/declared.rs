@@ -48,10 +48,10 @@ impl Rules {
                 .and_then(|it| Some((Type::named(&it.name)?, it.modifiers.clone()))),
             not_null: table.declared_at(at).is_some_and(|it| it.not_null),
             // Rows without a key are numbered later.
-            default: if table.hides(at) && !table.values.contains(&at) {
-                0i64.into()
-            } else {
-                Value::Null
+            default: match table.hides(at) && !table.values.contains(&at) {
+                true if table.is_added_tag(at) => "".into(),
+                true => 0i64.into(),
+                false => Value::Null,
             },
         };
         let columns = || (0..table.columns.len()).map(rule).collect();

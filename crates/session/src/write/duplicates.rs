@@ -5,7 +5,7 @@
 //! A statement's own rows are held against one another here.
 
 use arrow::array::RecordBatch;
-use trefoil_model::{Error, ErrorKind, OnConflict, OnDuplicate, Result, Rows, Table, TableKind};
+use trefoil_model::{Error, ErrorKind, OnConflict, OnDuplicate, Result, Rows, Table};
 use trefoil_sql::failure::from_arrow;
 use trefoil_sql::statement::Target;
 use trefoil_sql::{Query, off_the_reactor};
@@ -46,8 +46,7 @@ impl Load {
 
     /// Whether its rows would change those that have their keys.
     fn is_upsert(&self) -> bool {
-        self.table.declaration.kind != TableKind::Keyless
-            && matches!(self.on_conflict, OnConflict::Update(_))
+        !self.table.has_no_key() && matches!(self.on_conflict, OnConflict::Update(_))
     }
 
     /// Whether its table refuses a row that would change a stored value.

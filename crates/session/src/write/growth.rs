@@ -1,33 +1,45 @@
-//! Makes the tables and the columns that a request in line protocol needs, as InfluxDB does.
+//! Makes the tables, the tags and the fields that a request in line protocol needs, as InfluxDB does.
 //!
-//! They are made by ordinary statements, so only for a user who may run those, and the audit log has them. A tag is
-//! never added: it would have to join the key, or else rows that only it tells apart would replace one another.
+//! They are made by ordinary statements, so only for a user who may run those, and the audit log has them.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Instant;
 
-use trefoil_cluster::require;
-use trefoil_model::{ColumnType, Error, ErrorKind, MAX_COLUMNS, Result, Role, Table, cut_name};
+use trefoil_catalog::Catalog;
+use trefoil_cluster::holder;
+use trefoil_model::{
+    Client, ColumnType, Error, ErrorKind, MAX_COLUMNS, Privilege, Result, Table, cut_name,
+};
+use trefoil_scalar::quote_name;
+use trefoil_sql::Query;
 use trefoil_sql::literal::excerpt;
 use trefoil_sql::statement::Statement;
 
 use super::line_protocol::{Point, Value};
 use crate::Session;
+use crate::definitions::check_may_create;
+use crate::upkeep::rows_of;
 
 /// A source that puts an id in its measurements must not fill the catalog.
 const MOST_TABLES: usize = 1000;
 /// So many tables are made or widened for one request.
 const MOST_AT_ONCE: usize = 32;
+/// A field with more integers than this is not rewritten for a fraction. Its table's writers would wait for too long.
+const MOST_REWRITTEN: i64 = 10_000_000;
 
 /// What one request's lines lack.
 pub(super) struct Growth {
-    is_allowed: bool,
+    catalog: Arc<Catalog>,
+    client: Arc<Client>,
     /// How many more tables there may be, and how many more may be made or widened.
     room: usize,
     changes_left: usize,
     wanted: BTreeMap<String, Wanted>,
     /// The tables whose statements were refused.
     refused: BTreeMap<String, Error>,
+    /// The table and the name of each field of integers that has got a fraction, with the error if it could not be changed.
+    fractions: BTreeMap<(String, String), Option<Error>>,
 }
 
 #[derive(Default)]
@@ -51,41 +63,75 @@ impl Growth {
     pub fn new(session: &Session) -> Self {
         let catalog = session.engine.cluster().catalog();
         Self {
-            is_allowed: require(&catalog, &session.client, Some(Role::Admin)).is_ok(),
+            client: session.client.clone(),
             room: MOST_TABLES.saturating_sub(catalog.tables_at(catalog.changed).count()),
             changes_left: MOST_AT_ONCE,
             wanted: BTreeMap::new(),
             refused: BTreeMap::new(),
+            fractions: BTreeMap::new(),
+            catalog,
         }
     }
 
     pub fn is_wanted(&self) -> bool {
-        !self.wanted.is_empty()
+        !self.wanted.is_empty() || self.fractions.values().any(Option::is_none)
+    }
+
+    /// Whether the user may add columns to a table, or else make one.
+    fn is_allowed(&self, table: Option<&Table>) -> bool {
+        holder(&self.catalog, &self.client).is_ok_and(|user| match table {
+            Some(table) => table.declaration.rights.allow(user, Privilege::Extend),
+            None => check_may_create(&self.catalog, user, "public").is_ok(),
+        })
+    }
+
+    /// Notes the fractions that a line has for `bigint` fields. Returns the error that it gets if those stay so.
+    pub fn note_fractions(&mut self, point: &Point, table: &Table, mut error: Error) -> Error {
+        for (name, value) in &point.pairs[point.tags..] {
+            let is_of_integers = |&at: &usize| {
+                table.columns[at].ty == ColumnType::Int64
+                    && table.converted(at).is_none()
+                    && table.values.contains(&at)
+            };
+            let is_fraction = matches!(value, Value::Number(it) if it.parse().is_ok_and(|it: f64| it.is_finite() && it.fract() != 0.0));
+            let Some(at) = table.column(name).filter(|at| is_fraction && is_of_integers(at)) else {
+                continue;
+            };
+            let field = (table.name.clone(), table.columns[at].name.clone());
+            let by_hand =
+                || format!("Have its owner run: {}", retyping(&field, "double precision"));
+            match self.fractions.get(&field) {
+                Some(Some(refusal)) => error = error.with_hint(format!("{refusal}. {}", by_hand())),
+                Some(None) => {}
+                None if !self.is_allowed(Some(table)) => error = error.with_hint(by_hand()),
+                None if self.fractions.len() < MOST_AT_ONCE => {
+                    _ = self.fractions.insert(field, None)
+                }
+                None => {}
+            }
+        }
+        error
     }
 
     /// Notes a line that lacks its `table`, or a column of it. Returns the error that it gets if it stays so.
     pub fn note(&mut self, point: &Point, table: Option<&Table>, error: Error) -> Error {
-        let (name, tags) = (&*point.measurement, &point.pairs[..point.tags]);
+        let name = &*point.measurement;
         if let Some(refusal) = self.refused.get(name) {
             return refusal.clone();
         }
         let is_new =
             |column: &str| table.map_or(column != "time", |it| it.column(column).is_none());
         let new = || point.pairs.iter().enumerate().filter(|(_, pair)| is_new(&pair.0));
-        if table.is_some() && tags.iter().any(|tag| is_new(&tag.0)) {
-            return error.with_hint(
-                "A tag cannot be added to a table's key. Leave it out, or send it as a field.",
-            );
-        }
-        if !self.is_allowed {
+        if !self.is_allowed(table) {
             let mut alone = Wanted { is_new: table.is_none(), lines: 1, ..Wanted::default() };
             new().for_each(|(at, (name, value))| {
                 alone.add(&excerpt(name.as_bytes()), value, at < point.tags)
             });
             let statement = alone.statement(&excerpt(name.as_bytes()));
-            return error.with_hint(format!(
-                "Only an admin's lines add what they lack. Have one run: {statement}"
-            ));
+            let right =
+                if table.is_some() { "EXTEND on the table" } else { "CREATE on schema public" };
+            return error
+                .with_hint(format!("Ask an admin to GRANT {right}, or to run: {statement}"));
         }
         let known = self.wanted.get(name);
         let is_wanted = |column: &str| known.is_some_and(|it| it.columns.contains_key(column));
@@ -126,23 +172,64 @@ impl Growth {
     /// Makes what has been noted. It fails only if sending the request again may help.
     pub async fn carry_out(&mut self, session: &mut Session) -> Result<()> {
         for (name, wanted) in std::mem::take(&mut self.wanted) {
-            let run = async {
-                let statement = Statement::parse_all(&wanted.statement(&name))?.remove(0);
-                session.execute(&statement, &[], &[], Instant::now()).await
-            };
-            match Box::pin(run).await {
-                Ok(_) => {}
-                Err(error)
-                    if error.kind != ErrorKind::Forbidden
-                        && ["0A", "22", "42", "54"].contains(&&error.kind.sqlstate()[..2]) =>
-                {
-                    self.refused.insert(name, error);
-                }
-                Err(error) => return Err(error),
+            if let Some(error) = refusal(Box::pin(run(session, &wanted.statement(&name))).await)? {
+                self.refused.insert(name, error);
             }
         }
+        let mut changed = Vec::new();
+        for (field, outcome) in self.fractions.iter_mut().filter(|it| it.1.is_none()) {
+            // A collector may hang up before it is done, and would begin it anew each time.
+            let own =
+                Session::new(session.engine.clone(), session.loads.clone(), session.client.clone());
+            let done = tokio::spawn(take_fractions(own, field.clone())).await;
+            *outcome =
+                refusal(done.unwrap_or_else(|it| Err(ErrorKind::Internal.error(it.to_string()))))?;
+            changed.extend(outcome.is_none().then(|| field.clone()));
+        }
+        self.fractions.retain(|field, _| !changed.contains(field));
         Ok(())
     }
+}
+
+async fn run(session: &mut Session, sql: &str) -> Result<()> {
+    let statement = Statement::parse_all(sql)?.remove(0);
+    session.execute(&statement, &[], &[], Instant::now()).await.map(drop)
+}
+
+/// The error of a statement, if sending it again would not help.
+fn refusal(outcome: Result<()>) -> Result<Option<Error>> {
+    match outcome {
+        Err(error) if ["0A", "22", "42", "54"].contains(&&error.kind.sqlstate()[..2]) => {
+            Ok(Some(error))
+        }
+        other => other.map(|()| None),
+    }
+}
+
+/// Gives a field of integers a type that takes fractions, and that keeps each of its values exact.
+async fn take_fractions(mut session: Session, field: (String, String)) -> Result<()> {
+    let (table, column, exact) =
+        (quote_name(&field.0), quote_name(&field.1), 1u64 << f64::MANTISSA_DIGITS);
+    let survey = format!(
+        "SELECT count({column}) > {MOST_REWRITTEN}, min({column}) < -{exact} OR max({column}) > {exact} FROM public.{table}"
+    );
+    let settings = session.cleared_settings().into_owned();
+    let found =
+        rows_of(session.engine.run(&Query::new(&survey), Vec::new(), &settings).await?).await?;
+    let [is_large, is_long] = [0, 1].map(|at| found[0][at] == true.into());
+    if is_large {
+        return Err(ErrorKind::TooLarge
+            .error(format!("No line changes the type of over {MOST_REWRITTEN} values")));
+    }
+    Box::pin(run(
+        &mut session,
+        &retyping(&field, if is_long { "numeric" } else { "double precision" }),
+    ))
+    .await
+}
+
+fn retyping((table, column): &(String, String), ty: &str) -> String {
+    format!("ALTER TABLE public.{} ALTER {} TYPE {ty}", quote_name(table), quote_name(column))
 }
 
 impl Wanted {
@@ -171,7 +258,11 @@ impl Wanted {
         let mut columns = Vec::from_iter(&self.columns);
         columns.sort_by_key(|(_, it)| (it.ty.is_some(), it.place));
         let defined = columns.iter().map(|(name, column)| {
-            let of_tag = if column.lines < self.lines { "text DEFAULT ''" } else { "text" };
+            let of_tag = match self.is_new {
+                true if column.lines < self.lines => "text DEFAULT ''",
+                true => "text",
+                false => "text PRIMARY KEY",
+            };
             let ty = match column.ty {
                 Some(ColumnType::Float64) if column.has_long_integer => "numeric",
                 ty => ty.map_or(of_tag, |ty| ty.sql_name()),

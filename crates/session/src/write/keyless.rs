@@ -126,7 +126,10 @@ impl Load {
     /// An attempt under a name that only its user can come by. So it can neither take the keys of another's rows, nor
     /// call off another's attempts.
     pub(super) fn own_attempt(&mut self, attempt: Attempt) -> Attempt {
-        if self.is_keyless() && self.snapshot.catalog.tables[&self.id].lineage.upgraded.is_some() {
+        if self.is_keyless()
+            && self.table.hides(self.table.time)
+            && self.snapshot.catalog.tables[&self.id].lineage.upgraded.is_some()
+        {
             self.former_attempt = Some(attempt);
         }
         let parts = [self.client.user_id.0, attempt.client].map(u64::to_le_bytes);

@@ -24,6 +24,7 @@ pub(super) mod insert;
 mod key_values;
 mod keyless;
 mod keys;
+mod lanes;
 mod line_protocol;
 mod memory;
 mod numerics;
@@ -58,7 +59,7 @@ pub(super) use saving::Destination;
 pub(super) use ties::DatedKeys;
 use trefoil_catalog::{Catalog, Redefinition};
 use trefoil_cluster::turnstile::Pass;
-use trefoil_cluster::{Cluster, Recency, Settings, Snapshot, require_on};
+use trefoil_cluster::{Cluster, Recency, Settings, Snapshot, require_on, require_on_columns};
 use trefoil_model::{
     Attempt, Client, Collisions, Error, ErrorKind, Expectation, Gathered, MAX_PART_BYTES,
     OnConflict, OnDuplicate, PART_BYTES, Privilege, Result, Rows, Scope, SearchPath, Sender, Stamp,
@@ -123,6 +124,10 @@ pub(super) struct Load {
     snapshot_taken: Instant,
     /// Whether that snapshot is older than the statement, and is only [presumed](upload) to have its definitions.
     is_presumed: bool,
+    /// Whether its rows are the successors of stored ones, and so may be as old as any that the table still has.
+    is_moving: bool,
+    /// What its client's own numbering has given out, in a table with a time and no key.
+    lanes: Option<lanes::Lanes>,
     finals: buckets::Finals,
     /// The table's name, with its schema.
     name: TableName,
@@ -190,11 +195,13 @@ impl Load {
             snapshot,
             snapshot_taken,
             is_presumed: false,
+            is_moving: false,
+            lanes: None,
             finals: Default::default(),
             name: TableName::new(table.schema(), table.own_name()),
             id,
             rules: Rules::of(&table, session.time_style()).map(Arc::new),
-            columns: shown_columns(&table).collect(),
+            columns: table.shown_columns(),
             duplicates: duplicates::Duplicates::new(session, &table),
             copied_bucket: None,
             table,
@@ -252,6 +259,22 @@ impl Load {
         self
     }
 
+    /// The same, for the successors of rows whose keys an `UPDATE` changes. A key that exists is an error.
+    pub fn of_moved_rows(mut self) -> Result<Self> {
+        (self.is_moving, self.duplicates.rule) = (true, OnDuplicate::Error);
+        let catalog = &self.snapshot.catalog;
+        match require_on(catalog, &self.client, &self.table, Privilege::Update)? {
+            None => Ok(self),
+            Some(_) => Err(ErrorKind::Forbidden
+                .error("permission denied: only one who may update all rows may change a key")),
+        }
+    }
+
+    /// Fails unless its user may write its columns.
+    pub fn check_rights(&self) -> Result<()> {
+        self.scopes().map(drop)
+    }
+
     /// Its table, and the stamp at which its rows were read. They must be stored ones.
     pub fn stored_rows_read(&self) -> (TableId, Stamp) {
         (self.id, self.read_at().expect("its rows are stored ones"))
@@ -269,20 +292,21 @@ impl Load {
     fn assign(&mut self, columns: &[usize]) {
         self.columns = columns.into();
         self.on_conflict = match self.table.declaration.kind {
+            _ if self.table.has_no_key() && self.may_only_append() => OnConflict::Nothing,
+            _ if self.table.has_no_key() => OnConflict::set(&self.table, columns),
             TableKind::Keyed if self.attempt.is_none() => OnConflict::Fail,
             TableKind::Readings
                 if self.duplicates.rule == OnDuplicate::Error && self.attempt.is_none() =>
             {
                 OnConflict::Fail
             }
-            TableKind::Keyless if self.may_only_append() => OnConflict::Nothing,
             _ => OnConflict::set(&self.table, columns),
         };
     }
 
     /// Whether its rows have yet to get their keys.
     fn is_keyless(&self) -> bool {
-        self.table.declaration.kind == TableKind::Keyless && self.read_at().is_none()
+        self.table.has_no_key() && self.read_at().is_none()
     }
 
     /// Refuses the next rows if one has the key of another in its batch.
@@ -327,6 +351,11 @@ impl Load {
             // Rows are staged in windows that the committed retention has to keep.
             accepted = accepted
                 .intersect(self.committed.accepted_times(&entry.table, self.snapshot.stamp));
+        }
+        if self.is_moving {
+            let windows = &self.snapshot.catalog.tables[&self.id].windows;
+            accepted.first =
+                windows.keys().next().map_or(accepted.first, |it| accepted.first.min(*it));
         }
         let range = accepted.first..=accepted.last;
         let row = times.iter().position(|time| !range.contains(time))?;
@@ -384,7 +413,22 @@ impl Load {
             _ => &[Privilege::Insert],
         };
         let catalog = &self.snapshot.catalog;
-        let scope = |&it| require_on(catalog, &self.client, &catalog.tables[&self.id].table, it);
+        // The key of a stored row only says which row is meant.
+        let is_written = |at: &usize| self.read_at().is_none() || self.table.values.contains(at);
+        let table = &catalog.tables[&self.id].table;
+        let scope = |&it| {
+            require_on(catalog, &self.client, table, it).or_else(|_| {
+                let columns = Vec::from_iter(self.columns.iter().copied().filter(is_written));
+                // `DO UPDATE` may set columns that the rows leave out.
+                let is_upsert = it == Privilege::Update && self.read_at().is_none();
+                require_on_columns(
+                    catalog,
+                    &self.client,
+                    table,
+                    (it, Some(&columns[..]).filter(|_| !is_upsert)),
+                )
+            })
+        };
         privileges.iter().filter_map(|it| scope(it).transpose()).collect()
     }
 
@@ -419,7 +463,10 @@ impl Load {
     /// Checks the next rows, gives them the statement's rule, and has the memory for them.
     async fn admit(&mut self, rows: &mut Rows) -> Result<()> {
         rows.on_conflict = self.on_conflict.clone();
-        if self.is_keyless() {
+        let has_lanes = self.is_keyless() && self.table.declaration.kind == TableKind::Readings;
+        if has_lanes {
+            self.give_lanes(rows);
+        } else if self.is_keyless() {
             let own = || keyless::reserve(self.id, rows.len(), self.snapshot.stamp);
             let clients = self.attempt.and_then(|it| Some((it.client, it.first_row?)));
             let first = clients.map_or_else(own, |(name, first)| {
@@ -435,6 +482,9 @@ impl Load {
             return Err(self.numbering.locate(too_much_text(), self.next_row() + row));
         }
         self.trace(rows)?;
+        if has_lanes {
+            self.guard_lanes(rows);
+        }
         if self.collisions.is_none() {
             let first = self.held.rows();
             self.spare_stored_values(rows, |row| (first + row + 1) as u32);
@@ -558,17 +608,12 @@ pub(super) async fn check_defaults(session: &Session, table: Arc<Table>) -> Resu
     }
 }
 
-/// The columns that SQL sees.
-fn shown_columns(table: &Table) -> impl Iterator<Item = usize> {
-    (0..table.columns.len()).filter(|&at| !table.hides(at))
-}
-
 /// The columns that a `COPY` fills: those that it names, or else all.
 fn copied_columns(table: &Table, names: &[String]) -> Result<Vec<usize>> {
     target_columns(
         table,
         names,
-        if names.is_empty() { shown_columns(table).count() } else { names.len() },
+        if names.is_empty() { table.shown_columns().len() } else { names.len() },
     )
 }
 
@@ -583,14 +628,14 @@ fn target_columns(table: &Table, names: &[String], width: usize) -> Result<Vec<u
         columns.push(column);
     }
     if names.is_empty() {
-        columns.extend(shown_columns(table).take(width));
+        columns.extend(table.shown_columns().into_iter().take(width));
     }
     if columns.len() != width {
         let message = format!("there are {width} values for {} columns", columns.len());
         return Err(ErrorKind::Syntax.error(message));
     }
     let declared = |at| table.declaration.columns.get(&at).and_then(Option::as_ref);
-    for at in shown_columns(table).filter(|at| !columns.contains(at)) {
+    for at in table.shown_columns().into_iter().filter(|at| !columns.contains(at)) {
         let error = match declared(at) {
             Some(column) if column.default.is_some() => continue,
             Some(column) if column.not_null => declared::not_null(),

@@ -12,7 +12,7 @@ use trefoil_query::Engine;
 use trefoil_sql::Query;
 use trefoil_sql::statement::Target;
 
-use super::{Load, shown_columns};
+use super::Load;
 
 /// Whether a column holds `numeric`s, or arrays of them.
 pub(super) fn is_numeric(table: &Table, column: usize) -> bool {
@@ -54,7 +54,7 @@ impl Load {
         target: &Target,
     ) -> Result<Query> {
         let columns = match target.columns.is_empty() {
-            true => Vec::from_iter(shown_columns(&self.table).map(Some)),
+            true => Vec::from_iter(self.table.shown_columns().into_iter().map(Some)),
             false => Vec::from_iter(target.columns.iter().map(|it| self.table.column(it))),
         };
         let numerics = (0..columns.len())

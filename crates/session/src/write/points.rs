@@ -4,6 +4,7 @@
 //! A collector puts the points of many sources in one request, and drops it if it is refused. So each line is
 //! judged by itself, and the good ones are saved.
 
+mod defaults;
 mod feed;
 
 use std::collections::BTreeMap;
@@ -13,14 +14,15 @@ use std::hash::BuildHasher;
 use foldhash::HashMap;
 use trefoil_cluster::{Snapshot, find_table, recency};
 use trefoil_model::{
-    Assignment, Collisions, Error, ErrorKind, MAX_PART_BYTES, NAME_BYTES, OnConflict, Privilege,
-    Result, Rounded, Rows, ShardKey, Table, TableKind,
+    Collisions, ColumnType, EMPTY_TEXT, Error, ErrorKind, MAX_PART_BYTES, NAME_BYTES, Privilege,
+    Result, Rounded, Rows, ShardKey, SqlType, Table, TableKind,
 };
 use trefoil_resources::Budget;
 use trefoil_sql::literal::excerpt;
 use trefoil_sql::off_the_reactor;
 use trefoil_sql::statement::TableName;
 
+use self::defaults::Defaults;
 use self::feed::{is_long, long_name};
 use super::builder::{Field, RowsBuilder, in_column};
 use super::collisions::{self, collision_with};
@@ -36,7 +38,7 @@ use crate::Session;
 const LINES_AT_ONCE: usize = 2048;
 const TEXT_AT_ONCE: usize = 1 << 20;
 /// A request is read again once its tables have grown. Another may have made one of them first, with other columns.
-const MOST_READINGS: usize = 3;
+const MOST_READINGS: usize = 4;
 
 /// A short line makes a whole row however wide its table is, so the rows need a limit of their own. They
 /// are all held at once, and copied on their way, whatever the share of loads has left.
@@ -54,6 +56,8 @@ struct Origin {
     loose_tags: i16,
     /// Whether one of its names was cut to a table's or a column's, as another name may be too.
     has_cut_name: bool,
+    /// The [set](Defaults::number) of its values that are defaults.
+    defaults: u32,
     is_refused: bool,
 }
 
@@ -77,6 +81,7 @@ struct Target {
     /// A number for the hash of each set of loose tags so far.
     loose_tags: HashMap<u64, i16>,
     most_text: usize,
+    defaults: Defaults,
 }
 
 /// A request that is being read.
@@ -85,6 +90,8 @@ struct Request<'a> {
     snapshot: Snapshot,
     precision: Precision,
     parser: Parser<'a>,
+    /// The last point, if it waits for its table's defaults to be worked out.
+    waiting: Option<Point<'a>>,
     targets: Vec<Target>,
     /// The measurements whose tables the user may not write.
     denied: Vec<(String, Error)>,
@@ -119,7 +126,7 @@ impl Session {
                 break read;
             }
             drop(read);
-            growth.carry_out(self).await?;
+            growth.carry_out(self).await.map_err(worth_resending)?;
         };
 
         // Each load carries on the count of the one before, so that a failure reports all that was saved.
@@ -127,7 +134,7 @@ impl Session {
             let cut = Vec::from_iter(
                 target.origins.iter().filter(|it| it.has_cut_name).map(|it| it.line as usize),
             );
-            let (rows, lines) = off_the_reactor(text.len() / 8, || target.take(&mut refusals))?;
+            let (rows, origins) = off_the_reactor(text.len() / 8, || target.take(&mut refusals))?;
             // The rows of an ordinary table are there to be changed.
             let bucket = bucket.filter(|_| !target.is_ordinary());
             let mut load = target.load;
@@ -143,8 +150,13 @@ impl Session {
             (load.saved, load.numbering) = (refusals.saved, Numbering::Rows);
             // Or else the load could wait for an overdraft that this request holds.
             std::mem::swap(&mut load.memory, &mut memory);
-            let saving = load.save_points(rows, &lines, bucket, &target.names);
-            let shared = saving.await.map_err(worth_resending)?;
+            let mut shared = Vec::new();
+            for (rows, lines, rule) in target.defaults.writes(&load.table, rows, &origins) {
+                load.on_conflict = rule;
+                let saving = load.save_points(rows, &lines, bucket, &target.names);
+                shared.extend(saving.await.map_err(worth_resending)?);
+            }
+            shared.sort_unstable();
             let Collisions { count, first } = load.collisions.take().unwrap_or_default();
             refusals.refused += count - first.len();
             for line in first.into_iter().map(|line| line as usize) {
@@ -185,6 +197,7 @@ impl Session {
             snapshot,
             precision,
             parser,
+            waiting: None,
             targets,
             denied,
             refusals,
@@ -193,6 +206,9 @@ impl Session {
         let (mut memory, mut has_more) = (self.loads.reservation(), true);
         while has_more {
             has_more = off_the_reactor(text.len() / 8, || request.read_some())?;
+            if let Some(target) = request.targets.last_mut().filter(|_| request.waiting.is_some()) {
+                Box::pin(target.work_out_defaults(self)).await?;
+            }
             let bytes: usize = request.targets.iter().map(|target| target.rows.bytes()).sum();
             // Text that was sent as it is stored has the limit of the request.
             let made: usize = request.targets.iter().map(|target| target.rows.made_bytes()).sum();
@@ -237,11 +253,15 @@ impl Request<'_> {
             }
             let is_table = |name: &str| find_table(&self.snapshot, name).is_ok();
             let alike = above.take().and_then(|at| Some((at, self.parser.next_alike(&mut point)?)));
-            let read =
-                if alike.is_some() { Ok(true) } else { self.parser.next(&mut point, &is_table) };
+            let has_point = alike.is_some() || self.waiting.take().map(|it| point = it).is_some();
+            let read = if has_point { Ok(true) } else { self.parser.next(&mut point, &is_table) };
             let outcome = match read {
                 Ok(false) => return Ok(false),
                 Ok(true) => match alike.map_or_else(|| self.target_of(&point), |(at, _)| Ok(at)) {
+                    Ok(at) if self.targets[at].defaults.are_unknown => {
+                        self.waiting = Some(point);
+                        return Ok(true);
+                    }
                     Ok(at) => {
                         let target = &mut self.targets[at];
                         let before = target.rows.made_bytes();
@@ -288,6 +308,11 @@ impl Request<'_> {
                         }
                         _ => self.growth.note(&point, target.map(|it| &*it.load.table), error),
                     };
+                } else if error.kind == ErrorKind::InvalidText
+                    && let Some(target) =
+                        self.targets.iter().find(|it| it.measurement == point.measurement)
+                {
+                    error = self.growth.note_fractions(&point, &target.load.table, error);
                 }
                 self.refusals.add(line, || {
                     if last_line > line {
@@ -330,15 +355,14 @@ impl Request<'_> {
 
 impl Target {
     fn new(mut load: Load, measurement: &str) -> Self {
-        // The protocol has no null, so a null here is a field that was left out.
-        let given = load.table.values.iter().map(|_| Assignment::NewUnlessNull);
-        load.on_conflict = OnConflict::Update(given.collect());
+        load.on_conflict = defaults::rule(&load.table, &[]);
         load.collisions = Some(Collisions::default());
         let all = Vec::from_iter(0..load.table.columns.len());
         let rows = load.builder(&all);
         let (filled, most_text) = (vec![false; all.len()], most_text_in_a_row());
         let measurement = measurement.into();
         Self {
+            defaults: Defaults::of(&load.table),
             measurement,
             load,
             rows,
@@ -387,7 +411,15 @@ impl Target {
         let names = point.pairs.iter().map(|it| &*it.0).zip(self.columns.iter().copied());
         let has_cut_name =
             !is_refused && above.map_or_else(|| self.is_any_cut(names), |it| it.has_cut_name);
-        self.origins.push(Origin { line, nanoseconds, loose_tags, has_cut_name, is_refused });
+        let defaults = self.defaults.number();
+        self.origins.push(Origin {
+            line,
+            nanoseconds,
+            loose_tags,
+            has_cut_name,
+            defaults,
+            is_refused,
+        });
         outcome
     }
 
@@ -436,8 +468,8 @@ impl Target {
         *self.loose_tags.entry(hash).or_insert(next)
     }
 
-    /// Takes the rows of the good lines, and their numbers.
-    fn take(&mut self, refusals: &mut Refusals) -> Result<(Rows, Vec<u32>)> {
+    /// Takes the rows of the good lines, and where each came from.
+    fn take(&mut self, refusals: &mut Refusals) -> Result<(Rows, Vec<Origin>)> {
         let (mut rows, mut origins) = (self.rows.take(), std::mem::take(&mut self.origins));
         // Such a row may be another reading than the one that has its key, and so must change nothing of that.
         let is_doubtful =
@@ -488,7 +520,8 @@ impl Target {
         if origins.iter().any(|origin| origin.is_refused) {
             rows = rows.select(good_rows(&origins).map(|row| row as u32).collect());
         }
-        Ok((rows, good_rows(&origins).map(|row| origins[row].line).collect()))
+        origins.retain(|it| !it.is_refused);
+        Ok((rows, origins))
     }
 
     fn push_fields(
@@ -522,44 +555,41 @@ impl Target {
             self.filled[*column] = true;
         }
         for (column, filled) in self.filled.iter_mut().enumerate().filter(|(_, filled)| !**filled) {
-            if self.rows.is_key(column) {
+            let declared = table.declaration.columns.get(&column).and_then(Option::as_ref);
+            let (default, is_tag) =
+                (declared.and_then(|it| it.default.as_deref()), self.rows.is_key(column));
+            match default {
+                _ if table.hides(table.time) && table.columns[column].name == "time" && !is_tag => {
+                    self.rows.push(column, Field::Time(time))?
+                }
                 // To InfluxDB, a tag that is left out is empty.
-                let may_be_empty =
-                    table.declared_at(column).is_some_and(|it| it.default.as_deref() == Some("''"));
-                self.rows
-                    .push(column, if may_be_empty { Field::Text(b"") } else { Field::Null })?;
-                *filled = true;
-                continue;
+                None | Some(EMPTY_TEXT) if is_tag && takes_any_text(table, column) => {
+                    self.rows.push(column, Field::Text(b""))?
+                }
+                None => self.rows.push(column, Field::Null)?,
+                Some(_) => {
+                    self.rows.push_default(column)?;
+                    self.defaults.note((!is_tag).then_some(column));
+                }
             }
-            if table.hides(table.time) && table.columns[column].name == "time" {
-                self.rows.push(column, Field::Time(time))?;
-                *filled = true;
-                continue;
-            }
-            // A null here would keep what an existing row has, and leave a new row without the default.
-            if table
-                .declaration
-                .columns
-                .get(&column)
-                .into_iter()
-                .flatten()
-                .any(|it| it.default.is_some())
-            {
-                let error =
-                    ErrorKind::Unsupported.error("it has a default, so every line must give it");
-                return Err(in_column(error, self.rows.name(column)));
-            }
-            self.rows.push(column, Field::Null)?;
             *filled = true;
         }
         Ok(())
     }
 }
 
+/// Whether a line may leave out a tag. An ordinary table's key names a row, and so must be given.
+fn takes_any_text(table: &Table, column: usize) -> bool {
+    let is_string = |it: &SqlType| ["text", "varchar"].contains(&&*it.name);
+    table.declaration.kind == TableKind::Readings
+        && table.columns[column].ty == ColumnType::Text
+        && table.converted(column).is_none_or(is_string)
+}
+
 fn would_replace(other: &str) -> Error {
     ErrorKind::BadData
         .error(format!("it would replace {other}, since a tag is not in the table's key"))
-        .with_hint("Make a table whose key has every tag, or send that one as a field.")
+        .with_hint("Give the tag a name that no value has, or send it as a field.")
 }
 
 fn shares_a_name(whose: &str) -> Error {

@@ -53,6 +53,7 @@ impl Load {
     /// Why the replicas have refused a row that would change a stored value.
     pub(super) fn collision(&self) -> Error {
         match self.changeable() {
+            _ if self.is_keyless() && !self.has_clients_keys() => super::lanes::taken(self.id),
             _ if self.must_match() && self.duplicates.has_rounded => {
                 collisions::collision_with_stored()
             }

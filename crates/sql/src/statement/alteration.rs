@@ -1,11 +1,16 @@
 //! The parts of an `ALTER TABLE` or an `ALTER VIEW`.
 
 use trefoil_model::{
-    ColumnEdit, Declared, Error, ErrorKind, OnDuplicate, Result, TableChanges, cut_name,
+    ColumnEdit, ColumnType, Declared, EMPTY_TEXT, Error, ErrorKind, OnDuplicate, Result, SqlType,
+    TableChanges, cut_name,
 };
 
+use super::column_type::column_type;
 use super::definition::{self, grains, layouts, list_in, shards};
+use super::hypertables::{Hypertable, Key};
+use super::materialized::timescale_option;
 use super::objects::{cascade, unsupported};
+use super::users;
 use crate::lexer::{Lexer, Token};
 use crate::literal;
 
@@ -17,7 +22,10 @@ pub enum Alteration {
     SetSchema(String),
     RowSecurity(bool),
     Options(TableChanges),
-    AddColumn { column: Declared, if_not_exists: bool },
+    Owner(String),
+    AddKey(Key),
+    AddColumn { column: Declared, if_not_exists: bool, is_tag: bool },
+    Retype { name: String, ty: SqlType, using: Option<String> },
     Column { name: String, edit: ColumnEdit, if_exists: bool, cascade: bool },
 }
 
@@ -29,22 +37,34 @@ pub(super) fn parse(lexer: &mut Lexer) -> Result<Alteration> {
     {
         return Ok(Alteration::RowSecurity(words.starts_with("enable")));
     }
+    if lexer.keywords("owner to") {
+        return users::user(lexer).map(Alteration::Owner);
+    }
     let verb = lexer.any_of(VERBS).ok_or_else(only_these)?;
     match verb {
         "rename to" => return new_name(lexer).map(Alteration::Rename),
         "set schema" => return new_name(lexer).map(Alteration::SetSchema),
         "set" | "reset" => return options(lexer, verb == "set").map(Alteration::Options),
+        "add" if let Some(key) = definition::key(lexer, true)? => {
+            return Ok(Alteration::AddKey(key));
+        }
         _ if lexer.keywords("constraint") => return Err(only_these()),
         _ => lexer.keywords("column"),
     };
     if verb == "add" {
         let if_not_exists = lexer.keywords("if not exists");
-        return Ok(Alteration::AddColumn { column: added_column(lexer)?, if_not_exists });
+        let (column, is_tag) = added_column(lexer)?;
+        return Ok(Alteration::AddColumn { column, if_not_exists, is_tag });
     }
     let (if_exists, name) = (verb == "drop" && lexer.keywords("if exists"), lexer.name()?);
     let edit = match verb {
         "drop" => ColumnEdit::Drop,
         "rename" => ColumnEdit::Rename(lexer.expect_keywords("to").and_then(|()| new_name(lexer))?),
+        _ if lexer.any_of(&["type", "set data type"]).is_some() => {
+            let ty = column_type(lexer, &name)?;
+            let using = lexer.keywords("using").then(|| lexer.list_item()).transpose()?;
+            return Ok(Alteration::Retype { name, ty, using: using.map(Into::into) });
+        }
         _ if lexer.keywords("set default") => ColumnEdit::Default(definition::default(lexer)?),
         _ if lexer.keywords("drop default") => ColumnEdit::Default(None),
         _ if lexer.keywords("drop not null") => ColumnEdit::AllowNull,
@@ -53,16 +73,18 @@ pub(super) fn parse(lexer: &mut Lexer) -> Result<Alteration> {
     Ok(Alteration::Column { name, edit, if_exists, cascade: verb == "drop" && cascade(lexer) })
 }
 
-/// The rows that exist are not rewritten, so they have null in it.
-fn added_column(lexer: &mut Lexer) -> Result<Declared> {
+/// The column, and whether it is to join the primary key.
+fn added_column(lexer: &mut Lexer) -> Result<(Declared, bool)> {
     let (mut columns, mut table) = Default::default();
     definition::element(lexer, &mut columns, &mut table)?;
-    let is_plain =
-        |it: &Declared| table.primary_key.is_empty() && !it.not_null && it.default.is_none();
-    columns.pop().filter(is_plain).ok_or_else(|| {
-        unsupported("adding a column with a default, NOT NULL or PRIMARY KEY")
-            .with_hint("Add it without. Then ALTER COLUMN ... SET DEFAULT, and UPDATE the rows.")
-    })
+    let column = columns.pop().ok_or_else(only_these)?;
+    if table.primary_key.is_empty() {
+        return Ok((column, false));
+    } else if !column.ty.is(ColumnType::Text) || column.default.iter().any(|it| it != EMPTY_TEXT) {
+        return Err(unsupported("adding a tag that is not text, or has another default than '',")
+            .with_hint("The rows that exist are not rewritten, and have the empty text in it."));
+    }
+    Ok((Declared { not_null: false, default: Some(EMPTY_TEXT.into()), ..column }, true))
 }
 
 /// Parses what follows `SET` or `RESET`.
@@ -72,6 +94,12 @@ fn options(lexer: &mut Lexer, is_set: bool) -> Result<TableChanges> {
     }
     let mut changes = TableChanges::default();
     lexer.group(|lexer| {
+        if let Some((option, value)) = timescale_option(lexer)? {
+            let mut wanted = Hypertable::default();
+            wanted.set(&option, &value)?;
+            changes.time_window = wanted.time_window.map(Some).or(changes.time_window);
+            return wanted.time.map_or(Ok(()), |_| Err(only_these()));
+        }
         let option = lexer.name()?;
         let mut value = || lexer.expect_symbol(b'=').and_then(|()| lexer.value());
         let value = is_set.then(&mut value).transpose()?;
@@ -101,7 +129,7 @@ fn options(lexer: &mut Lexer, is_set: bool) -> Result<TableChanges> {
 
 fn only_these() -> Error {
     ErrorKind::Unsupported.error("this form of ALTER is not supported").with_hint(
-        "It can rename a table, add, rename or drop a column, set a default, and set layouts, \
+        "It can rename a table, add a key, add, rename or drop a column, set a type, a default or an owner, and set layouts, \
          grains, shards, split_by, time_window, retention, trash_retention, max_ahead and on_duplicate.",
     )
 }

@@ -7,6 +7,8 @@ use trefoil_model::{
 };
 
 use super::column_type::column_type;
+use super::hypertables::{Hypertable, Key};
+use super::materialized::timescale_option;
 use super::objects::unsupported;
 use crate::lexer::{Lexer, Token};
 use crate::literal::{self, excerpt};
@@ -20,13 +22,51 @@ const MAX_DEFAULT_BYTES: usize = 1024;
 pub(super) fn table(lexer: &mut Lexer, name: &str) -> Result<Table> {
     let mut definition = TableDefinition { name: cut_name(name).into(), ..Default::default() };
     let mut columns = Vec::new();
-    lexer.group(|lexer| element(lexer, &mut columns, &mut definition))?;
-    options(lexer, &mut definition)?;
-    let table = Table::new(definition.with_declared(columns)?)?;
+    let mut unique = Vec::new();
+    lexer.group(|lexer| {
+        let Some(key) = key(lexer, false)? else {
+            return element(lexer, &mut columns, &mut definition);
+        };
+        unique.push(key);
+        Ok(())
+    })?;
+    let (mut wanted, mut is_hypertable) = (Hypertable::default(), None);
+    options_and(lexer, &mut definition, |lexer, _| {
+        let Some((option, value)) = timescale_option(lexer)? else { return Ok(false) };
+        match &*option {
+            "hypertable" => is_hypertable = Some(literal::boolean(&value)?),
+            _ => wanted.set(&option, &value)?,
+        }
+        Ok(true)
+    })?;
+    for key in unique {
+        if definition.primary_key.is_empty() {
+            key.give_to(&mut definition, &columns)?;
+        } else if !definition.primary_key.iter().all(|it| key.columns.contains(it)) {
+            return Err(unsupported("UNIQUE besides another key"));
+        }
+    }
+    let table = match is_hypertable {
+        Some(true) => wanted.table(definition, columns)?,
+        _ => Table::new(definition.with_declared(columns)?)?,
+    };
     match table.converted(table.time) {
         Some(ty) => Err(unsupported(&format!("{ty} as the time of a primary key"))),
         None => Ok(table),
     }
+}
+
+/// Reads a table's constraint, if it is `UNIQUE`, or `PRIMARY KEY` where that `may_be_primary`.
+pub(super) fn key(lexer: &mut Lexer, may_be_primary: bool) -> Result<Option<Key>> {
+    let mut ahead = *lexer;
+    let name = ahead.keywords("constraint").then(|| ahead.name()).transpose()?;
+    let is_primary = may_be_primary && ahead.keywords("primary key");
+    if !is_primary && !ahead.keywords("unique") {
+        return Ok(None);
+    }
+    *lexer = ahead;
+    let (columns, name) = (lexer.group(Lexer::name)?, name.map(|it| cut_name(&it).into()));
+    Ok(Some(Key { columns, name, is_primary }))
 }
 
 /// Reads the options that may follow.
@@ -234,7 +274,7 @@ mod tests {
             (", v serial)", Unsupported),
             (", v varchar(0))", InvalidParameter),
             (", v interval day)", Unsupported),
-            (", UNIQUE (time))", Unsupported),
+            (", v text, UNIQUE (v))", Unsupported),
             (", k text PRIMARY KEY)", InvalidTableDefinition),
             (") WITH (fillfactor = 70)", InvalidParameter),
             (") WITH (shards = -1)", InvalidParameter),

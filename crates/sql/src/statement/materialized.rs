@@ -194,7 +194,7 @@ fn moot_alteration(lexer: &mut Lexer) -> Result<Option<Definition>> {
 }
 
 /// Reads `timescaledb.name = value`, if that comes next.
-fn timescale_option(lexer: &mut Lexer) -> Result<Option<(String, String)>> {
+pub(super) fn timescale_option(lexer: &mut Lexer) -> Result<Option<(String, String)>> {
     if lexer.any_of(&["timescaledb", "tsdb"]).is_none() {
         return Ok(None);
     }
@@ -259,7 +259,7 @@ fn policy_call(
 }
 
 /// The texts of a call's arguments, given by position or by name. Any other is refused.
-fn arguments<'a, const N: usize, const M: usize>(
+pub(super) fn arguments<'a, const N: usize, const M: usize>(
     lexer: &mut Lexer<'a>,
     required: [&str; N],
     optional: [&str; M],
@@ -287,7 +287,7 @@ fn arguments<'a, const N: usize, const M: usize>(
 }
 
 /// The text of a literal, which may be marked as of a type.
-fn constant(argument: &str, ty: &str) -> Result<String> {
+pub(super) fn constant(argument: &str, ty: &str) -> Result<String> {
     let lexer = &mut Lexer::new(argument);
     lexer.keywords(ty);
     let start = *lexer;
@@ -300,7 +300,7 @@ fn constant(argument: &str, ty: &str) -> Result<String> {
     lexer.expect_end().map(|()| text.into_owned())
 }
 
-fn relation(argument: &str) -> Result<TableName> {
+pub(super) fn relation(argument: &str) -> Result<TableName> {
     let text = constant(argument, "regclass")?;
     let lexer = &mut Lexer::new(&text);
     table_name(lexer).and_then(|name| lexer.expect_end().map(|()| name))

@@ -8,6 +8,7 @@ mod conflict;
 mod copy;
 mod definition;
 mod grammar;
+mod hypertables;
 mod listing;
 mod long_names;
 mod materialized;
@@ -18,6 +19,7 @@ mod placeholders;
 mod query;
 mod rights;
 mod secrets;
+mod signals;
 mod table_name;
 mod trash;
 mod users;
@@ -29,6 +31,7 @@ use std::sync::Arc;
 pub use alteration::Alteration;
 pub use conflict::{Arbiter, Conflict};
 pub use copy::{CopyFormat, CopyOptions, Delimited, Quoting};
+pub use hypertables::{Hypertable, Key};
 pub use long_names::{long_names, with_cut_names};
 pub use materialized::{Materialization, NewMaterializedView};
 pub use named::{ASSIGN, ASSIGN_TO_COLUMN, Arguments, Declaration, Direction, Named};
@@ -37,7 +40,9 @@ pub use placeholders::number_placeholders;
 pub use query::{parse as parse_query, parse_short, with_plain_literals};
 pub use rights::{Alternative, Granted, RightsStatement};
 pub use secrets::{beginning, discreet, redact, without_secrets};
+pub use signals::{SIGNALLED, Signalling};
 use trefoil_model::{Error, ErrorKind, NodeId, Result, Table, cut_name};
+pub use users::CURRENT_USER;
 pub use values::{Cell, Plain, Values};
 
 use self::backup::Verb;
@@ -107,6 +112,7 @@ pub enum Command {
     FinishUpgrade,
     Trash(TrashCommand),
     CancelQuery(u64),
+    Signal(Signalling, Query),
     Backup(trefoil_backup::Request),
     ShowBackupProgress(u64),
     Modify(Modification),
@@ -286,6 +292,7 @@ impl Statement {
                 Command::Define(it) if let Some(query) = it.query() => {
                     Some(Command::Define(it.with_query(cast(query)?).into()))
                 }
+                Command::Signal(call, query) => Some(Command::Signal(call.clone(), cast(query)?)),
                 Command::Modify(delete) => Some(Command::Modify(delete.respelled(respell)?)),
                 Command::InsertValues(to, rows) => {
                     Some(Command::InsertValues(to.clone(), rows.respelled(respell)?))
@@ -331,6 +338,7 @@ impl Statement {
             | Command::InsertQuery(_, query)
             | Command::CopyOut(query, _)
             | Command::Modify(Modification { rows: query, .. })
+            | Command::Signal(_, query)
             | Command::Declare(_, query) => Some(query),
             Command::Define(definition) => definition.query(),
             _ => None,
@@ -434,6 +442,7 @@ fn command(sql: &str, allowance: &mut query::Allowance) -> Result<Command> {
         return ahead.expect_end().map(|()| command);
     }
     let command = match verb.as_str() {
+        "select" if let Some(command) = signals::parse(sql, allowance)? => return Ok(command),
         "insert" => return insert(lexer, "", allowance),
         "with" if let Some(rest) = after_ctes(sql)? => {
             return insert(&mut { rest.1 }, rest.0, allowance);
@@ -454,6 +463,9 @@ fn command(sql: &str, allowance: &mut query::Allowance) -> Result<Command> {
         }
         "grant" if rights::is_on_objects(*lexer) => rights::grant(lexer, false)?,
         "revoke" if rights::is_on_objects(*lexer) => rights::grant(lexer, true)?,
+        "alter" if lexer.keywords("default privileges") => rights::defaults(lexer)?,
+        "alter" if lexer.keywords("schema") => rights::schema_owner(lexer)?,
+        "reassign" if lexer.keywords("owned by") => rights::reassign(lexer)?,
         "create" if lexer.keywords("policy") => rights::create_policy(lexer)?,
         "drop" if lexer.keywords("policy") => rights::drop_policy(lexer)?,
         "grant" => users::grant(lexer)?,
@@ -603,7 +615,7 @@ fn set(lexer: &mut Lexer) -> Result<Command> {
         return Ok(Command::SetCharacteristics(transaction_modes(lexer)?));
     }
     let local = lexer.any_of(&["session", "local"]) == Some("local");
-    let needs_no_sign = { *lexer }.any_of(&["time zone", "names", "schema"]).is_some();
+    let needs_no_sign = { *lexer }.any_of(&["time zone", "names", "schema", "role"]).is_some();
     let name = setting_name(lexer)?;
     if !(lexer.symbol(b'=') || lexer.keywords("to") || needs_no_sign) {
         return Err(lexer.expected("\"=\" or TO"));

@@ -221,6 +221,16 @@ impl Modification {
         })
     }
 
+    /// The `DELETE` of the same rows.
+    pub fn as_deletion(&self) -> Self {
+        Self { assignments: Vec::new(), ..self.clone() }
+    }
+
+    /// A column of the table, as an expression.
+    pub fn column(&self, name: &str) -> String {
+        format!("{}.{}", self.alias, quoted(name))
+    }
+
     /// Whether it may read other rows than those that it changes.
     pub fn reads_more(&self) -> bool {
         let names = Lexer::new(&self.rows.text).names();

@@ -6,7 +6,7 @@ use super::alteration::{self, Alteration};
 use super::materialized::{self, Materialization};
 use super::query::Allowance;
 use super::table_name::{dotted, of_parts};
-use super::{Command, TableName, definition, table_name};
+use super::{Command, TableName, definition, hypertables, table_name, users};
 use crate::Query;
 use crate::lexer::{Lexer, Token};
 
@@ -55,6 +55,7 @@ pub enum Definition {
     CreateSchema {
         name: String,
         if_not_exists: bool,
+        owner: Option<String>,
     },
     DropSchemas {
         names: Vec<String>,
@@ -65,6 +66,15 @@ pub enum Definition {
     CreateIndex {
         name: TableName,
         columns: Vec<String>,
+        /// If it is unique.
+        key: Option<hypertables::Key>,
+    },
+    /// A call of one of TimescaleDB's functions for hypertables.
+    Hypertable {
+        name: TableName,
+        function: &'static str,
+        /// What it asks for, unless that is only a way to store the rows.
+        wanted: Option<hypertables::Hypertable>,
     },
     Rights(super::RightsStatement),
     /// `RESTORE WINDOWS OF name AS new_name`, which copies a table's expired windows to a table of their own.
@@ -94,11 +104,11 @@ impl Definition {
             Self::CreateTableAs { name, .. }
             | Self::CreateView { name, .. }
             | Self::CreateIndex { name, .. }
+            | Self::Hypertable { name, .. }
             | Self::Materialize { name, .. }
             | Self::Alter { name, .. }
             | Self::Comment { name, .. } => std::slice::from_ref(name),
             Self::Drop { names, .. } => names,
-            // Only admins change rights or use the trash, even for a temporary table.
             Self::Rights(_) | Self::RestoreWindows { .. } => &[],
             Self::CreateSchema { .. } | Self::DropSchemas { .. } | Self::DropTemporary => &[],
         }
@@ -127,6 +137,9 @@ impl Definition {
                 Some(function)
             }
             Self::Materialize { action: Materialization::DropChunks(_), .. } => Some("drop_chunks"),
+            Self::Hypertable { function, .. } => {
+                Some(function).filter(|it| !it.contains("columnstore"))
+            }
             _ => None,
         }
     }
@@ -162,6 +175,7 @@ impl Definition {
             Self::Alter { noun: Noun::MaterializedView, .. } => "ALTER MATERIALIZED VIEW",
             Self::Drop { noun: Noun::MaterializedView, .. } => "DROP MATERIALIZED VIEW",
             Self::RestoreWindows { .. } => "RESTORE WINDOWS",
+            Self::Hypertable { .. } => "CALL",
             Self::Materialize { action, .. } => match action {
                 Materialization::Create(_) => "CREATE MATERIALIZED VIEW",
                 Materialization::Refresh(_) => "REFRESH MATERIALIZED VIEW",
@@ -185,16 +199,27 @@ pub(super) fn parse(
     allowance: &mut Allowance,
 ) -> Result<Option<Command>> {
     let definition = match verb {
+        _ if let Some(definition) = hypertables::call(verb, lexer)? => definition,
         _ if let Some(definition) = materialized::parse(verb, lexer, allowance)? => definition,
         "create" if lexer.keywords("schema") => {
             let if_not_exists = lexer.keywords("if not exists");
-            let name = cut_name(&lexer.name()?).into();
+            let is_unnamed = { *lexer }.keywords("authorization");
+            let name = (!is_unnamed).then(|| lexer.name()).transpose()?;
+            let owner = lexer.keywords("authorization").then(|| users::user(lexer)).transpose()?;
             if lexer.peek()? != Token::End {
-                return Err(unsupported("a schema with an owner or with contents"));
+                return Err(unsupported("a schema with contents"));
             }
-            Definition::CreateSchema { name, if_not_exists }
+            let name = cut_name(&name.or(owner.clone()).unwrap_or_default()).into();
+            Definition::CreateSchema { name, if_not_exists, owner }
         }
-        "create" if lexer.keywords("index") => index(lexer)?,
+        "create" if lexer.keywords("extension") => return hypertables::extension(lexer).map(Some),
+        "comment" if lexer.keywords("on extension") => {
+            hypertables::check_extension(&lexer.name()?)?;
+            lexer.expect_keywords("is").and_then(|()| lexer.value())?;
+            return Ok(Some(Command::ClearNothing("COMMENT")));
+        }
+        "create" if lexer.keywords("index") => index(lexer, false)?,
+        "create" if lexer.keywords("unique index") => index(lexer, true)?,
         "drop" if lexer.keywords("index if exists") => {
             lexer.list(table_name)?;
             cascade(lexer);
@@ -302,17 +327,38 @@ pub(super) fn query_and_ending<'a>(
     }
 }
 
-fn index(lexer: &mut Lexer) -> Result<Definition> {
+fn index(lexer: &mut Lexer, is_unique: bool) -> Result<Definition> {
+    lexer.keywords("concurrently");
     lexer.keywords("if not exists");
     if !lexer.keywords("on") {
         lexer.name()?;
         lexer.expect_keywords("on")?;
     }
+    lexer.keywords("only");
     let name = table_name(lexer)?;
-    lexer.keywords("using btree");
-    let column = |lexer: &mut Lexer| lexer.name().inspect(|_| _ = lexer.any_of(&["asc", "desc"]));
-    let columns = lexer.group(column).ok().filter(|_| lexer.peek() == Ok(Token::End));
-    Ok(Definition::CreateIndex { name, columns: columns.ok_or_else(|| unsupported("this index"))? })
+    lexer.any_of(&["using btree", "using brin", "using hash"]);
+    let column = |lexer: &mut Lexer| {
+        let name = lexer.name();
+        lexer.any_of(&["asc", "desc"]);
+        lexer.any_of(&["nulls first", "nulls last"]);
+        name
+    };
+    let refusal = || unsupported("this index");
+    let columns = lexer.group(column).map_err(|_| refusal())?;
+    for clause in ["include", "with"] {
+        lexer.keywords(clause).then(|| lexer.group(Lexer::list_item)).transpose()?;
+    }
+    if !is_unique && lexer.keywords("where") {
+        lexer.list_item()?;
+    }
+    let key = is_unique.then(|| hypertables::Key {
+        columns: columns.clone(),
+        name: None,
+        is_primary: false,
+    });
+    (lexer.peek()? == Token::End)
+        .then_some(Definition::CreateIndex { name, columns, key })
+        .ok_or_else(refusal)
 }
 
 fn comment(lexer: &mut Lexer) -> Result<Definition> {

@@ -1,9 +1,9 @@
-//! `GRANT` and `REVOKE` on tables, `CREATE POLICY` and `DROP POLICY`.
+//! `GRANT` and `REVOKE` on tables and schemas, default privileges, owners and policies.
 
-use trefoil_model::{Error, ErrorKind, Privilege, Result, cut_name};
+use trefoil_model::{Error, ErrorKind, Privilege, Result, WHOLE_DATABASE, cut_name};
 
 use super::objects::cascade;
-use super::{Command, Definition, TableName, table_name};
+use super::{Command, Definition, TableName, table_name, users};
 use crate::Query;
 use crate::lexer::{Lexer, Token};
 
@@ -18,9 +18,30 @@ const CURRENT_USER: &[&str] = &["current_user", "current_role", "session_user"];
 pub enum RightsStatement {
     Grant {
         revokes: bool,
-        privileges: Vec<Privilege>,
+        /// Each with the columns that it is for, unless it is for the whole table.
+        privileges: Vec<(Privilege, Vec<String>)>,
         on: Granted,
         to: Vec<String>,
+    },
+    GrantCreate {
+        revokes: bool,
+        schemas: Vec<String>,
+        to: Vec<String>,
+    },
+    Defaults {
+        makers: Vec<String>,
+        schemas: Vec<String>,
+        revokes: bool,
+        privileges: Vec<Privilege>,
+        to: Vec<String>,
+    },
+    SchemaOwner {
+        schema: String,
+        owner: String,
+    },
+    Reassign {
+        from: Vec<String>,
+        to: String,
     },
     CreatePolicy {
         name: String,
@@ -56,8 +77,13 @@ pub enum Alternative {
 impl RightsStatement {
     pub(super) fn tag(&self) -> &'static str {
         match self {
-            Self::Grant { revokes: false, .. } => "GRANT",
-            Self::Grant { revokes: true, .. } => "REVOKE",
+            Self::Grant { revokes: false, .. } | Self::GrantCreate { revokes: false, .. } => {
+                "GRANT"
+            }
+            Self::Grant { .. } | Self::GrantCreate { .. } => "REVOKE",
+            Self::Defaults { .. } => "ALTER DEFAULT PRIVILEGES",
+            Self::SchemaOwner { .. } => "ALTER SCHEMA",
+            Self::Reassign { .. } => "REASSIGN OWNED",
             Self::CreatePolicy { .. } => "CREATE POLICY",
             Self::DropPolicy { .. } => "DROP POLICY",
         }
@@ -77,40 +103,113 @@ pub(super) fn is_on_objects(lexer: Lexer) -> bool {
 
 /// Reads that.
 pub(super) fn grant(lexer: &mut Lexer, revokes: bool) -> Result<Command> {
-    let words = lexer.list(Lexer::name)?;
-    lexer.keywords("privileges");
-    if !lexer.keywords("on") {
-        return Err(unsupported("a right on columns, or to pass rights on,"));
-    }
-    let other = lexer.any_of(&["schema", "database"]);
-    let on = match lexer.keywords("all tables in schema") || other.is_some() {
-        true => Granted::InSchemas(lexer.list(|it| Ok(cut_name(&it.name()?).into()))?),
-        false => {
-            lexer.keywords("table");
-            Granted::Tables(lexer.list(table_name)?)
+    let words = privilege_words(lexer)?;
+    let statement = match lexer.any_of(&["schema", "database", "all tables in schema"]) {
+        Some(kind @ ("schema" | "database")) => {
+            let (names, to) = (schemas(lexer)?, grantees(lexer, revokes)?);
+            // Whoever may read a table may reach it, and make temporary ones. So those rights cannot be taken away.
+            let is_moot = |it: &str| ["usage", "connect", "temp", "temporary"].contains(&it);
+            let is_known = |it: &str| it == "create" || !revokes && (it == "all" || is_moot(it));
+            if !words.iter().all(|it| is_known(&it.0) && it.1.is_empty()) {
+                return Err(unsupported(&format!("this change of the rights on a {kind}")));
+            } else if words.iter().all(|it| is_moot(&it.0)) {
+                return Ok(Command::ClearNothing("GRANT"));
+            }
+            let schemas = if kind == "schema" { names } else { vec![WHOLE_DATABASE.into()] };
+            RightsStatement::GrantCreate { revokes, schemas, to }
+        }
+        all => {
+            let on = match all {
+                Some(_) => Granted::InSchemas(schemas(lexer)?),
+                None => {
+                    lexer.keywords("table");
+                    Granted::Tables(lexer.list(table_name)?)
+                }
+            };
+            let (to, privileges) = (grantees(lexer, revokes)?, privileges(words, revokes)?);
+            RightsStatement::Grant { revokes, privileges, on, to }
         }
     };
+    Ok(statement.into())
+}
+
+/// Reads what follows `ALTER DEFAULT PRIVILEGES`.
+pub(super) fn defaults(lexer: &mut Lexer) -> Result<Command> {
+    let (mut makers, mut within) = (vec![users::CURRENT_USER.into()], vec![WHOLE_DATABASE.into()]);
+    let revokes = loop {
+        match lexer.any_of(&["for role", "for user", "in schema", "grant", "revoke"]) {
+            Some("for role" | "for user") => makers = lexer.list(users::user)?,
+            Some("in schema") => within = schemas(lexer)?,
+            Some(verb) => break verb == "revoke",
+            None => return Err(lexer.expected("GRANT or REVOKE")),
+        }
+    };
+    let words = privilege_words(lexer)?;
+    if !lexer.keywords("tables") || words.iter().any(|it| !it.1.is_empty()) {
+        return Err(unsupported("a default privilege on anything but tables"));
+    }
+    let privileges = privileges(words, revokes)?.into_iter().map(|it| it.0).collect();
+    let to = grantees(lexer, revokes)?;
+    Ok(RightsStatement::Defaults { makers, schemas: within, revokes, privileges, to }.into())
+}
+
+/// Reads what follows `ALTER SCHEMA`.
+pub(super) fn schema_owner(lexer: &mut Lexer) -> Result<Command> {
+    let schema = cut_name(&lexer.name()?).into();
+    if !lexer.keywords("owner to") {
+        return Err(unsupported("changing anything of a schema but its owner"));
+    }
+    Ok(RightsStatement::SchemaOwner { schema, owner: users::user(lexer)? }.into())
+}
+
+/// Reads what follows `REASSIGN OWNED BY`.
+pub(super) fn reassign(lexer: &mut Lexer) -> Result<Command> {
+    let from = lexer.list(users::user)?;
+    lexer.expect_keywords("to")?;
+    Ok(RightsStatement::Reassign { from, to: users::user(lexer)? }.into())
+}
+
+/// Reads the names of privileges, each with any columns, and the `ON` after them.
+fn privilege_words(lexer: &mut Lexer) -> Result<Vec<(String, Vec<String>)>> {
+    let words = lexer.list(|lexer| {
+        let word = lexer.name()?;
+        lexer.keywords("privileges");
+        let has_columns = lexer.peek()? == Token::Symbol(b'(');
+        Ok((word, if has_columns { lexer.group(Lexer::name)? } else { Vec::new() }))
+    })?;
+    lexer.keywords("on").then_some(words).ok_or_else(|| unsupported("a right to pass rights on"))
+}
+
+fn privileges(
+    words: Vec<(String, Vec<String>)>,
+    revokes: bool,
+) -> Result<Vec<(Privilege, Vec<String>)>> {
+    const ON_COLUMNS: [Privilege; 3] = [Privilege::Select, Privilege::Insert, Privilege::Update];
+    let mut all = Vec::new();
+    for (word, columns) in words {
+        let meant = match Privilege::named(&word) {
+            None if word == "all" && !columns.is_empty() => ON_COLUMNS.into(),
+            None if word == "all" => {
+                Privilege::ALL.into_iter().chain(revokes.then_some(Privilege::Extend)).collect()
+            }
+            Some(one) if columns.is_empty() || ON_COLUMNS.contains(&one) => vec![one],
+            Some(_) => return Err(unsupported(&format!("the privilege {word} on a column"))),
+            None => return Err(unsupported(&format!("the privilege {word}"))),
+        };
+        all.extend(meant.into_iter().map(|it| (it, columns.clone())));
+    }
+    Ok(all)
+}
+
+fn schemas(lexer: &mut Lexer) -> Result<Vec<String>> {
+    lexer.list(|it| Ok(cut_name(&it.name()?).into()))
+}
+
+fn grantees(lexer: &mut Lexer, revokes: bool) -> Result<Vec<String>> {
     lexer.expect_keywords(if revokes { "from" } else { "to" })?;
     let to = lexer.list(Lexer::name)?;
     cascade(lexer);
-    if lexer.keywords("with grant option") {
-        return Err(unsupported("WITH GRANT OPTION"));
-    }
-    if let Some(other) = other {
-        // Whoever may read a table may reach it.
-        return match !revokes && words.iter().all(|it| ["usage", "connect"].contains(&&**it)) {
-            true => Ok(Command::ClearNothing("GRANT")),
-            false => Err(unsupported(&format!("this change of the rights on a {other}"))),
-        };
-    }
-    let privilege = |word: &String| {
-        Privilege::named(word).ok_or_else(|| unsupported(&format!("the privilege {word}")))
-    };
-    let privileges = match words == ["all"] {
-        true => Privilege::ALL.into(),
-        false => words.iter().map(privilege).collect::<Result<_>>()?,
-    };
-    Ok(RightsStatement::Grant { revokes, privileges, on, to }.into())
+    if lexer.keywords("with grant option") { Err(unsupported("WITH GRANT OPTION")) } else { Ok(to) }
 }
 
 /// Reads what follows `CREATE POLICY`.

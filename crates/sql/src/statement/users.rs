@@ -9,7 +9,7 @@ use crate::lexer::{Lexer, Token};
 use crate::variables::Variables;
 
 /// Stands for `CURRENT_USER` among the names. No user can have it.
-const CURRENT_USER: &str = "";
+pub const CURRENT_USER: &str = "";
 
 /// Options of PostgreSQL's that ask for what is so anyway.
 const NO_EFFECT: &[&str] =
@@ -100,14 +100,18 @@ pub(super) fn confirm() -> Command {
 
 /// Reads what follows `GRANT`.
 pub(super) fn grant(lexer: &mut Lexer) -> Result<Command> {
-    let edits = roles(lexer)?.into_iter().map(UserEdit::Grant).collect();
+    let edits = roles(lexer, true)?;
     lexer.expect_keywords("to")?;
-    Ok(command("GRANT ROLE", UserChange::Alter(lexer.list(user)?, edits)))
+    let names = lexer.list(user)?;
+    if lexer.keywords("with") {
+        return Err(ErrorKind::Unsupported.error("the options of a membership are not supported"));
+    }
+    Ok(command("GRANT ROLE", UserChange::Alter(names, edits)))
 }
 
 /// Reads what follows `REVOKE`.
 pub(super) fn revoke(lexer: &mut Lexer) -> Result<Command> {
-    let edits = roles(lexer)?.into_iter().map(UserEdit::Revoke).collect();
+    let edits = roles(lexer, false)?;
     lexer.expect_keywords("from")?;
     let names = lexer.list(user)?;
     lexer.any_of(&["cascade", "restrict"]);
@@ -118,21 +122,28 @@ fn command(tag: &'static str, change: UserChange) -> Command {
     Command::Users(UserStatement { tag, change, password: None })
 }
 
-fn user(lexer: &mut Lexer) -> Result<String> {
+pub(super) fn user(lexer: &mut Lexer) -> Result<String> {
     match lexer.any_of(&["current_user", "current_role", "session_user"]) {
         Some(_) => Ok(CURRENT_USER.into()),
         None => lexer.name(),
     }
 }
 
-fn roles(lexer: &mut Lexer) -> Result<Vec<Role>> {
-    lexer.list(|lexer| match lexer.name()?.as_str() {
-        "reader" | "pg_read_all_data" => Ok(Role::Reader),
-        "writer" | "pg_write_all_data" => Ok(Role::Writer),
-        "admin" => Ok(Role::Admin),
-        _ => Err(ErrorKind::UndefinedObject.error("there is no such role").with_hint(
-            "The roles are reader, writer and admin. For one table: GRANT SELECT ON table TO name.",
-        )),
+/// The edits that grant a list of roles, or else revoke them.
+fn roles(lexer: &mut Lexer, grants: bool) -> Result<Vec<UserEdit>> {
+    lexer.list(|lexer| {
+        let name = lexer.name()?;
+        let built_in = match &*name {
+            "pg_read_all_data" => Some(Role::Reader),
+            "pg_write_all_data" => Some(Role::Writer),
+            name => Role::named(name),
+        };
+        Ok(match (built_in, grants) {
+            (Some(role), true) => UserEdit::Grant(role),
+            (Some(role), false) => UserEdit::Revoke(role),
+            (None, true) => UserEdit::Join(name),
+            (None, false) => UserEdit::Leave(name),
+        })
     })
 }
 
@@ -155,7 +166,7 @@ fn options(lexer: &mut Lexer) -> Result<(Vec<UserEdit>, Option<Password>)> {
         } else if lexer.keywords("nosuperuser") {
             edits.push(UserEdit::Revoke(Role::Admin));
         } else if lexer.any_of(&["in role", "in group"]).is_some() {
-            edits.extend(roles(lexer)?.into_iter().map(UserEdit::Grant));
+            edits.extend(roles(lexer, true)?);
         } else if lexer.keywords("connection limit") {
             let (start, limit) = (*lexer, lexer.value()?);
             let parse = || limit.parse().map_err(|_| start.expected("a number, or -1"));
@@ -172,6 +183,14 @@ fn options(lexer: &mut Lexer) -> Result<(Vec<UserEdit>, Option<Password>)> {
 
 /// A setting for all of a user's sessions. It is checked now, so that it cannot fail at a login.
 fn setting(name: &str, value: Option<String>) -> Result<UserEdit> {
+    if name.eq_ignore_ascii_case("trefoil.max_statement_time") {
+        let most = value.map(|it| crate::literal::duration(&it, "ms")).transpose()?;
+        return Ok(UserEdit::StatementTime(most.filter(|it| !it.is_zero())));
+    } else if name.eq_ignore_ascii_case("trefoil.max_running_queries") {
+        let wrong = |_| ErrorKind::InvalidParameter.error("the limit must be a number of queries");
+        let most: Option<u32> = value.map(|it| it.parse().map_err(wrong)).transpose()?;
+        return Ok(UserEdit::RunningQueries(most.filter(|&it| it > 0)));
+    }
     let mut variables = Variables::default();
     let name = variables.get(name)?.0.to_owned();
     let Some(value) = value else { return Ok(UserEdit::Reset(Some(name))) };

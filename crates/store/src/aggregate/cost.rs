@@ -35,6 +35,7 @@ impl View {
         aggregate: &Aggregate,
         cache: Option<&Cache>,
     ) -> Result<Estimate> {
+        self.0.check_columns(aggregate.grouping.columns().chain(filter.tag_columns()))?;
         let question =
             Question::new(self.0.awake()?, Visibility::NEVER, (filter, aggregate), cache)?;
         let predicate = Predicate::new(&question.version, Visibility::NEVER, filter);

@@ -61,7 +61,7 @@ impl View {
         cache: Option<&Cache>,
     ) -> Result<Vec<TimeRange>> {
         self.0.check_readable(stamp)?;
-        self.0.check_columns(aggregate.grouping.columns())?;
+        self.0.check_columns(aggregate.grouping.columns().chain(filter.tag_columns()))?;
         if !self.is_at_hand() {
             return Ok(self.changed_since(aggregate.known.as_ref()));
         }

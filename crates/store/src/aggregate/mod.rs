@@ -148,7 +148,7 @@ impl View {
         cache: Option<&Cache>,
     ) -> Result<Aggregation> {
         self.0.check_readable(stamp)?;
-        self.0.check_columns(aggregate.grouping.columns())?;
+        self.0.check_columns(aggregate.grouping.columns().chain(filter.tag_columns()))?;
         let question = Arc::new(Question::new(self.0.awake()?, stamp, (filter, aggregate), cache)?);
         question.version.check_tests(stamp, filter)?;
         Aggregation::new(&question)

@@ -125,7 +125,7 @@ impl Question {
         let table = &*self.version.table;
         let tags = parts::tags_read(table, self.grouping());
         tags.filter_map(|it| table.tags.iter().position(|&tag| tag == it))
-            .fold(0, |all, tag| all | bit_of(tag))
+            .fold(0, |all, tag| all | bit_of(table, tag))
     }
 
     /// If it has a group for each instant, and no condition that would leave few of those: about the rows of each.
@@ -198,7 +198,8 @@ impl Question {
         let tags = ColumnSet::from_iter(
             self.filter.tag_columns().chain(parts::tags_read(table, grouping)),
         );
-        let takes_sets = summaries && !tests_values && !grouping.has_ends();
+        let knows_tags = table.tags.iter().all(|&it| it < ColumnSet::CAPACITY);
+        let takes_sets = summaries && !tests_values && !grouping.has_ends() && knows_tags;
         Shortcuts {
             summaries,
             are_uncertain: tests_values,

@@ -12,8 +12,10 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use trefoil_model::format::since_18;
-use trefoil_model::{Column, LogPosition, Part, Result, Stamp, Table, TableId, TransactionId};
 use trefoil_model::{ErrorKind, TimeRange};
+use trefoil_model::{
+    KnownColumns, LogPosition, Part, Result, Stamp, Table, TableId, TransactionId,
+};
 
 use super::directory::{Kind, MANIFEST, StoredFile, corrupt, failed, unseal};
 use crate::Owner;
@@ -75,15 +77,15 @@ impl Entry {
     }
 }
 
-/// How far a replica has got, and which values its rows can have.
+/// How far a replica has got, and which columns its rows can have.
 #[derive(Clone, Default)]
 pub struct Reach {
     /// The last entry applied.
     pub position: LogPosition,
     /// The stamp of the last write, if there has been one.
     pub last_write: Option<Stamp>,
-    /// Its value columns. The last of them may have no names yet.
-    pub values: Vec<Column>,
+    /// Its columns.
+    pub columns: KnownColumns,
     /// The numbers of the parts that each transaction has staged.
     pub staged: BTreeMap<TransactionId, BTreeSet<u32>>,
     /// For each table that a [`Publish`](crate::Publish) has named, the stamp of the last that found all its parts.
@@ -126,7 +128,7 @@ impl Reach {
         Self {
             position,
             last_write,
-            values: table.value_columns(),
+            columns: table.known_columns(),
             staged,
             last_commits,
             transactions: transactions.clone(),

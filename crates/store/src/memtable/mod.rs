@@ -29,7 +29,7 @@ pub use seating::Seating;
 pub use strips::{FrameReader, take_frames};
 use trefoil_exact::Digest;
 use trefoil_kernels::bitset::BitSet;
-use trefoil_model::{ColumnType, Result, Stamp, TimeRange};
+use trefoil_model::{ColumnType, Result, Stamp, TimeRange, place_of_tag};
 
 use crate::predicate::Predicate;
 use crate::replacements::{Absorber, WithReplacements};
@@ -272,8 +272,13 @@ impl WithReplacements<Chunk> {
         rows.reserve(first.rows + second.rows);
         self.read_stored(&Predicate::ALL, &mut rows)?;
         next.read_stored(&Predicate::ALL, &mut rows)?;
-        let codes = first.shared_codes.iter().zip(&*second.shared_codes);
-        let shared_codes = codes.map(|(&own, &next)| own.filter(|_| own == next)).collect();
+        let (earlier, later) = (&first.shared_codes, &second.shared_codes);
+        let shared = |(tag, &code): (usize, &Option<u32>)| {
+            code.filter(|_| {
+                place_of_tag(tag, later.len(), earlier.len()).is_some_and(|at| earlier[at] == code)
+            })
+        };
+        let shared_codes = later.iter().enumerate().map(shared).collect();
         let instants = rows.instants().map(|it| (it.clone(), rows.visibility_of(it.start)));
         let list = List::new(&rows, instants);
         Ok(Chunk::of_list(list, rows, first.digest + second.digest, shared_codes))

@@ -147,7 +147,7 @@ impl Roster {
     /// The columns, ascending, that may have wanted series, if the filter names values of the last tag.
     #[inline]
     fn columns_for(&self, wanted: &Selection) -> Option<impl Iterator<Item = usize>> {
-        let codes = wanted.codes_of(self.shared_codes.len().checked_sub(1)?)?;
+        let codes = wanted.last_codes().filter(|_| !self.shared_codes.is_empty())?;
         let own = self.last_codes.as_ref()?.iter().enumerate();
         Some(own.filter(|(_, code)| codes.contains(**code)).map(|it| it.0))
     }

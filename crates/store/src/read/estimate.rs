@@ -39,6 +39,7 @@ impl View {
 
     /// The same, judged by about `sample` blocks.
     pub fn estimate_by_sample(&self, filter: &Filter, sample: usize) -> Result<Estimate> {
+        self.0.check_columns(filter.tag_columns())?;
         let version = &self.0.awake()?;
         let mut estimate =
             Survey::of(version, &Predicate::new(version, Visibility::NEVER, filter), &[0], sample)

@@ -150,6 +150,7 @@ impl View {
     /// from the start if that is dormant, and otherwise [once it has become so](Morsel::series_to_load).
     pub fn scan(&self, stamp: Stamp, filter: &Filter, columns: &[usize]) -> Result<Vec<Morsel>> {
         self.check_scan(stamp, columns)?;
+        self.0.check_columns(filter.tag_columns())?;
         let awake = Self(self.0.awake()?);
         awake.0.check_tests(stamp, filter)?;
         awake.plan(Predicate::new(&awake.0, stamp, filter), columns, self.is_dormant())

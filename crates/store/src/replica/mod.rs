@@ -557,7 +557,7 @@ impl Replica {
     ) -> Result<()> {
         self.wake(version, applier)?;
         if let Some(wider) = version.table_for(rows) {
-            Arc::make_mut(version).widen(wider);
+            applier.widen(Arc::make_mut(version), wider);
             *self.current.write() = Arc::clone(version);
         }
         Ok(())
@@ -639,12 +639,18 @@ impl Replica {
         self.current.read().table.knows_column(table.columns.len() - 1)
     }
 
-    /// Takes in the columns that a definition of its table has added. Its rows have nulls in them.
+    /// Takes in the columns that a definition of its table has added. Its rows have nulls in them, or empty tags.
     pub fn add_columns_of(&self, table: &Table) {
-        let _no_other_change = self.applier.lock();
+        let _applying = self.applying.lock();
+        self.widen_to(table);
+    }
+
+    /// The same, for whoever holds `applying`.
+    fn widen_to(&self, table: &Table) {
+        let mut applier = self.applier.lock();
         let mut version = Version::clone(&self.version());
         if let Some(wider) = version.table.with_columns_of(table) {
-            version.widen(wider);
+            applier.widen(&mut version, wider);
             *self.current.write() = Arc::new(version);
         }
     }
@@ -1020,7 +1026,10 @@ impl Replica {
         let is_older = |it: &Segment| it.is_summarised_at(stamp) && it.index.values <= values;
         let mut version = Arc::clone(&view.0);
         if version.table.columns != table.columns {
-            Arc::make_mut(&mut version).widen(Table::clone(&table));
+            // Its series file may have tags that were added after the stamp, in series that have no rows by then.
+            let mut table = Table::clone(&table);
+            table.add_unnamed_tags(version.table.tags.len());
+            Arc::make_mut(&mut version).widen(table);
         }
         if !version.memtable.is_empty() || !version.segments.iter().all(|it| is_older(&it.data)) {
             version = version.awake()?;

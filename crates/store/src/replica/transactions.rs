@@ -140,7 +140,7 @@ impl Replica {
             prepared.add_series(&version);
             version
         };
-        self.add_columns_of(&prepared.table);
+        self.widen_to(&prepared.table);
         let series_file = self.save_series(&before)?;
         prepared.shift_to(last);
         // These records only ever cause work to be done again, so they may be ahead if the commit fails.

@@ -67,6 +67,7 @@ impl View {
         column: usize,
         parts: usize,
     ) -> Result<Vec<Tag>> {
+        self.0.check_columns(filter.tag_columns())?;
         let version = self.0.awake()?;
         let ColumnRole::Tag(tag) = version.table.role(column) else { return Ok(Vec::new()) };
         let selection = Selection::matching(&version.dictionary, filter);
@@ -98,6 +99,7 @@ impl View {
         };
         let lists = |part: &EncodedRows| {
             part.dictionaries()
+                .filter(|sent| sent.len() == self.0.table.tags.len())
                 .is_some_and(|sent| self.0.dictionary.read().tags.iter().zip(&sent).all(has_all))
         };
         let bytes: usize = parts.iter().map(EncodedRows::decoded_bytes).sum();

@@ -97,8 +97,7 @@ pub struct Series {
     stems: Stems,
     /// Those of its file, if they are long and have all its series.
     runs: Option<Arc<[Run]>>,
-    /// The position of each tag among the table's columns.
-    columns: Vec<usize>,
+    table: Arc<Table>,
     cohorts: AllCohorts,
     /// A hash of each series' tags, which is the same on every replica.
     hashes: OnceLock<Vec<u128>>,
@@ -120,9 +119,9 @@ struct TagValues {
 impl Dictionary {
     pub fn new(table: Arc<Table>) -> Self {
         let tags = table.tags.iter().map(|_| TagValues::default()).collect();
-        let (stems, columns) = (Stems::new(table.tags.len()), table.tags.clone());
+        let (stems, own) = (Stems::new(table.tags.len()), Arc::clone(&table));
         let (cohorts, hashes) = Default::default();
-        let series = RwLock::new(Series { tags, stems, runs: None, columns, cohorts, hashes });
+        let series = RwLock::new(Series { tags, stems, runs: None, table: own, cohorts, hashes });
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         let (rankings, outlines, weighed, counted) = Default::default();
         Self {
@@ -186,9 +185,10 @@ impl Dictionary {
     /// each new series and tag that earlier rows have brought.
     pub fn growth(&self, rows: &Rows, counted: &mut HashSet<u64>) -> u64 {
         let (series, state) = (self.read(), foldhash::quality::FixedState::default());
-        let unknown = rows.keys.rows().zip(series.find(rows)).filter(|&(_, id)| id == UNKNOWN);
+        let keys = &*rows.keys.with_tags(series.tags.len());
+        let unknown = keys.rows().zip(series.find(keys)).filter(|&(_, id)| id == UNKNOWN);
         let (mut bytes, mut hashes) = (0, Vec::<Vec<u64>>::new());
-        for (tag, (known, column)) in series.tags.iter().zip(&rows.keys.tags).enumerate() {
+        for (tag, (known, column)) in series.tags.iter().zip(&keys.tags).enumerate() {
             let own = column.dictionary.iter().map(|value| state.hash_one((tag, value)));
             for (value, &hash) in column.dictionary.iter().zip(&*hashes.push_mut(own.collect())) {
                 if known.code(value) == UNKNOWN && counted.insert(hash) {
@@ -200,12 +200,12 @@ impl Dictionary {
         let key_hash = |(place, _)| {
             let mut hasher = state.build_hasher();
             for (tag, hashes) in hashes.iter().enumerate() {
-                hasher.write_u64(hashes[rows.keys.code(tag, place) as usize]);
+                hasher.write_u64(hashes[keys.code(tag, place) as usize]);
             }
             hasher.finish()
         };
         let new = unknown.map(key_hash).filter(|&hash| counted.insert(hash)).count();
-        (bytes + new * (SERIES_BYTES + TAG_BYTES * rows.keys.tags.len())) as u64
+        (bytes + new * (SERIES_BYTES + TAG_BYTES * keys.tags.len())) as u64
     }
 
     /// Says whether its replica takes writes, and so cannot let go of it.
@@ -216,10 +216,12 @@ impl Dictionary {
 
     /// The series of each row, adding those that are new.
     pub fn intern(&self, rows: &Rows) -> Vec<u32> {
-        let (mut ids, mut has_grown) = (self.read().find(rows), false);
+        assert!(rows.keys.tags.len() <= self.table.tags.len(), "it is widened first");
+        let keys = &*rows.keys.with_tags(self.table.tags.len());
+        let (mut ids, mut has_grown) = (self.read().find(keys), false);
         for (start, ids) in (0..).step_by(TILE).zip(ids.chunks_mut(TILE)) {
             if ids.iter().fold(false, |any, &id| any | (id == UNKNOWN)) {
-                self.series.write().intern_unknown(rows, start, ids);
+                self.series.write().intern_unknown(keys, start, ids);
                 has_grown = true;
             }
         }
@@ -231,12 +233,12 @@ impl Dictionary {
 
     /// The series of each row, unless one is new.
     pub fn find(&self, rows: &Rows) -> Option<Vec<u32>> {
-        Some(self.read().find(rows)).filter(|ids| !ids.contains(&UNKNOWN))
+        Some(self.read().find(&rows.keys)).filter(|ids| !ids.contains(&UNKNOWN))
     }
 
     /// The series of each row, if it is known.
     pub fn find_each(&self, rows: &Rows) -> impl Iterator<Item = Option<u32>> + use<> {
-        self.read().find(rows).into_iter().map(|id| (id != UNKNOWN).then_some(id))
+        self.read().find(&rows.keys).into_iter().map(|id| (id != UNKNOWN).then_some(id))
     }
 
     /// The order of at least the first `series` series in a layout.
@@ -317,13 +319,21 @@ impl Series {
 
     fn hash_of_tags(&self, id: u32) -> u128 {
         let mut bytes = Vec::with_capacity(128);
-        for tag in 0..self.tags.len() {
-            match self.value(id, tag) {
-                Tag::Integer(integer) => bytes.extend(integer.to_le_bytes()),
-                Tag::Text(text) => {
-                    bytes.extend((text.len() as u64).to_le_bytes());
-                    bytes.extend(text.as_bytes());
-                }
+        let put = |bytes: &mut Vec<u8>, tag: usize| match self.value(id, tag) {
+            Tag::Integer(integer) => bytes.extend(integer.to_le_bytes()),
+            Tag::Text(text) => {
+                bytes.extend((text.len() as u64).to_le_bytes());
+                bytes.extend(text.as_bytes());
+            }
+        };
+        self.table.first_tags().for_each(|tag| put(&mut bytes, tag));
+        // Adding a tag changes no hash, so replicas agree whenever each hears of it.
+        let first = self.tags.len() - self.table.added_tags;
+        for tag in first.saturating_sub(1)..self.tags.len() {
+            let ordinal = self.table.ordinal_of_tag(tag);
+            if ordinal >= first && !self.value(id, tag).is_empty() {
+                bytes.extend((ordinal as u64).to_le_bytes());
+                put(&mut bytes, tag);
             }
         }
         Digest::of(&bytes).0
@@ -373,7 +383,7 @@ impl Series {
 
     /// Gives the first series that agrees with another in these tags.
     pub fn cohort_leader(&self, tags: ColumnSet) -> impl Fn(u32) -> u32 {
-        let cohorts = self.cohorts.by(tags, &self.columns, &self.stems);
+        let cohorts = self.cohorts.by(tags, &self.table.tags, &self.stems);
         move |id| cohorts.map_or(id, |cohorts| cohorts.leader(id))
     }
 
@@ -406,13 +416,20 @@ impl Series {
     }
 
     /// The series of each row, or [`UNKNOWN`].
-    fn find(&self, rows: &Rows) -> Vec<u32> {
+    fn find(&self, keys: &Keys) -> Vec<u32> {
+        let width = self.tags.len();
+        if keys.tags.len() != width {
+            let found = keys.rows().zip(self.find(&keys.with_tags(width)));
+            return found
+                .map(|(at, id)| if keys.fits_tags(width, at) { id } else { UNKNOWN })
+                .collect();
+        }
         let own_codes = |(tag, column): (&TagValues, &TagColumn)| -> Vec<u32> {
             column.dictionary.iter().map(|value| tag.code(value)).collect()
         };
-        let own: Vec<Vec<u32>> = self.tags.iter().zip(&rows.keys.tags).map(own_codes).collect();
-        let Some((last, stem_tags)) = rows.keys.tags.split_last() else {
-            return vec![if self.len() == 0 { UNKNOWN } else { 0 }; rows.len()];
+        let own: Vec<Vec<u32>> = self.tags.iter().zip(&keys.tags).map(own_codes).collect();
+        let Some((last, stem_tags)) = keys.tags.split_last() else {
+            return vec![if self.len() == 0 { UNKNOWN } else { 0 }; keys.len()];
         };
         let own_last = &own[stem_tags.len()][..];
         let (mut stem, mut members) = (vec![UNKNOWN; stem_tags.len()], None);
@@ -427,9 +444,9 @@ impl Series {
             members
         };
         // A replica sees a stem once a second, and so finds none in the cache. In a loop of their own the misses overlap.
-        let all = Vec::from_iter((0..rows.keys.ends.len()).map(members_of));
-        let mut ids = Vec::with_capacity(rows.len());
-        for (members, &end) in all.into_iter().zip(&rows.keys.ends) {
+        let all = Vec::from_iter((0..keys.ends.len()).map(members_of));
+        let mut ids = Vec::with_capacity(keys.len());
+        for (members, &end) in all.into_iter().zip(&keys.ends) {
             let codes = last.codes[ids.len()..end as usize].iter();
             match members {
                 Some(members) => members.find_all(codes.map(|&it| own_last[it as usize]), &mut ids),
@@ -440,15 +457,15 @@ impl Series {
     }
 
     /// `ids` are those of the rows from `start` on.
-    fn intern_unknown(&mut self, rows: &Rows, start: usize, ids: &mut [u32]) {
-        let (mut key, mut burst) = (vec![0; self.tags.len()], rows.keys.burst_of(start));
+    fn intern_unknown(&mut self, keys: &Keys, start: usize, ids: &mut [u32]) {
+        let (mut key, mut burst) = (vec![0; self.tags.len()], keys.burst_of(start));
         // The code in the write that each of those stands for.
         let mut sent = vec![UNKNOWN; self.tags.len()];
         for (row, id) in (start..).zip(ids).filter(|(_, id)| **id == UNKNOWN) {
-            burst += rows.keys.ends[burst..].iter().take_while(|&&end| end as usize <= row).count();
+            burst += keys.ends[burst..].iter().take_while(|&&end| end as usize <= row).count();
             for (at, tag) in self.tags.iter_mut().enumerate() {
-                if std::mem::replace(&mut sent[at], rows.keys.code(at, (burst, row))) != sent[at] {
-                    key[at] = tag.intern(rows.keys.tag(at, (burst, row)));
+                if std::mem::replace(&mut sent[at], keys.code(at, (burst, row))) != sent[at] {
+                    key[at] = tag.intern(keys.tag(at, (burst, row)));
                 }
             }
             *id = self.intern(&key);

@@ -50,7 +50,7 @@ impl Outline {
             ColumnRole::Tag(tag) => Some(tag),
             _ => None,
         };
-        let (tags, last) = (Vec::from_iter(order.iter().filter_map(tag_of)), all.stems.width());
+        let (tags, last) = (table.tags_sorted_by(order), all.stems.width());
         let prefix = &tags[..order.iter().map_while(tag_of).count()];
         let places = |tags: &[usize]| {
             let mut sides = tags.splitn(2, |&tag| tag == last);

@@ -29,7 +29,7 @@ impl Ranking {
         };
         let (stems, width) = (all.stems.series(), all.stems.width());
         let prefix: Vec<usize> = order.iter().map_while(tag_of).collect();
-        let tags: Vec<usize> = order.iter().filter_map(tag_of).collect();
+        let tags = table.tags_sorted_by(order);
 
         // Stems are far fewer than series. So the tags on each side of the last are made one key on them, and
         // the series are sorted at most three times, the least significant key first.

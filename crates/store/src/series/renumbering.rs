@@ -1,5 +1,6 @@
 //! Making a dictionary of some of another's series, and telling which series of two are the same.
 
+use std::cmp::Ordering::{Equal, Greater, Less};
 use std::iter::once;
 use std::sync::Arc;
 
@@ -66,6 +67,11 @@ impl Renumbering {
         if ours.id == theirs.id {
             let all = Vec::from_iter(0..ours.len() as u32);
             return Self { theirs: all.clone(), ours: all };
+        }
+        match ours.table.tags.len().cmp(&theirs.table.tags.len()) {
+            Less => return Self::between(&ours.widened(Arc::clone(&theirs.table)), theirs),
+            Greater => return Self::between(ours, &theirs.widened(Arc::clone(&ours.table))),
+            Equal => {}
         }
         let (own, other) = (ours.read(), theirs.read());
         let recode = |(own, other): (&TagValues, &TagValues)| {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use trefoil_kernels::bitset::{BitSet, IndexedBitSet};
-use trefoil_model::{ColumnRole, Filter, TagSet};
+use trefoil_model::{ColumnRole, Filter, TagSet, place_of_tag};
 
 use super::outline::{self, Outline, Place};
 use super::verdicts::Failures;
@@ -27,6 +27,8 @@ pub struct Selection {
     members: Arc<BitSet>,
     /// Tags, each with the codes that a member can have there.
     allowed: Arc<[(usize, BitSet)]>,
+    /// How many tags the table had when those were found.
+    tags: usize,
     /// Shared by the copies of a filter's selection.
     rank_runs: Option<Arc<OnceLock<Option<RankRuns>>>>,
 }
@@ -43,6 +45,8 @@ struct RankRuns {
 pub struct ListedSelection {
     ids: Arc<[u32]>,
     allowed: Arc<[(usize, BitSet)]>,
+    /// How many tags the table had when those were found.
+    tags: usize,
     rank_runs: Option<Arc<OnceLock<Option<RankRuns>>>>,
 }
 
@@ -55,16 +59,16 @@ impl ListedSelection {
     pub fn selection(&self, total: usize) -> Selection {
         let total = if self.ids.is_empty() { 0 } else { total };
         let members = BitSet::of(total, self.ids.iter().copied()).into();
-        let Self { ids, allowed, rank_runs } = self.clone();
-        Selection { ids, members, allowed, rank_runs }
+        let Self { ids, allowed, tags, rank_runs } = self.clone();
+        Selection { ids, members, allowed, tags, rank_runs }
     }
 }
 
 impl Selection {
     /// The form in which it is kept for long.
     pub fn listed(&self) -> ListedSelection {
-        let Self { ids, allowed, rank_runs, .. } = self.clone();
-        ListedSelection { ids, allowed, rank_runs }
+        let Self { ids, allowed, tags, rank_runs, .. } = self.clone();
+        ListedSelection { ids, allowed, tags, rank_runs }
     }
 
     /// The series that pass `filter`, or `None` if all do.
@@ -137,6 +141,7 @@ impl Selection {
         }
         (ids.len() < series.len()).then(|| Self {
             allowed: allowed.into(),
+            tags: series.tags.len(),
             rank_runs: Some(Arc::default()),
             ..Self::of(series.len(), ids)
         })
@@ -157,7 +162,7 @@ impl Selection {
 
     /// These series, out of `total`.
     pub fn of(total: usize, ids: Vec<u32>) -> Self {
-        ListedSelection { ids: ids.into(), allowed: Arc::default(), rank_runs: None }
+        ListedSelection { ids: ids.into(), allowed: Arc::default(), tags: 0, rank_runs: None }
             .selection(total)
     }
 
@@ -184,7 +189,7 @@ impl Selection {
     pub fn only(self, is_wanted: impl Fn(&u32) -> bool) -> Self {
         let ids = Vec::from_iter(self.ids.iter().copied().filter(is_wanted));
         let bound = ids.iter().max().map_or(0, |&id| id as usize + 1);
-        Self { allowed: self.allowed, ..Self::of(bound, ids) }
+        Self { allowed: self.allowed, tags: self.tags, ..Self::of(bound, ids) }
     }
 
     /// Whether each of the 64 series from `first` on is a member, lowest bit first.
@@ -193,16 +198,17 @@ impl Selection {
         self.members.window(first)
     }
 
-    /// Whether a member might have these codes, of which only some are given.
+    /// Whether a member might have these codes, of which only some are given. They may be from before a tag was added.
     pub fn admits(&self, codes: &[Option<u32>]) -> bool {
+        let code = |tag: usize| codes[place_of_tag(tag, self.tags, codes.len())?];
         let allowed =
-            |(tag, set): &(usize, BitSet)| codes[*tag].is_none_or(|code| set.contains(code));
+            |(tag, set): &(usize, BitSet)| code(*tag).is_none_or(|code| set.contains(code));
         !self.ids.is_empty() && self.allowed.iter().all(allowed)
     }
 
-    /// The codes that members may have as a tag's, if their filter names those.
-    pub fn codes_of(&self, tag: usize) -> Option<&BitSet> {
-        self.allowed.iter().find(|it| it.0 == tag).map(|it| &it.1)
+    /// The codes that members may have as the last tag's, if their filter names those.
+    pub fn last_codes(&self) -> Option<&BitSet> {
+        self.allowed.iter().find(|it| it.0 + 1 == self.tags).map(|it| &it.1)
     }
 
     /// The members as they lie in a layout's order. Only the first so many series need to.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trefoil_model::format::since_15;
-use trefoil_model::{Result, Table, Tag};
+use trefoil_model::{Result, Table, Tag, place_of_tag};
 
 use super::{Dictionary, Series};
 use crate::files::directory::{corrupt, seal, unseal};
@@ -45,12 +45,25 @@ impl Dictionary {
             return Err(corrupt(path, "is not the file that was written"));
         }
         let mut dictionary = Self::new(table);
-        let filled = dictionary.series.get_mut().fill(&stored);
+        let stored = stored.with_tags(&dictionary.table);
+        let filled = stored.and_then(|it| dictionary.series.get_mut().fill(&it));
         filled.map(|()| dictionary).ok_or_else(|| corrupt(path, "does not fit its table"))
+    }
+
+    /// The same series with the same ids, for a later definition of its table. They are empty in the tags that it adds.
+    pub fn widened(&self, table: Arc<Table>) -> Self {
+        let (stored, mut wider) = (self.stored().with_tags(&table), Self::new(table));
+        stored.and_then(|it| wider.series.get_mut().fill(&it)).expect("its own series make sense");
+        wider
     }
 
     /// The bytes of a series file, and how many series it holds.
     pub fn to_file(&self) -> (Vec<u8>, usize) {
+        let stored = self.stored();
+        (seal(&stored), stored.series as usize)
+    }
+
+    fn stored(&self) -> Stored {
         let series = self.read();
         let values = series.tags.iter().map(|tag| tag.values.clone()).collect();
         let (mut codes, mut lengths) = (Vec::new(), Vec::new());
@@ -70,9 +83,29 @@ impl Dictionary {
                 }
             }
         }
-        let stored = Stored { series: series.len() as u32, values, codes, lengths };
-        drop(series);
-        (seal(&stored), stored.series as usize)
+        Stored { series: series.len() as u32, values, codes, lengths }
+    }
+}
+
+impl Stored {
+    /// With the tags that a table has gained since it was written. `None` if it cannot be that table's.
+    fn with_tags(mut self, table: &Table) -> Option<Self> {
+        let (old, new) = (self.values.len(), table.tags.len());
+        if new.checked_sub(old).filter(|&it| it <= table.added_tags)? == 0 {
+            return Some(self);
+        }
+        let places = Vec::from_iter((0..new).map(|tag| place_of_tag(tag, new, old)));
+        let empty = Vec::from_iter((self.series > 0).then(|| Tag::from("")));
+        let runs = self.codes.len().checked_div(old).unwrap_or(self.series.min(1) as usize);
+        let code =
+            |run: usize, place: &Option<usize>| place.map_or(0, |at| self.codes[run * old + at]);
+        let codes = (0..runs).flat_map(|run| places.iter().map(move |it| code(run, it))).collect();
+        let values = |place: &Option<usize>| match *place {
+            Some(at) => std::mem::take(&mut self.values[at]),
+            None => empty.clone(),
+        };
+        let values = places.iter().map(values).collect();
+        Some(Self { values, codes, ..self })
     }
 }
 

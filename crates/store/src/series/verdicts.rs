@@ -161,6 +161,9 @@ impl View {
     /// Does a bounded part of evaluating a filter's tests, and says whether more is left. A scan
     /// would do it all in one step. Nothing is done for a view whose dictionary is not in memory.
     pub fn evaluate_some_tests(&self, filter: &Filter) -> bool {
+        if self.0.check_columns(filter.tag_columns()).is_err() {
+            return false;
+        }
         let is_useful = !filter.tests.is_empty() && self.is_at_hand();
         let Some(Ok(version)) = is_useful.then(|| self.0.awake()) else { return false };
         filter.tests.iter().any(|test| version.dictionary.verdicts_up_to(test, STEP).1)

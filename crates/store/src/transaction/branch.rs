@@ -192,7 +192,7 @@ impl TransactionBranch {
         self.cover(rows.keys.times.iter().copied());
         let version = &mut self.version;
         if let Some(wider) = version.table_for(rows) {
-            version.widen(wider);
+            self.applier.widen(version, wider);
         }
         if self.first_new_series.is_none() && version.dictionary.find(rows).is_none() {
             version.dictionary = Handle::holding(version.dictionary.copy());

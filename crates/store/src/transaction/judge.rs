@@ -9,6 +9,7 @@ use trefoil_model::{Collisions, EncodedRows, OnConflict, Result, Rows, Stamp};
 
 use super::guard::Repeated;
 use crate::series::Dictionary;
+use crate::version::has_yet_to_hear;
 use crate::{Verdict, View};
 
 /// What a replica says of rows that a transaction is about to add.
@@ -38,7 +39,9 @@ impl View {
         let mut collisions = Collisions::default();
         for part in parts {
             let rows = part.decode()?;
-            if let OnConflict::Fail | OnConflict::Nothing = rows.on_conflict {
+            if rows.keys.tags.len() > self.0.table.tags.len() {
+                return Err(has_yet_to_hear());
+            } else if let OnConflict::Fail | OnConflict::Nothing = rows.on_conflict {
                 let first = keys.first_among(&rows);
                 let new = first.len() - self.stored_among(&first)?.count();
                 match rows.on_conflict {

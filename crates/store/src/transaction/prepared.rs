@@ -138,6 +138,7 @@ impl Prepared {
         let series = self.new_series.as_ref();
         if *parts != self.parts
             || version.changes.id != self.numbering
+            || version.table.tags != self.table.tags
             || series.is_some_and(|(own, first)| !version.dictionary.may_grow_into(own, *first))
             || !self.finds_its_segments(version)
         {

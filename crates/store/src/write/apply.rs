@@ -113,7 +113,14 @@ impl Applier {
         self.seating = Seating::default();
     }
 
-    /// Makes ready for a write to a replica that was dormant, and so has only packed chunks in its memtable.
+    /// Gives a version a later definition of its table.
+    pub fn widen(&mut self, version: &mut Version, table: Table) {
+        if version.widen(table) && !version.dictionary.is_empty() {
+            self.wake(version);
+        }
+    }
+
+    /// Makes ready for a write, knowing nothing but the version, as when a replica was dormant.
     pub fn wake(&mut self, version: &Version) {
         // The last time of each series is not saved. Any later time is as safe, and costs only
         // some lookups until the series has passed it. But one clock may be an hour ahead, so a
@@ -128,7 +135,7 @@ impl Applier {
                 of_all = of_all.max(last);
             }
         }
-        for chunk in version.packed() {
+        for chunk in &version.memtable {
             let raise = |last: &mut i64| *last = chunk.time.last.max(*last);
             for_each_series(&[chunk], chunk.time, |ids| last_times[ids].iter_mut().for_each(raise));
         }
@@ -205,7 +212,8 @@ impl Applier {
             rule,
             OnConflict::Replace | OnConflict::Update(_) | OnConflict::Nothing | OnConflict::Fail
         );
-        if !adds || may_keep_text(&version.table, sent) {
+        let lacks_tags = sent.keys.tags.len() < version.table.tags.len();
+        if !adds || lacks_tags || may_keep_text(&version.table, sent) {
             return None;
         }
         let last_wins = sent.values.iter().enumerate().all(|(value, array)| {
@@ -549,7 +557,8 @@ pub fn check_order(last: Stamp, stamp: Stamp) -> Result<()> {
 }
 
 fn check_shape(table: &Table, rows: &Rows) -> Result<()> {
-    let tags_fit = rows.keys.tags.len() == table.tags.len() && rows.keys.is_sound();
+    let tags = table.tags.len() - table.added_tags..=table.tags.len();
+    let tags_fit = tags.contains(&rows.keys.tags.len()) && rows.keys.is_sound();
     let values_fit = rows.values.len() <= table.values.len()
         && rows.values.iter().zip(&table.values).all(|(array, &column)| {
             array.len() == rows.len() && *array.data_type() == table.columns[column].ty.arrow()

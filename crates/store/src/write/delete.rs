@@ -7,7 +7,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trefoil_exact::Digest;
-use trefoil_model::{ColumnRole, Content, Deletion, ErrorKind, Filter, Result, Stamp, WriteId};
+use trefoil_model::{
+    ColumnRole, Content, Deletion, ErrorKind, Filter, MAX_COLUMNS, Result, Stamp, WriteId,
+};
 
 use crate::View;
 use crate::changes::Touches;
@@ -16,7 +18,7 @@ use crate::replacements::WithReplacements;
 use crate::rowset::range_of;
 use crate::series::Selection;
 use crate::tombstone::Tombstone;
-use crate::version::Version;
+use crate::version::{Version, has_yet_to_hear};
 
 /// The part of a `DELETE` that falls in one partition: one log entry, all or nothing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -47,6 +49,7 @@ impl View {
     /// Whether one of the rows that a filter passes at the first stamp may be gone, or changed, at the second.
     pub fn may_lose(&self, filter: &Filter, [earlier, later]: [Stamp; 2]) -> Result<bool> {
         self.0.check_readable(earlier)?;
+        self.0.check_columns(filter.tag_columns())?;
         let version = self.0.awake()?;
         let outcome = version.may_lose(Predicate::new(&version, earlier, filter), later);
         outcome.inspect_err(|error| version.alarm.note(error))
@@ -69,6 +72,7 @@ impl View {
 
 pub(crate) fn predicate_of(version: &Version, rows: &Deletion, stamp: Stamp) -> Result<Predicate> {
     let tag_of = |&column: &usize| match version.table.role(column) {
+        _ if column < MAX_COLUMNS && !version.table.knows_column(column) => Err(has_yet_to_hear()),
         ColumnRole::Tag(tag) => Ok(tag),
         _ => Err(ErrorKind::Internal.error("a deletion names a column that is not a tag")),
     };

@@ -7,7 +7,7 @@ use datafusion::common::ScalarValue;
 use trefoil_catalog::{Change, Feed, Feeds, TableEntry};
 use trefoil_cluster::{Settings, Snapshot};
 use trefoil_model::{
-    ErrorKind, Keys, NAME_BYTES, Result, Rows, ShardKey, TableId, TableKind, Tag, cut_name,
+    ErrorKind, Keys, NAME_BYTES, Result, Rows, ShardKey, Table, TableId, TableKind, Tag, cut_name,
 };
 use trefoil_plan::provenance;
 use trefoil_query::Engine;
@@ -30,22 +30,21 @@ pub(super) fn long_name(column: Option<usize>, name: &str) -> (ShardKey, ShardKe
     (hash(&[&column.map_or(String::new(), |at| at.to_string()), cut_name(name)]), hash(&[name]))
 }
 
-/// The hashes of each tag's dictionary.
-fn tag_hashes(keys: &Keys) -> Vec<Vec<ShardKey>> {
-    keys.tags
-        .iter()
-        .map(|tag| tag.dictionary.iter().map(|it| ShardKey::of([it])).collect())
-        .collect()
+/// The tags by which feeds tell series apart, each with the hashes of its dictionary. They take no notice of added ones.
+fn tag_hashes(table: &Table, keys: &Keys) -> Vec<(usize, Vec<ShardKey>)> {
+    let hashes =
+        |tag: usize| keys.tags[tag].dictionary.iter().map(|it| ShardKey::of([it])).collect();
+    table.first_tags().map(|tag| (tag, hashes(tag))).collect()
 }
 
 /// Those of the `hashes` that some row has. A dictionary also has the values of refused lines.
-fn used_values(keys: &Keys, hashes: &[Vec<ShardKey>]) -> Vec<BTreeSet<ShardKey>> {
-    let used = |(tag, all): (usize, &Vec<ShardKey>)| {
+fn used_values(keys: &Keys, hashes: &[(usize, Vec<ShardKey>)]) -> Vec<BTreeSet<ShardKey>> {
+    let used = |(tag, all): &(usize, Vec<ShardKey>)| {
         let mut is_used = vec![false; all.len()];
-        keys.rows().for_each(|row| is_used[keys.code(tag, row) as usize] = true);
+        keys.rows().for_each(|row| is_used[keys.code(*tag, row) as usize] = true);
         BTreeSet::from_iter(all.iter().zip(is_used).filter(|it| it.1).map(|it| *it.0))
     };
-    hashes.iter().enumerate().map(used).collect()
+    hashes.iter().map(used).collect()
 }
 
 impl Load {
@@ -80,9 +79,11 @@ impl Load {
         let mut buckets = BTreeSet::new();
         for source in fed(behind(&described.sources, snapshot)) {
             let of_source = |column| origin(column).filter(|it| it.0 == source.id).map(|it| it.1);
-            let tag =
-                |column| source.table.tags.iter().position(|&it| Some(it) == of_source(column));
-            match self.table.tags.iter().map(tag).collect::<Option<Vec<_>>>() {
+            let in_order = source.table.tags_in_key_order();
+            let tag = |tag: usize| {
+                in_order.iter().position(|&it| Some(it) == of_source(&self.table.tags[tag]))
+            };
+            match self.table.first_tags().map(tag).collect::<Option<Vec<_>>>() {
                 Some(tags) if of_source(&self.table.time) == Some(source.table.time) => {
                     if let Some(change) =
                         catalog.passing_on_feeds(source.id, self.id, &tags, *stamp)
@@ -107,7 +108,11 @@ impl Load {
         let has_points = self.table.declaration.kind == TableKind::Readings;
         let last_time = rows.keys.times.iter().copied().max().unwrap_or(i64::MIN);
         let values = off_the_reactor(rows.len(), || {
-            if has_points { used_values(&rows.keys, &tag_hashes(&rows.keys)) } else { Vec::new() }
+            if has_points {
+                used_values(&rows.keys, &tag_hashes(&self.table, &rows.keys))
+            } else {
+                Vec::new()
+            }
         });
         let until = if has_points && bucket.is_none() { last_time } else { i64::MAX };
         let buckets = vec![Feed::of_copies(bucket, values.into_iter(), until)];
@@ -164,7 +169,7 @@ impl Load {
         }
         let keys = &rows.keys;
         let (hashes, feed) = off_the_reactor(rows.len(), || {
-            let hashes = tag_hashes(keys);
+            let hashes = tag_hashes(&self.table, keys);
             let feed = bucket.map(|it| Feed::new(it, used_values(keys, &hashes).into_iter()));
             (hashes, feed)
         });
@@ -172,7 +177,7 @@ impl Load {
         let noted = self.noted(&new, keys.times.iter().fold(i64::MIN, |a, &b| a.max(b))).await?;
         let others = Vec::from_iter(new.buckets.iter().flat_map(|it| noted.beside(it)));
         let is_shared = |&(burst, row): &(usize, usize)| {
-            let tag = |at: usize| hashes[at][keys.code(at, (burst, row)) as usize];
+            let tag = |at: usize| hashes[at].1[keys.code(hashes[at].0, (burst, row)) as usize];
             others.iter().any(|it| it.may_have(keys.times[burst], tag))
         };
         let shared: Vec<usize> = off_the_reactor(rows.len() * others.len(), || {

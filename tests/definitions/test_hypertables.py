@@ -1,0 +1,107 @@
+"""A TimescaleDB schema loads as it is, and its tables keep every row that TimescaleDB would."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness import trefoil
+from harness.steps.backup import backup, restore
+from harness.steps.users import refused
+
+COLUMNS = "time timestamptz NOT NULL, turbine text, kw float8"
+ROWS = "INSERT INTO r VALUES ('2026-03-01Z', 'T1', 1), ('2026-03-01Z', 'T2', 2), ('2026-03-05Z', 'T1', 4)"
+DAILY = """CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS
+    SELECT time_bucket('1 day', time) AS day, turbine, sum(kw) AS kw FROM r GROUP BY 1, 2"""
+WITHOUT_KEY = [
+    f"CREATE TABLE r ({COLUMNS}); SELECT create_hypertable('r', 'time')",
+    f"CREATE TABLE r ({COLUMNS}); SELECT * FROM public.create_hypertable('r', by_range('time', INTERVAL '1 day'), if_not_exists => TRUE)",
+    f"CREATE TABLE r ({COLUMNS}) WITH (tsdb.hypertable, tsdb.partition_column = 'time', tsdb.segmentby = 'turbine')",
+]
+WITH_KEY = [
+    f"{WITHOUT_KEY[0]}; CREATE UNIQUE INDEX one ON r (turbine, time DESC)",
+    f"CREATE TABLE r ({COLUMNS}); ALTER TABLE ONLY public.r ADD CONSTRAINT r_pkey PRIMARY KEY (time, turbine)",
+    f"CREATE TABLE r ({COLUMNS}, UNIQUE (time, turbine)); SELECT create_hypertable('r', 'time', 'turbine', 4, chunk_time_interval => 86400000000)",
+]
+STORAGE = """CREATE EXTENSION IF NOT EXISTS timescaledb CASCADE; CREATE INDEX ON r USING btree (turbine, time DESC NULLS LAST) WHERE kw > 0;
+    ALTER TABLE r SET (timescaledb.compress, timescaledb.compress_segmentby = 'turbine', timescaledb.compress_orderby = 'time DESC');
+    SELECT add_compression_policy('r', INTERVAL '7 days'); CALL add_columnstore_policy('r', after => INTERVAL '1d');
+    SELECT add_dimension('r', by_hash('turbine', 4)); SELECT set_chunk_time_interval('r', INTERVAL '2 days');
+    SELECT add_retention_policy('r', INTERVAL '50 years')"""
+
+
+@pytest.mark.parametrize("schema", WITHOUT_KEY + WITH_KEY)
+@pytest.mark.parametrize("is_one_transaction", [False, True])
+def test_a_schema_makes_a_table_of_readings(db, schema, is_one_transaction):
+    script = f"{schema}; {STORAGE}; {ROWS}; {DAILY}"
+    for statement in [script] if is_one_transaction else script.split(";"):
+        db.execute(statement)
+    db.execute("CALL refresh_continuous_aggregate('daily', NULL, NULL)")
+    if schema in WITH_KEY:
+        with refused("23505"):
+            db.execute(ROWS)
+        db.execute(f"{ROWS} ON CONFLICT (time, turbine) DO UPDATE SET kw = excluded.kw")
+        expected = [("T1", 5), ("T2", 2)]
+    else:
+        db.execute(f"{ROWS}, ('2026-03-01Z', 'T1', 1), (now() + interval '1 year', NULL, 8)")
+        expected = [("T1", 11), ("T2", 4), (None, 8)]
+    for table in ["r", "daily"]:
+        assert db.execute(f"SELECT turbine, sum(kw) FROM {table} GROUP BY 1 ORDER BY 1").fetchall() == expected
+
+
+def test_a_table_keeps_its_rows_views_and_rights_as_it_gets_a_time_and_then_a_key(node):
+    node.sql(f"""CREATE TABLE r (gone int, {COLUMNS}); ALTER TABLE r DROP gone; {ROWS}; {ROWS}; CREATE USER ada;
+        CREATE VIEW v AS SELECT kw, turbine FROM r; GRANT SELECT (kw) ON r TO ada; COMMENT ON TABLE r IS 'x'""")
+    node.sql("SELECT create_hypertable('r', 'time', migrate_data => true)")
+    assert node.value("SELECT sum(kw) FROM v") == 14
+    with refused("23505"):
+        node.sql("CREATE UNIQUE INDEX ON r (time, turbine)")
+    node.sql(f"BEGIN; DELETE FROM r; {ROWS}; CREATE UNIQUE INDEX ON r (time, turbine); UPDATE r SET kw = kw * 10; COMMIT")
+    assert sorted(node.sql("TABLE v")) == [(10, "T1"), (20, "T2"), (40, "T1")]
+    facts = "obj_description('r'::regclass), has_column_privilege('ada', 'r', 'kw', 'SELECT'), has_column_privilege('ada', 'r', 'time', 'SELECT')"
+    assert node.sql(f"SELECT {facts}") == [("x", True, False)]
+
+
+def test_a_write_that_comes_before_the_commit_is_not_lost(node):
+    node.sql(f"CREATE TABLE r ({COLUMNS})")
+    with node.connect() as db:
+        db.execute("BEGIN; SELECT create_hypertable('r', 'time')")
+        node.sql(ROWS)
+        with refused("40001"):
+            db.execute("COMMIT")
+    assert node.value("SELECT count(*) FROM r") == 3
+
+
+def test_equal_rows_from_all_nodes_are_kept_changed_and_backed_up(cluster, tmp_path):
+    cluster.sql(WITHOUT_KEY[0])
+    with ThreadPoolExecutor(6) as pool:
+        list(pool.map(lambda number: cluster.node(1 + number % 3).sql(ROWS), range(30)))
+    (file := tmp_path / "r.csv").write_text("time,turbine,kw\n" + "2026-03-01 00:00:00Z,T3,1\n" * 5)
+    trefoil("import", "--url", cluster.url, "r", file)
+    cluster.sql("UPDATE r SET kw = 0 WHERE turbine = 'T2'; DELETE FROM r WHERE kw = 4")
+    cluster.sql("UPDATE r SET time = time + interval '1 hour' WHERE turbine = 'T1'")
+    backup(cluster, tmp_path / "backups")
+    cluster.sql("DROP TABLE r")
+    restore(cluster, tmp_path / "backups")
+    cluster.sql(ROWS)
+    assert cluster.sql("SELECT turbine, count(*), sum(kw) FROM r GROUP BY 1 ORDER BY 1") == [("T1", 32, 35), ("T2", 31, 2), ("T3", 5, 5)]
+
+
+@pytest.mark.parametrize(
+    "sqlstate, script",
+    [
+        ("0A000", "CREATE EXTENSION postgis"),
+        ("0A000", "CREATE TABLE r (time timestamp, kw real); SELECT create_hypertable('r', 'time')"),
+        ("42P16", "CREATE TABLE r (id int PRIMARY KEY, time timestamptz); SELECT create_hypertable('r', 'time')"),
+        ("42703", f"CREATE TABLE r ({COLUMNS}); SELECT create_hypertable('r', 'when')"),
+        ("42P01", "SELECT add_compression_policy('r', INTERVAL '7 days')"),
+        ("0A000", f"{WITH_KEY[0]}; CREATE UNIQUE INDEX ON r (time)"),
+        ("0A000", f"{WITHOUT_KEY[0]}; CREATE UNIQUE INDEX ON r (time, turbine) WHERE kw > 0"),
+        ("0A000", f"CREATE TABLE r ({COLUMNS}); CREATE UNIQUE INDEX ON r (turbine)"),
+        ("23502", f"{WITHOUT_KEY[0]}; INSERT INTO r VALUES (now(), NULL, 1); CREATE UNIQUE INDEX ON r (time, turbine)"),
+        ("2BP01", f"{WITHOUT_KEY[0]}; {DAILY}; CREATE UNIQUE INDEX ON r (time, turbine)"),
+    ],
+)
+def test_what_would_not_have_its_effect_is_refused(shared_cluster, sqlstate, script):
+    with refused(sqlstate):
+        shared_cluster.sql(script)
+    assert shared_cluster.sql("SELECT * FROM system.tables") == []

@@ -1,0 +1,95 @@
+"""Keys, types and defaults of a table with rows can be changed, each in one transaction, as in PostgreSQL."""
+
+import psycopg
+import pytest
+
+from harness.steps.users import refused
+
+TABLE = """CREATE TABLE fleet (time timestamptz, site text, turbine text, kw bigint NOT NULL DEFAULT 5, note text,
+    PRIMARY KEY (time, site, turbine))"""
+ROWS = """INSERT INTO fleet SELECT timestamptz '2026-03-01Z' + n * interval '7 hours', 'S' || t % 2, 'T' || t, n * t,
+    CASE WHEN n % 2 = 0 THEN n::text END FROM generate_series(0, 9) n, generate_series(1, 4) t"""
+SCRIPTS = {
+    "rename": ["UPDATE fleet SET turbine = 'W1' WHERE turbine = 'T1'"],
+    "move": ["UPDATE fleet SET site = 'S9', kw = kw + 1 WHERE turbine = 'T2' AND time > '2026-03-02Z'"],
+    "onto_itself": ["UPDATE fleet SET turbine = turbine, note = DEFAULT"],
+    "join": ["UPDATE fleet f SET turbine = v.new FROM (VALUES ('T1', 'A'), ('T2', 'B')) v (old, new) WHERE v.old = f.turbine"],
+    "shift": ["UPDATE fleet SET time = time - interval '1 hour'"],
+    "taken": ["UPDATE fleet SET turbine = 'T3' WHERE turbine = 'T1'"],
+    "merged": ["UPDATE fleet SET turbine = 'same'"],
+    "null": ["UPDATE fleet SET turbine = NULL WHERE kw > 9"],
+    "own_rows": ["BEGIN", "UPDATE fleet SET kw = 0 WHERE kw < 9", "UPDATE fleet SET turbine = turbine || kw WHERE kw = 0", "COMMIT"],
+    "type": ["ALTER TABLE fleet ALTER kw TYPE float8", "INSERT INTO fleet VALUES ('2026-01-01Z', 'a', 'b', 1.5, 'x')",
+             "INSERT INTO fleet VALUES ('2026-01-02Z', 'a', 'b')", "INSERT INTO fleet VALUES ('2026-01-03Z', 'a', 'b', NULL)"],
+    "twice": ["ALTER TABLE fleet ALTER kw TYPE numeric(9, 2) USING kw / 8.0, ALTER note SET DATA TYPE int USING note::int",
+              "ALTER TABLE fleet ALTER kw TYPE int", "ALTER TABLE fleet ADD last text"],
+    "out_of_range": ["UPDATE fleet SET kw = kw * 10000", "ALTER TABLE fleet ALTER kw TYPE smallint"],
+    "made_null": ["ALTER TABLE fleet ALTER kw TYPE int USING nullif(kw, 4)"],
+    "used": ["CREATE VIEW fleet_kw AS SELECT kw FROM fleet", "ALTER TABLE fleet ALTER kw TYPE real",
+             "ALTER TABLE fleet ALTER note TYPE int USING length(note)", "DROP VIEW fleet_kw"],
+    "default": ["ALTER TABLE fleet ADD quality smallint NOT NULL DEFAULT 192, ADD since date DEFAULT '2020-01-01'",
+                "INSERT INTO fleet VALUES ('2026-01-02Z', 'a', 'b')", "ALTER TABLE fleet ADD IF NOT EXISTS quality smallint DEFAULT 1"],
+    "not_null": ["ALTER TABLE fleet ADD owner text NOT NULL"],
+    "undone": ["BEGIN", "ALTER TABLE fleet ALTER kw TYPE text", "ALTER TABLE fleet ADD n int DEFAULT 1",
+               "UPDATE fleet SET site = 'x'", "ROLLBACK"],
+}  # fmt: skip
+
+
+def outcome(connection, statements):
+    said = []
+    for statement in [TABLE, ROWS, *statements]:
+        try:
+            said.append(connection.execute(statement).statusmessage)
+        except psycopg.Error as error:
+            said.append(error.sqlstate)
+    cursor = connection.execute("SELECT * FROM fleet ORDER BY time, site, turbine")
+    columns, rows = [(it.name, it.type_code) for it in cursor.description], cursor.fetchall()
+    connection.execute("DROP TABLE fleet")
+    return said, columns, rows
+
+
+@pytest.mark.parametrize("name", SCRIPTS)
+def test_a_change_has_the_outcome_that_it_has_in_postgresql(shared_cluster, postgres, name):
+    with shared_cluster.connect() as ours, postgres.connect() as theirs:
+        theirs.execute("SET search_path = pg_temp")
+        assert outcome(ours, SCRIPTS[name]) == outcome(theirs, SCRIPTS[name])
+
+
+def test_others_see_the_old_table_until_the_commit_and_their_rows_are_not_lost(cluster):
+    cluster.sql(f"{TABLE} WITH (shard_by = 'site', shards = 4); {ROWS}")
+    before = sorted(cluster.sql("TABLE fleet"), key=lambda it: it[:3])
+    with cluster.connect() as db:
+        db.execute("BEGIN; UPDATE fleet SET site = 'far'; ALTER TABLE fleet ALTER kw TYPE real")
+        assert sorted(cluster.node(2).sql("TABLE fleet"), key=lambda it: it[:3]) == before
+        cluster.node(2).sql("INSERT INTO fleet VALUES ('2026-03-01Z', 'new', 'T9', 9)")
+        with refused("40001"):
+            db.execute("COMMIT")
+    assert cluster.value("SELECT sum(kw) FROM fleet") == sum(it[3] for it in before) + 9
+
+
+def test_a_rename_takes_parameters_and_reaches_the_oldest_window_and_the_aggregates(node):
+    node.sql(f"{TABLE} WITH (time_window = '3650 days')")
+    node.sql("INSERT INTO fleet SELECT now() - n * interval '1 day', 'S', 'T1', 1 FROM generate_series(0, 9) n")
+    node.sql("ALTER TABLE fleet SET (retention = '4 days')")
+    node.sql("""CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS
+        SELECT time_bucket('1 day', time), turbine, sum(kw) FROM fleet GROUP BY 1, 2""")
+    node.sql("CALL refresh_continuous_aggregate('daily', NULL, NULL)")
+    node.sql("UPDATE fleet SET turbine = %s WHERE turbine = %s", ["W1", "T1"])
+    for table in ["fleet", "daily"]:
+        assert node.sql(f"SELECT turbine, count(*) FROM {table} GROUP BY 1") == [("W1", 10)]
+
+
+@pytest.mark.parametrize("key", ["", ", PRIMARY KEY (time, turbine)"])
+def test_a_table_has_up_to_1600_columns(node, key):
+    values = ", ".join(f"s{n} real" for n in range(1598))
+    node.sql(f"CREATE TABLE wide (time timestamptz, {values}, turbine text{key})")
+    node.sql("""INSERT INTO wide (time, turbine, s0, s300, s1597)
+        SELECT timestamptz '2026-01-01Z' + n / 3 * interval '1 min', 'T' || n % 3, 1, n, 2 FROM generate_series(0, 599) n""")
+    for _ in range(2):
+        sums = node.sql("SELECT turbine, sum(s300), sum(s1597), count(s1596) FROM wide GROUP BY 1 ORDER BY 1")
+        assert sums == [(f"T{t}", sum(range(t, 600, 3)), 400, 0) for t in range(3)]
+        assert len(node.sql("SELECT * FROM wide WHERE s300 = 7")[0]) == 1600
+        node.sql("CHECKPOINT")
+    node.verify()
+    with refused("42P16"):
+        node.sql("ALTER TABLE wide ADD one_more real")
