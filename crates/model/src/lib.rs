@@ -66,10 +66,10 @@ pub use report::{
 };
 pub use rights::{Grantee, Holder, Policy, Privilege, Rights, RightsEdit, Scope};
 pub use rows::{
-    Assignment, Collisions, DISTINCT_TAG_BYTES, EncodedRows, Expectation, Gathered, Keys,
+    Assignment, Burst, Collisions, DISTINCT_TAG_BYTES, EncodedRows, Expectation, Gathered, Keys,
     MAX_ENCODED_BYTES, MAX_KEPT_TEXT_BYTES, MAX_PART_BYTES, MAX_TAG_BYTES, Nulls, OnConflict,
-    PART_BYTES, Parts, Rounded, Rows, Saved, Tag, TagColumn, decode_sharing, is_all_null,
-    row_too_large, too_large_for_the_log,
+    PART_BYTES, Parts, Piece, Rounded, Rows, Saved, Sheets, Tag, TagColumn, TagRef, decode_sharing,
+    is_all_null, row_too_large, too_large_for_the_log,
 };
 pub use sender::Sender;
 pub use sharding::{ShardKey, ShardMap};

@@ -51,6 +51,11 @@ impl ValueColumn {
         Self { value, ty, bits: Vec::new(), nulls: Vec::new(), text: Vec::new() }
     }
 
+    /// A column of so many cells, all zero.
+    pub fn zeros(table: &Table, value: usize, len: usize) -> Self {
+        Self { bits: vec![0; len], ..Self::new(table, value) }
+    }
+
     /// An empty column for values that are computed, and so are none of a table's.
     pub fn of_type(ty: ColumnType) -> Self {
         Self { value: usize::MAX, ty, bits: Vec::new(), nulls: Vec::new(), text: Vec::new() }

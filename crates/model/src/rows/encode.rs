@@ -1,12 +1,13 @@
 //! Rows as they travel to a leader and lie in its log.
 //!
 //! The gateway encodes them once and each replica decodes them once; in between they are opaque.
-//! The bursts' ends, times and codes are [`steps`], and doubles are [`narrow`] if they can be. A column that is all null is
+//! The readings of many machines are [`sheets`]. In any other rows, the bursts' ends, times and codes are [`steps`], and doubles are [`narrow`] if they can be. A column that is all null is
 //! only its type. Those of a large part may be [`coded`], and the others are an Arrow IPC stream. All but the narrow
 //! doubles go through LZ4. A hash covers the whole way, network included.
 //!
 //! What they do to rows that exist comes last, and then which were [`Rounded`], if any was. Format 12 ends before that.
 
+use std::borrow::Cow;
 use std::cell::RefCell;
 use std::sync::Arc;
 
@@ -21,13 +22,15 @@ use serde::{Deserialize, Deserializer, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    Keys, Nulls, OnConflict, Rounded, Rows, Tag, TagColumn, arrow_failure, coded, is_all_null,
-    narrow, steps,
+    Keys, Nulls, OnConflict, Rounded, Rows, Sheets, Tag, TagColumn, TagRef, arrow_failure, coded,
+    is_all_null, narrow, sheets, steps,
 };
 use crate::{Column, ColumnType, Error, ErrorKind, Result, decode_untrusted};
 
 /// A smaller part is short enough as it is, and live writes are spared the hashing.
 const CODED_FROM: usize = 512 << 10;
+/// A sheet's column is as wide as its oddest cell. Beyond so many bytes a cell, narrow doubles are better.
+const WIDEST_SHEETS: usize = 5;
 
 /// How a value column is kept.
 #[derive(Serialize, Deserialize)]
@@ -37,6 +40,9 @@ enum Form<B> {
     Null(ColumnType),
     /// A stream of the distinct values, and the codes.
     Coded(B, B),
+    /// If the first has this form, so have all that are not null. The keys are then those of sheets, and their
+    /// masks stand in the place of the stream.
+    Sheets(ColumnType, B),
 }
 
 impl Form<Bytes> {
@@ -93,6 +99,26 @@ impl Rows {
     /// than a replica can be asked to apply. That also keeps the plain form far below the 4 GiB that LZ4 can count.
     pub fn encode(&self) -> Result<EncodedRows> {
         let decoded_bytes = self.checked_bytes()?;
+        let bytes = self.in_sheets().map_or_else(|| self.in_columns(decoded_bytes), Ok)?;
+        Ok(EncodedRows { hash: xxh3_64(&bytes), decoded_bytes, bytes })
+    }
+
+    fn in_sheets(&self) -> Option<Bytes> {
+        let sheets::Written { keys, masks, values } = sheets::put(self)?;
+        let form = |(array, bytes): (&ArrayRef, Option<Vec<u8>>)| {
+            let ty = Column::unnamed(array.data_type())?.ty;
+            let Some(bytes) = bytes else { return Some(Form::Null(ty)) };
+            let doubles = array.as_primitive_opt::<Float64Type>();
+            let is_wide = bytes.len() > WIDEST_SHEETS * array.len()
+                && doubles.is_some_and(|it| narrow::put(it.values()).is_some());
+            (!is_wide).then(|| Form::Sheets(ty, Bytes::from(bytes)))
+        };
+        let forms: Vec<_> = self.values.iter().zip(values).map(form).collect::<Option<_>>()?;
+        let (keys, masks) = (Bytes::from(keys), Bytes::from(masks));
+        Some(encode_exactly(&(keys, masks, forms, &self.on_conflict, None::<()>)))
+    }
+
+    fn in_columns(&self, decoded_bytes: usize) -> Result<Bytes> {
         let is_large = decoded_bytes >= CODED_FROM && self.len() > 1;
         let forms = Vec::from_iter(self.values.iter().map(|array| Form::of(array, is_large)));
         let others = self.values.iter().zip(&forms).filter(|it| matches!(it.1, Form::InStream));
@@ -110,8 +136,7 @@ impl Rows {
             steps::put(&mut numbers, &self.rounded.numbers);
             (self.rounded.skips_collisions, pack(numbers))
         });
-        let bytes = encode_exactly(&(pack(plain), others, forms, &self.on_conflict, rounded));
-        Ok(EncodedRows { hash: xxh3_64(&bytes), decoded_bytes, bytes })
+        Ok(encode_exactly(&(pack(plain), others, forms, &self.on_conflict, rounded)))
     }
 }
 
@@ -145,22 +170,47 @@ impl EncodedRows {
         Some(counted)
     }
 
-    /// The distinct values of each tag, of rows that are not of format 12. It decodes no row.
-    pub fn dictionaries(&self) -> Option<Vec<Vec<Tag>>> {
+    /// Shows `look` the distinct values of each tag, of rows that are not of format 12. It decodes no row.
+    pub fn with_dictionaries<T>(&self, look: impl FnOnce(&[Vec<TagRef>]) -> T) -> Option<T> {
         self.check().ok()?;
-        let (keys, .., Some(_)) = take_sections(&self.bytes)? else { return None };
-        take(&mut &unpack(keys)?[..])
+        let (keys, _, forms, Some(_)) = take_sections(&self.bytes)? else { return None };
+        let keys = if are_sheets(&forms) { Cow::Borrowed(keys) } else { unpack(keys)?.into() };
+        Some(look(&take::<Vec<Vec<TagRef>>>(&mut &keys[..])?))
     }
 
     /// The time of each burst, and the rule, of rows that are not of format 12. It decodes no value.
     pub fn times_and_rule(&self) -> Option<(Vec<i64>, OnConflict)> {
-        self.keys_and_rule().map(|(keys, rule, _)| (keys.times, rule))
+        match take_sheets(&self.bytes) {
+            Some(sheets) => Some((sheets.times().to_vec(), sheets.on_conflict)),
+            None => self.keys_and_rule().map(|(keys, rule, _)| (keys.times, rule)),
+        }
     }
 
     /// Likewise their keys, their rule, and whether any is [rounded](Rounded).
     pub fn keys_and_rule(&self) -> Option<(Keys, OnConflict, bool)> {
-        let (keys, .., Some((rule, rounded))) = take_sections(&self.bytes)? else { return None };
-        Some((take_keys(&mut &unpack(keys)?[..])?, rule, rounded.is_some()))
+        let (keys, _, forms, Some((rule, rounded))) = take_sections(&self.bytes)? else {
+            return None;
+        };
+        let keys = match are_sheets(&forms) {
+            true => take_sheets(&self.bytes)?.keys(),
+            false => take_keys(&mut &unpack(keys)?[..]),
+        };
+        Some((keys?, rule, rounded.is_some()))
+    }
+
+    /// Their sheets, if they are in that form and undamaged.
+    pub fn sheets(&self) -> Option<Sheets<'_>> {
+        take_sheets(&self.bytes).filter(|_| self.check().is_ok())
+    }
+
+    #[cfg(test)]
+    pub(super) fn of_bytes(bytes: &[u8]) -> Self {
+        Self { hash: xxh3_64(bytes), decoded_bytes: 0, bytes: bytes.to_vec().into() }
+    }
+
+    #[cfg(test)]
+    pub(super) fn into_bytes(self) -> Bytes {
+        self.bytes
     }
 
     /// The rows again, bit for bit.
@@ -174,7 +224,7 @@ fn damaged(why: impl std::fmt::Display) -> Error {
     ErrorKind::Corrupt.error(format!("the rows of a write are damaged: {why}"))
 }
 
-fn put(out: &mut Vec<u8>, part: &impl Serialize) {
+pub(super) fn put(out: &mut Vec<u8>, part: &impl Serialize) {
     postcard::to_io(part, out).expect("plain data serialises");
 }
 
@@ -197,7 +247,7 @@ fn unpack(packed: &[u8]) -> Option<Vec<u8>> {
     lz4_flex::decompress(packed, length).ok()
 }
 
-fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Option<T> {
+pub(super) fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Option<T> {
     let (part, rest) = postcard::take_from_bytes(bytes).ok()?;
     *bytes = rest;
     Some(part)
@@ -210,6 +260,21 @@ type Rules<'a> = (OnConflict, Option<(bool, &'a [u8])>);
 fn take_sections(mut bytes: &[u8]) -> Option<Sections<'_>> {
     let (keys, others, forms) = take(&mut bytes)?;
     Some((keys, others, forms, if bytes.is_empty() { None } else { Some(take(&mut bytes)?) }))
+}
+
+fn are_sheets(forms: &[Form<&[u8]>]) -> bool {
+    matches!(forms.first(), Some(Form::Sheets(..)))
+}
+
+fn take_sheets(bytes: &[u8]) -> Option<Sheets<'_>> {
+    let (keys, masks, forms, Some((rule, None))) = take_sections(bytes)? else { return None };
+    let value = |form| match form {
+        Form::Sheets(ty, bytes) => Some((ty, Some(bytes))),
+        Form::Null(ty) => Some((ty, None)),
+        _ => None,
+    };
+    are_sheets(&forms).then_some(())?;
+    Sheets::new((keys, masks), forms.into_iter().map(value).collect::<Option<_>>()?, rule)
 }
 
 fn take_keys(bytes: &mut &[u8]) -> Option<Keys> {
@@ -235,6 +300,9 @@ fn take_keys_of_12(bytes: &mut &[u8]) -> Option<Keys> {
 
 fn take_rows(bytes: &[u8]) -> Option<Rows> {
     let (keys, others, forms, rules) = take_sections(bytes)?;
+    if are_sheets(&forms) {
+        return take_sheets(bytes)?.to_rows();
+    }
     let take_keys = if rules.is_some() { take_keys } else { take_keys_of_12 };
     let keys = take_keys(&mut &unpack(keys)?[..]).filter(Keys::is_sound)?;
     let (len, (on_conflict, rounded)) = (keys.len(), rules.unwrap_or_default());
@@ -252,6 +320,7 @@ fn take_rows(bytes: &[u8]) -> Option<Rows> {
             coded::take_all(stream(distinct)?.first()?, &unpack(codes)?)
         }
         Form::Null(ty) => Some(nulls.of(&ty.arrow())),
+        Form::Sheets(..) => None,
     };
     let values = forms.into_iter().map(array).collect::<Option<_>>()?;
     let rounded = rounded.map_or(Some(Rounded::default()), |(skips_collisions, numbers)| {
@@ -305,7 +374,8 @@ mod tests {
         let rows = Rows { keys: Keys::new(&times, tags.clone()), values, on_conflict, rounded };
         let encoded = rows.encode().unwrap();
         assert_eq!(encoded.decode().as_ref(), Ok(&rows));
-        assert_eq!(encoded.dictionaries(), Some(vec![vec!["a".into()], vec!["b".into()]]));
+        let tags = [b"a", b"b"].map(|it| vec![TagRef::Text(it)]);
+        assert_eq!(encoded.with_dictionaries(|all| all == tags), Some(true));
 
         let (_, stream, forms): (Bytes, Bytes, Vec<Form<Bytes>>) =
             take(&mut &encoded.bytes[..]).unwrap();
@@ -337,9 +407,7 @@ mod tests {
             };
             rows.encode().unwrap().bytes
         });
-        trefoil_fuzz::Fuzzer::new(100_000).run(&valid, |_, bytes| {
-            EncodedRows { hash: xxh3_64(bytes), decoded_bytes: 0, bytes: bytes.to_vec().into() }
-                .decode()
-        });
+        trefoil_fuzz::Fuzzer::new(100_000)
+            .run(&valid, |_, bytes| EncodedRows::of_bytes(bytes).decode());
     }
 }

@@ -11,6 +11,7 @@ mod keys;
 mod narrow;
 mod parts;
 mod rounded;
+mod sheets;
 mod size;
 mod split;
 mod steps;
@@ -26,6 +27,7 @@ pub use encode::{EncodedRows, decode_sharing};
 pub use keys::{Keys, TagColumn};
 pub use parts::{Gathered, MAX_ENCODED_BYTES, Parts, too_large_for_the_log};
 pub use rounded::{Collisions, Rounded, Saved};
+pub use sheets::{Burst, Piece, Sheets};
 pub use size::{DISTINCT_TAG_BYTES, MAX_PART_BYTES, MAX_TAG_BYTES, PART_BYTES, row_too_large};
 
 /// The value of a tag. Text orders by its bytes.
@@ -40,6 +42,35 @@ pub enum Tag {
 /// With one allocation, where serde would make two. Each write has hundreds of these.
 fn text<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Arc<str>, D::Error> {
     <&str>::deserialize(deserializer).map(Arc::from)
+}
+
+/// A [`Tag`] that is borrowed, as from the bytes that it was serialised to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub enum TagRef<'a> {
+    /// An integer of any width.
+    Integer(i64),
+    /// The bytes of text.
+    Text(&'a [u8]),
+}
+
+impl TagRef<'_> {
+    /// Nothing if its text is not UTF-8.
+    pub fn to_tag(self) -> Option<Tag> {
+        match self {
+            Self::Integer(integer) => Some(Tag::Integer(integer)),
+            Self::Text(text) => str::from_utf8(text).ok().map(Tag::from),
+        }
+    }
+}
+
+impl<'a> From<&'a Tag> for TagRef<'a> {
+    #[inline]
+    fn from(tag: &'a Tag) -> Self {
+        match tag {
+            Tag::Integer(integer) => Self::Integer(*integer),
+            Tag::Text(text) => Self::Text(text.as_bytes()),
+        }
+    }
 }
 
 impl From<&str> for Tag {

@@ -11,7 +11,7 @@
 use multiversion::multiversion;
 
 /// The decimals that are tried.
-const POWERS: [f64; 7] = [1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6];
+pub(super) const POWERS: [f64; 7] = [1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6];
 /// The values whose bits make a word.
 const BLOCK: usize = 64;
 /// The values that choose among them.
@@ -29,8 +29,14 @@ fn as_decimal(value: f64, power: f64) -> (u32, bool) {
 
 /// What a conversion does to a NaN depends on the machine, and no NaN is equal to itself.
 #[inline(always)]
-fn is_float(value: f64) -> bool {
+pub(super) fn is_float(value: f64) -> bool {
     f64::from(value as f32) == value
+}
+
+/// Whether these are all the bits of doubles that were floats once.
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
+pub(super) fn are_floats(doubles: &[u64]) -> bool {
+    doubles.iter().fold(true, |all, &bits| all & is_float(f64::from_bits(bits)))
 }
 
 #[inline(always)]

@@ -99,17 +99,17 @@ pub(super) fn take<T: Stepped>(bytes: &mut &[u8], len: usize) -> Option<Vec<T>> 
 }
 
 #[inline]
-fn zigzag(step: i64) -> u64 {
+pub(super) fn zigzag(step: i64) -> u64 {
     (step << 1 ^ step >> 63) as u64
 }
 
 #[inline]
-fn unzigzag(step: u64) -> i64 {
+pub(super) fn unzigzag(step: u64) -> i64 {
     (step >> 1) as i64 ^ -((step & 1) as i64)
 }
 
 #[inline]
-fn put_varint(out: &mut Vec<u8>, mut value: u64) {
+pub(super) fn put_varint(out: &mut Vec<u8>, mut value: u64) {
     while value >= 0x80 {
         out.push(value as u8 | 0x80);
         value >>= 7;
@@ -118,7 +118,7 @@ fn put_varint(out: &mut Vec<u8>, mut value: u64) {
 }
 
 #[inline]
-fn take_varint(bytes: &mut &[u8]) -> Option<u64> {
+pub(super) fn take_varint(bytes: &mut &[u8]) -> Option<u64> {
     let mut value = 0;
     for shift in (0..u64::BITS).step_by(7) {
         let &byte = bytes.split_off_first()?;

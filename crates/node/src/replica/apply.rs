@@ -296,12 +296,17 @@ impl Replica {
         for (part, stamp) in parts.iter().zip((last.0 + 1 - parts.len() as i64..).map(Stamp)) {
             if bytes > 0 && grown(bytes) > APPLY_BYTES {
                 return Ok(false);
-            } else if stamp == last {
-                self.store.apply(at, Some(&Write { id, stamp, rows: rows_of(part)? }))?;
-            } else if stamp > reached {
-                self.store.apply_part(at, &Write { id, stamp, rows: rows_of(part)? }, last)?;
-                bytes += part.decoded_bytes();
+            } else if stamp < last && stamp <= reached {
+                continue;
             }
+            if !self.store.apply_sheets(at, (id, stamp), part, last)? {
+                let write = Write { id, stamp, rows: rows_of(part)? };
+                match stamp == last {
+                    true => self.store.apply(at, Some(&write))?,
+                    false => self.store.apply_part(at, &write, last)?,
+                }
+            }
+            bytes += part.decoded_bytes();
         }
         Ok(true)
     }

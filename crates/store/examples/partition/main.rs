@@ -184,11 +184,16 @@ fn load(
 ) -> Result<()> {
     let [mut encoding, mut decoding, mut applying, mut flushing, mut merging] = [Duration::ZERO; 5];
     let (mut flushed, mut packing, mut most_packed) = (writes[0].stamp, Duration::ZERO, 0);
+    let mut logged = 0;
     for (index, write) in (replica.applied().index.0 + 1..).zip(writes) {
         let position = LogPosition { index: LogIndex(index), term: Term(1) };
         let encoded = timed(&mut encoding, || write.rows.encode())?;
-        let decoded = Write { rows: timed(&mut decoding, || encoded.decode())?, ..*write };
-        timed(&mut applying, || replica.apply(position, Some(&decoded)))?;
+        let (id, stamp, part) = (write.id, write.stamp, &encoded);
+        logged += encoded.size();
+        if !timed(&mut applying, || replica.apply_sheets(position, (id, stamp), part, stamp))? {
+            let decoded = Write { rows: timed(&mut decoding, || encoded.decode())?, ..*write };
+            timed(&mut applying, || replica.apply(position, Some(&decoded)))?;
+        }
         if replica.wants_flush() || write.stamp >= flushed.plus(age) {
             flushed = write.stamp;
             timed(&mut packing, || replica.pack())?;
@@ -214,6 +219,7 @@ fn load(
         [encoding, decoding, applying, packing, flushing, merging].map(each);
     print!("  ns a row: encode {encoding:.1}, decode {decoding:.1}, apply {applying:.1}, ");
     println!("pack {packing:.1}, flush {flushing:.1}, merge {merging:.1}");
+    println!("  in the log: {:.2} bytes a row", logged as f64 / rows as f64);
     println!("  packed at most: {:.1} MB", most_packed as f64 / 1e6);
     Ok(())
 }

@@ -493,20 +493,57 @@ impl Replica {
             return self.apply_oversize(position, part, ends_at, change.verdict.take());
         }
 
+        let write = write.map(|it| (it.id, it.stamp));
+        self.commit_entry(&mut applier, (position, ends_at), write.zip(change));
+        Ok(())
+    }
+
+    /// As [`Self::apply`] or, below the `last` stamp, [`Self::apply_part`], if the part's cells can go to the memtable without
+    /// being decoded to rows. Says whether they could. Otherwise it has changed nothing.
+    pub fn apply_sheets(
+        &self,
+        position: LogPosition,
+        (id, stamp): (WriteId, Stamp),
+        part: &EncodedRows,
+        last: Stamp,
+    ) -> Result<bool> {
+        let Some(sheets) = part.sheets() else { return Ok(false) };
+        self.directory.check_healthy()?;
+        let (_applying, mut applier) = (self.applying.lock(), self.applier.lock());
+        let mut version = self.version();
+        if position.index <= version.applied.position.index {
+            return Ok(true);
+        }
+        self.wake(&mut version, &mut applier)?;
+        let change =
+            applier.resolve_sheets(&version, (id, stamp), &sheets, self.options.block_rows)?;
+        drop(version);
+        let Some(change) = change else { return Ok(false) };
+        let ends_at = (stamp < last).then_some(last);
+        self.commit_entry(&mut applier, (position, ends_at), Some(((Some(id), stamp), change)));
+        Ok(true)
+    }
+
+    /// Makes the change of an entry's write, if it has one, and moves on.
+    fn commit_entry(
+        &self,
+        applier: &mut Applier,
+        (position, ends_at): (LogPosition, Option<Stamp>),
+        write: Option<((Option<WriteId>, Stamp), Change)>,
+    ) {
         let mut current = self.current.write();
         let version = Arc::make_mut(&mut current);
-        if let Some((write, mut change)) = write.zip(change) {
+        if let Some(((id, stamp), mut change)) = write {
             if let bytes @ 1.. = change.replacement_bytes() {
                 self.replacement_bytes.set(self.replacement_bytes() + bytes);
                 self.replacements_made.fetch_add(bytes, Ordering::Relaxed);
             }
-            if let Some(id) = write.id {
+            if let Some(id) = id {
                 applier.writers.note_part(id, change.verdict.take(), ends_at.is_none());
             }
-            change.commit(version, write.stamp);
+            change.commit(version, stamp);
         }
         advance(version, position, ends_at);
-        Ok(())
     }
 
     /// Applies a part that does not fit in memory and flushes it, in one commit.

@@ -6,7 +6,7 @@ use std::ops::{Bound, RangeBounds};
 use foldhash::HashSet;
 use foldhash::fast::FixedState;
 use trefoil_model::{
-    ColumnRole, ColumnType, EncodedRows, Filter, Result, Tag, TagRange, TagSet, TagTest,
+    ColumnRole, ColumnType, EncodedRows, Filter, Result, Tag, TagRange, TagRef, TagSet, TagTest,
 };
 
 use super::stored::values_in;
@@ -93,13 +93,13 @@ impl View {
 
     /// Whether it is quick to see that a write would leave the [`tag_values`](Self::tag_values) as they are.
     pub fn lists_tags_of(&self, parts: &[EncodedRows]) -> bool {
-        let has_all = |(known, sent): (&TagValues, &Vec<Tag>)| {
-            !known.is_listed() || sent.iter().all(|it| known.codes.contains_key(it))
+        let has_all = |(known, sent): (&TagValues, &Vec<TagRef>)| {
+            let has = |it: &TagRef| it.to_tag().is_some_and(|it| known.codes.contains_key(&it));
+            !known.is_listed() || sent.iter().all(has)
         };
-        let lists = |part: &EncodedRows| {
-            part.dictionaries()
-                .is_some_and(|sent| self.0.dictionary.read().tags.iter().zip(&sent).all(has_all))
-        };
+        let has_each =
+            |sent: &[Vec<TagRef>]| self.0.dictionary.read().tags.iter().zip(sent).all(has_all);
+        let lists = |part: &EncodedRows| part.with_dictionaries(has_each) == Some(true);
         let bytes: usize = parts.iter().map(EncodedRows::decoded_bytes).sum();
         !self.0.dictionary.is_empty() && bytes <= MAX_WRITE_BYTES && parts.iter().all(lists)
     }

@@ -65,7 +65,7 @@ pub struct Applier {
     pub writers: Writers,
     /// How many chunks at the start of the memtable are being flushed, and must stay as they are.
     pub frozen: usize,
-    seating: Seating,
+    pub(super) seating: Seating,
 }
 
 /// What a write does to a replica.
@@ -168,24 +168,30 @@ impl Applier {
             sent = others.get_or_init(|| sent.select(rest.collect()));
         }
 
-        let (rest, is_counted) = (OnceCell::new(), sent.on_conflict == OnConflict::Nothing);
-        let framed = self.frame_bursts(version, sent, write.stamp);
-        let is_all_framed = framed.as_ref().is_some_and(|it| it.1.is_empty());
-        if let Some((frames, others)) = framed {
+        let rest = self.frame_bursts(version, sent, write.stamp).map(|(frames, others)| {
             change.add(frames);
-            if !is_all_framed {
-                sent = rest.get_or_init(|| sent.select(others));
-            }
+            sent.select(others)
+        });
+        let rest = Step { rows: rest.as_ref().unwrap_or(sent), ..write };
+        self.resolve_rest(version, rest, is_whole, block_rows, change)
+    }
+
+    /// Completes a change that has a write's frames, given the `rest` of its rows.
+    pub(super) fn resolve_rest(
+        &mut self,
+        version: &Version,
+        rest: Step,
+        is_whole: bool,
+        block_rows: usize,
+        mut change: Change,
+    ) -> Result<Change> {
+        if (change.chunks.is_empty() || !rest.rows.is_empty())
+            && let Some(instead) =
+                self.resolve_rows(version, rest, is_whole, block_rows, &mut change)?
+        {
+            return Ok(instead);
         }
-        if !is_all_framed {
-            let part = Step { rows: sent, ..write };
-            if let Some(instead) =
-                self.resolve_rows(version, part, is_whole, block_rows, &mut change)?
-            {
-                return Ok(instead);
-            }
-        }
-        if is_counted {
+        if rest.rows.on_conflict == OnConflict::Nothing {
             change.verdict = Some(Verdict::Applied { added: change.added.0 });
         }
         self.join_small(version, &mut change, block_rows)?;
@@ -360,7 +366,7 @@ impl Applier {
 }
 
 impl Change {
-    fn add(&mut self, chunks: Vec<Chunk>) {
+    pub(super) fn add(&mut self, chunks: Vec<Chunk>) {
         for chunk in chunks {
             self.touches.add(&chunk);
             self.added.0 += chunk.len() as u64;

@@ -6,5 +6,6 @@ pub(crate) mod delete;
 pub(crate) mod lookup;
 pub(crate) mod recount;
 pub(crate) mod repeats;
+mod sheets;
 mod slices;
 pub(crate) mod writers;

@@ -23,6 +23,7 @@ mod recounts;
 mod rollups;
 mod runs;
 mod salvage;
+mod sheets;
 mod skew;
 mod strips;
 mod tiles;

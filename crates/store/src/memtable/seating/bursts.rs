@@ -5,9 +5,10 @@
 //! write goes to the same cells. Older bursts are left to be looked up, and share no key with the frames.
 
 use std::collections::hash_map::Entry;
+use std::ops::Range;
 
 use foldhash::{HashMap, HashMapExt};
-use trefoil_model::{Keys, Stamp};
+use trefoil_model::{Keys, Stamp, TagRef};
 
 use super::Seating;
 use super::hall::{Hall, Matrix};
@@ -21,16 +22,33 @@ const ROWS_PER_NAME: usize = 4;
 /// If more than one row in so many is left over, those may fill the frames that the others would leave gaps in.
 const ROWS_PER_LEFT_OVER: usize = 8;
 /// The first slot of a column that a roster lacks. One that really begins there is taken to be lacking too.
-const NO_COLUMN: u16 = u16::MAX;
+pub(super) const NO_COLUMN: u16 = u16::MAX;
 
 /// A hall that the write has rows in.
-struct Visit<'a> {
+pub(super) struct Visit<'a> {
     at: u32,
     hall: &'a Hall,
     matrix: &'a Matrix,
     /// The first slot of the column of each value of the write's last tag.
-    columns: Vec<u16>,
+    pub columns: Vec<u16>,
     lacks_some: bool,
+}
+
+/// Deals a write's bursts to drafts. It gives up as soon as the write turns out not to suit that.
+pub(super) struct BurstPlanner<'a> {
+    seating: &'a Seating,
+    all: &'a Series,
+    planner: Planner<'a>,
+    visits: Vec<Visit<'a>>,
+    /// The position there of the last line's hall.
+    last: usize,
+    /// By hall, line and time.
+    drafts: HashMap<(u32, u16, i64), u32>,
+    name: Vec<u8>,
+    names_left: usize,
+    /// The rows that are not the latest of their lines, and the most that may be left over.
+    old: usize,
+    most_left: usize,
 }
 
 impl Seating {
@@ -47,12 +65,26 @@ impl Seating {
         let plan = self.plan_bursts(keys, &all)?;
         let others = Vec::from_iter(plan.listed().flatten().map(|row| row as u32));
         let chunks = self.frames(&plan, &values(), stamp);
-        let has_stranger = plan.frames.iter().zip(&chunks).any(|(draft, chunk)| {
-            let matrix = self.hall(draft.hall).matrix(&all).zip(chunk.frame());
+        self.keep_bursts(&plan, &chunks, (keys.len(), others.len()), last_wins, &all)?;
+        Some((chunks, others))
+    }
+
+    /// Notes the times of a plan's frames, of a write of so many `rows` with so many `others`. Fails, and notes nothing, if
+    /// they have a row in a vacant slot, or have lost one that counts.
+    pub(super) fn keep_bursts(
+        &mut self,
+        plan: &Plan,
+        chunks: &[Chunk],
+        (rows, others): (usize, usize),
+        last_wins: bool,
+        all: &Series,
+    ) -> Option<()> {
+        let has_stranger = plan.frames.iter().zip(chunks).any(|(draft, chunk)| {
+            let matrix = self.hall(draft.hall).matrix(all).zip(chunk.frame());
             matrix.is_none_or(|(matrix, frame)| matrix.has_vacant_among(&frame.present))
         });
-        let distinct = others.len() + chunks.iter().map(Chunk::len).sum::<usize>();
-        if has_stranger || (!last_wins && distinct < keys.len()) {
+        let distinct = others + chunks.iter().map(Chunk::len).sum::<usize>();
+        if has_stranger || (!last_wins && distinct < rows) {
             return None;
         }
         for draft in &plan.frames {
@@ -64,36 +96,22 @@ impl Seating {
                 }
             }
         }
-        self.count_down(keys.len());
-        Some((chunks, others))
+        self.count_down(rows);
+        Some(())
     }
 
     /// Its frames may have rows in vacant slots.
     fn plan_bursts(&self, keys: &Keys, all: &Series) -> Option<Plan> {
         let (last_tag, stem) = keys.tags.split_last()?;
-        let (bursts, most_left) = (keys.ends.len(), keys.len() / ROWS_PER_LEFT_OVER);
-        let mut names_left = (keys.len() / ROWS_PER_NAME).checked_sub(bursts)?;
-        let (mut planner, mut slots) = (Planner::new(&self.halls), vec![0; keys.len()]);
-        let (mut visits, mut places) = (Vec::<Visit>::new(), Vec::with_capacity(bursts));
-        let (mut drafts, mut name) = (HashMap::with_capacity(bursts), Vec::new());
-        let (mut place, mut old) = (0, 0);
+        let mut planner = BurstPlanner::new(self, all, (keys.ends.len(), keys.len()))?;
+        let (mut slots, mut places) = (vec![0; keys.len()], Vec::with_capacity(keys.ends.len()));
         for (burst, &time) in keys.times.iter().enumerate() {
             let rows = keys.rows_of(burst);
-            let tags = stem.iter().map(|tag| &tag.dictionary[tag.codes[burst] as usize]);
-            let line = visits.get(place).and_then(|it| it.matrix.lines.find(tags, &mut name));
-            let line = match line {
-                Some(line) => line,
-                None => {
-                    let seat = self.seats.get(all.find_one(keys, (burst, rows.start))? as usize)?;
-                    place = visits.iter().position(|it| it.at == seat.hall).unwrap_or(visits.len());
-                    if place == visits.len() {
-                        names_left = names_left.checked_sub(last_tag.dictionary.len())?;
-                        visits.push(self.visit(seat.hall, keys, all)?);
-                    }
-                    seat.line
-                }
-            };
-            let Visit { at, hall, columns, lacks_some, .. } = &visits[place];
+            let tags = stem.iter().map(|tag| (&tag.dictionary[tag.codes[burst] as usize]).into());
+            let any_series = || all.find_one(keys, (burst, rows.start));
+            let columns = last_tag.dictionary.iter().map(TagRef::from);
+            let (place, line) = planner.find_line(tags, any_series, columns)?;
+            let Visit { columns, lacks_some, .. } = &planner.visits[place];
             let (codes, columns) = (&last_tag.codes[rows.clone()], &columns[..]);
             if *lacks_some && codes.iter().any(|&code| columns[code as usize] == NO_COLUMN) {
                 return None;
@@ -102,39 +120,96 @@ impl Seating {
                 *slot = columns[code as usize] + line;
             }
             places.push(place);
-
-            if time <= hall.last_times[usize::from(line)].of_all {
-                old += rows.len();
-                (old <= most_left).then_some(())?;
-                planner.put(NO_DRAFT, rows);
-                continue;
-            }
-            match drafts.entry((*at, line, time)) {
-                Entry::Occupied(draft) => planner.put(*draft.get(), rows),
-                Entry::Vacant(draft) => _ = draft.insert(planner.add((*at, line), time, rows)),
-            }
+            planner.add((place, line), time, rows)?;
         }
 
-        let plan = planner.finish(slots);
+        let (plan, visits) = planner.finish(slots)?;
         let is_seated = |row: usize| {
             let hall = visits[places[keys.burst_of(row)]].hall;
             hall.roster.series[usize::from(plan.slots[row])] != VACANT
         };
-        let is_good = plan.listed().map(|rows| rows.len()).sum::<usize>() <= most_left
-            && plan.listed().flatten().all(is_seated);
-        (is_good && !plan.frames.is_empty()).then_some(plan)
+        let are_seated = plan.listed().flatten().all(is_seated);
+        are_seated.then_some(plan)
+    }
+}
+
+impl<'a> BurstPlanner<'a> {
+    /// For a write of so many bursts and rows.
+    pub fn new(
+        seating: &'a Seating,
+        all: &'a Series,
+        (bursts, rows): (usize, usize),
+    ) -> Option<Self> {
+        Some(Self {
+            names_left: (rows / ROWS_PER_NAME).checked_sub(bursts)?,
+            seating,
+            all,
+            planner: Planner::new(&seating.halls),
+            visits: Vec::new(),
+            last: 0,
+            drafts: HashMap::with_capacity(bursts),
+            name: Vec::new(),
+            old: 0,
+            most_left: rows / ROWS_PER_LEFT_OVER,
+        })
     }
 
-    fn visit(&self, at: u32, keys: &Keys, all: &Series) -> Option<Visit<'_>> {
-        let hall = self.halls.get(at as usize)?.as_ref()?;
-        let (matrix, mut name) = (hall.matrix(all)?, Vec::new());
-        matrix.columns.prefetch();
-        matrix.lines.prefetch();
-        let first_slot = |tag| {
-            let column = matrix.columns.find([tag], &mut name);
-            column.map_or(NO_COLUMN, |column| column * hall.roster.lines as u16)
-        };
-        let columns = Vec::from_iter(keys.tags.last()?.dictionary.iter().map(first_slot));
-        Some(Visit { at, hall, matrix, lacks_some: columns.contains(&NO_COLUMN), columns })
+    /// The visit and the line of a `stem`, given a way to find any of its series, and the values of the write's last tag.
+    #[inline]
+    pub fn find_line<'t>(
+        &mut self,
+        stem: impl Iterator<Item = TagRef<'t>>,
+        any_series: impl FnOnce() -> Option<u32>,
+        columns: impl ExactSizeIterator<Item = TagRef<'t>>,
+    ) -> Option<(usize, u16)> {
+        let visit = self.visits.get(self.last);
+        if let Some(line) = visit.and_then(|it| it.matrix.lines.find(stem, &mut self.name)) {
+            return Some((self.last, line));
+        }
+        let seat = self.seating.seats.get(any_series()? as usize)?;
+        self.last =
+            self.visits.iter().position(|it| it.at == seat.hall).unwrap_or(self.visits.len());
+        if self.last == self.visits.len() {
+            self.names_left = self.names_left.checked_sub(columns.len())?;
+            let hall = self.seating.halls.get(seat.hall as usize)?.as_ref()?;
+            let matrix = hall.matrix(self.all)?;
+            matrix.columns.prefetch();
+            matrix.lines.prefetch();
+            let first_slot = |tag| {
+                let column = matrix.columns.find([tag], &mut self.name);
+                column.map_or(NO_COLUMN, |column| column * hall.roster.lines as u16)
+            };
+            let columns = Vec::from_iter(columns.map(first_slot));
+            let lacks_some = columns.contains(&NO_COLUMN);
+            self.visits.push(Visit { at: seat.hall, hall, matrix, columns, lacks_some });
+        }
+        Some((self.last, seat.line))
+    }
+
+    /// Takes the next burst, which is in a line that has been found.
+    #[inline]
+    pub fn add(
+        &mut self,
+        (visit, line): (usize, u16),
+        time: i64,
+        rows: Range<usize>,
+    ) -> Option<()> {
+        let Visit { at, hall, .. } = self.visits[visit];
+        if time <= hall.last_times[usize::from(line)].of_all {
+            self.old += rows.len();
+            self.planner.put(NO_DRAFT, rows);
+            return (self.old <= self.most_left).then_some(());
+        }
+        match self.drafts.entry((at, line, time)) {
+            Entry::Occupied(draft) => self.planner.put(*draft.get(), rows),
+            Entry::Vacant(draft) => _ = draft.insert(self.planner.add((at, line), time, rows)),
+        }
+        Some(())
+    }
+
+    pub fn finish(self, slots: Vec<u16>) -> Option<(Plan, Vec<Visit<'a>>)> {
+        let plan = self.planner.finish(slots);
+        let left: usize = plan.listed().map(|rows| rows.len()).sum();
+        (left <= self.most_left && !plan.frames.is_empty()).then_some((plan, self.visits))
     }
 }

@@ -4,7 +4,7 @@
 //! order they come, and those that fill at least half of a roster are a frame. If too many are left over, their series
 //! get new rosters. What is left over after that is listed.
 //!
-//! Most writes skip the series and the seats, and are framed [by bursts](bursts).
+//! Most writes skip the series and the seats, and are framed [by bursts](bursts), or straight from their [sheets].
 //!
 //! This decides only how one replica holds rows in memory, so replicas need not agree on it.
 
@@ -13,12 +13,13 @@ mod hall;
 mod names;
 mod plan;
 mod rosters;
+mod sheets;
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use hall::Hall;
-use plan::Plan;
+use plan::{Draft, Plan};
 use trefoil_kernels::bitset::BitSet;
 use trefoil_model::Stamp;
 
@@ -238,32 +239,36 @@ impl Seating {
 
         let (mut chunks, mut used) = (Vec::with_capacity(plan.frames.len()), BitSet::default());
         for (draft, pieces) in plan.frames.iter().zip(pieces.chunk_by(|a, b| a.frame == b.frame)) {
-            let hall = self.halls[draft.hall as usize].as_mut().expect("series are seated in it");
-            let (roster, own) = (&hall.roster, || pieces.iter().map(|piece| piece.rows.clone()));
-            let scatter =
-                |cells: &ValueColumn| cells.scattered(own(), &plan.slots, roster.series.len());
+            let slots = self.hall(draft.hall).roster.series.len();
+            let own = || pieces.iter().map(|piece| piece.rows.clone());
+            let values = values.iter().map(|cells| cells.scattered(own(), &plan.slots, slots));
             // Setting a byte needs no load, as setting a bit would.
             has_row.clear();
-            has_row.resize(roster.series.len().next_multiple_of(64), 0);
+            has_row.resize(slots.next_multiple_of(64), 0);
             for some in own() {
                 let has_row = &mut has_row[..];
                 plan.slots[some].iter().for_each(|&slot| has_row[usize::from(slot)] = 1);
             }
-            let (present, rows_of_lines) = tally(&has_row, roster);
-            let frame = Frame {
-                roster: Arc::clone(roster),
-                tick: Tick::new(
-                    stamp,
-                    draft.lines.iter().map(|it| it.time).collect(),
-                    rows_of_lines,
-                ),
-                present,
-            };
-            chunks.push(hall.chunk(frame, values.iter().map(scatter).collect()));
-            hall.uses += usize::from(!used.contains(draft.hall));
-            used.insert(draft.hall);
+            chunks.push(self.frame((draft, &has_row), values.collect(), stamp, &mut used));
         }
         chunks
+    }
+
+    /// The frame of a draft, given a byte for each slot that says whether it has a row. `used` has the halls of the write's earlier frames.
+    fn frame(
+        &mut self,
+        (draft, has_row): (&Draft, &[u8]),
+        values: Vec<ValueColumn>,
+        stamp: Stamp,
+        used: &mut BitSet,
+    ) -> Chunk {
+        let hall = self.halls[draft.hall as usize].as_mut().expect("series are seated in it");
+        let (present, rows_of_lines) = tally(has_row, &hall.roster);
+        let tick = Tick::new(stamp, draft.lines.iter().map(|it| it.time).collect(), rows_of_lines);
+        let chunk = hall.chunk(Frame { roster: Arc::clone(&hall.roster), tick, present }, values);
+        hall.uses += usize::from(!used.contains(draft.hall));
+        used.insert(draft.hall);
+        chunk
     }
 }
 

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use foldhash::fast::RandomState;
 use hashbrown::HashTable;
-use trefoil_model::Tag;
+use trefoil_model::{Tag, TagRef};
 
 /// A number for each of some lists of tags.
 #[derive(Default)]
@@ -21,12 +21,12 @@ pub struct Names {
 
 /// Appends the bytes that stand for some tags. No other tags of the same types have those.
 #[inline]
-fn spell<'a>(tags: impl IntoIterator<Item = &'a Tag>, out: &mut Vec<u8>) {
+fn spell<'a>(tags: impl IntoIterator<Item: Into<TagRef<'a>>>, out: &mut Vec<u8>) {
     for tag in tags {
-        match tag {
-            Tag::Integer(integer) => out.extend_from_slice(&integer.to_le_bytes()),
-            Tag::Text(text) => {
-                out.extend_from_slice(text.as_bytes());
+        match tag.into() {
+            TagRef::Integer(integer) => out.extend_from_slice(&integer.to_le_bytes()),
+            TagRef::Text(text) => {
+                out.extend_from_slice(text);
                 // No UTF-8 has this byte.
                 out.push(u8::MAX);
             }
@@ -39,7 +39,7 @@ impl Names {
     #[inline]
     pub fn find<'a>(
         &self,
-        tags: impl IntoIterator<Item = &'a Tag>,
+        tags: impl IntoIterator<Item: Into<TagRef<'a>>>,
         scratch: &mut Vec<u8>,
     ) -> Option<u16> {
         scratch.clear();
