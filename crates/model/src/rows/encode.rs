@@ -374,8 +374,8 @@ mod tests {
         let rows = Rows { keys: Keys::new(&times, tags.clone()), values, on_conflict, rounded };
         let encoded = rows.encode().unwrap();
         assert_eq!(encoded.decode().as_ref(), Ok(&rows));
-        let tags = [b"a", b"b"].map(|it| vec![TagRef::Text(it)]);
-        assert_eq!(encoded.with_dictionaries(|all| all == tags), Some(true));
+        let distinct = [b"a", b"b"].map(|it| vec![TagRef::Text(it)]);
+        assert_eq!(encoded.with_dictionaries(|all| all == distinct), Some(true));
 
         let (_, stream, forms): (Bytes, Bytes, Vec<Form<Bytes>>) =
             take(&mut &encoded.bytes[..]).unwrap();

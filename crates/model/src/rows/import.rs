@@ -1,9 +1,10 @@
 //! From Arrow batches to [`Rows`].
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, RecordBatch, StringViewArray, UInt32Array, downcast_dictionary_array,
+    Array, ArrayAccessor, ArrayRef, AsArray, GenericStringArray, OffsetSizeTrait, RecordBatch,
+    StringViewArray, downcast_dictionary_array,
 };
-use arrow::compute::{cast, concat, take};
+use arrow::compute::{cast, concat};
 use arrow::datatypes::{ArrowNativeType, DataType, Int64Type, TimestampMicrosecondType};
 use foldhash::HashMap;
 
@@ -54,37 +55,78 @@ fn append_bursts(
     let (mut breaks, stem) = (Breaks::new(times.len()), tags.len().saturating_sub(1));
     breaks.add(times);
     let arrays = Vec::from_iter(table.tags.iter().map(|&column| batch.column(column)));
-    for (coder, &array) in tags.iter_mut().zip(&arrays[..stem]) {
+    for &array in &arrays[..stem] {
         downcast_dictionary_array!(
             array => breaks.add(array.keys().values()),
-            // Equal texts may lie in different places, so each row is coded.
-            _ => {
-                coder.append(array)?;
-                breaks.add(&coder.column.codes[keys.ends.len()..]);
-            }
+            DataType::Utf8 => breaks.add_texts(array.as_string::<i32>()),
+            DataType::LargeUtf8 => breaks.add_texts(array.as_string::<i64>()),
+            DataType::Utf8View => breaks.add_views(array.as_string_view()),
+            _ => breaks.add(wide(array)?.as_primitive::<Int64Type>().values()),
         );
     }
-    let starts = UInt32Array::from(breaks.starts());
+    let starts = breaks.starts();
     for (coder, &array) in tags.iter_mut().zip(&arrays[..stem]) {
-        if array.as_any_dictionary_opt().is_some() {
-            coder.append(&take(array, &starts, None).map_err(arrow_failure)?)?;
-        } else {
-            let codes = &mut coder.column.codes[keys.ends.len()..];
-            starts
-                .values()
-                .iter()
-                .enumerate()
-                .for_each(|(at, &row)| codes[at] = codes[row as usize]);
-            coder.column.codes.truncate(keys.ends.len() + starts.len());
-        }
+        coder.append(array, starts.iter().map(|&row| row as usize))?;
     }
     if let Some((coder, array)) = tags.last_mut().zip(arrays.last()) {
-        coder.append(array)?;
+        coder.append(array, 0..array.len())?;
     }
-    let before = keys.len() as u32;
-    keys.ends.extend(ends_of(starts.values(), times.len()).map(|end| before + end));
-    keys.times.extend(starts.values().iter().map(|&row| times[row as usize]));
+    let (before, first) = (keys.len() as u32, keys.ends.len());
+    keys.ends.extend(ends_of(&starts, times.len()).map(|end| before + end));
+    keys.times.extend(starts.iter().map(|&row| times[row as usize]));
+
+    // Clients cut their batches by size, and so in the middle of a burst.
+    let goes_on = (1..keys.ends.len()).contains(&first)
+        && keys.times[first - 1] == keys.times[first]
+        && tags[..stem].iter().all(|it| it.column.codes[first - 1] == it.column.codes[first]);
+    if goes_on {
+        keys.ends.remove(first - 1);
+        keys.times.remove(first);
+        tags[..stem].iter_mut().for_each(|it| _ = it.column.codes.remove(first));
+    }
     Ok(())
+}
+
+fn wide(integers: &ArrayRef) -> Result<ArrayRef> {
+    cast(integers, &DataType::Int64).map_err(arrow_failure)
+}
+
+impl Breaks {
+    /// Texts lie one after another, so those of a run are compared all at once, with the same bytes a text further on.
+    fn add_texts<O: OffsetSizeTrait>(&mut self, texts: &GenericStringArray<O>) {
+        let (offsets, bytes) = (texts.value_offsets(), texts.value_data());
+        let text = |row: usize| &bytes[offsets[row].as_usize()..offsets[row + 1].as_usize()];
+        let are_like = |row: usize, count: usize| {
+            let Some(ends) = offsets.get(row..row + count + 2) else { return false };
+            let (first, len) = (ends[0].as_usize(), ends[1] - ends[0]);
+            ends.iter().zip(&ends[1..]).fold(true, |all, (&start, &end)| all & (end - start == len))
+                && bytes[first..ends[count].as_usize()]
+                    == bytes[ends[1].as_usize()..ends[count + 1].as_usize()]
+        };
+        let mut row = 0;
+        while row + 1 < texts.len() {
+            if text(row) != text(row + 1) {
+                row += 1;
+                self.set(row);
+                continue;
+            }
+            row += 1;
+            for count in [32, 4] {
+                while are_like(row, count) {
+                    row += count;
+                }
+            }
+        }
+    }
+
+    /// Equal views are equal texts, but equal long texts may lie in different places.
+    fn add_views(&mut self, texts: &StringViewArray) {
+        for (row, pair) in (1..).zip(texts.views().windows(2)) {
+            if pair[0] != pair[1] && texts.value(row - 1) != texts.value(row) {
+                self.set(row);
+            }
+        }
+    }
 }
 
 /// A row of the wrong shape would stop every replica that applied it, so none gets past here.
@@ -127,59 +169,82 @@ struct TagCoder {
 }
 
 impl TagCoder {
-    fn append(&mut self, array: &ArrayRef) -> Result<()> {
-        if array.is_empty() {
-            return Ok(());
-        }
-        if array.data_type().is_integer() {
-            let wide = cast(array, &DataType::Int64).map_err(arrow_failure)?;
-            for run in wide.as_primitive::<Int64Type>().values().chunk_by(PartialEq::eq) {
-                let code = self.integer(run[0]);
-                self.column.codes.extend(std::iter::repeat_n(code, run.len()));
-            }
-            return Ok(());
-        }
-
-        let dictionary = array.as_any_dictionary_opt();
-        // One large dictionary may serve any number of short batches, and is not gone through for each.
-        if let Some(coded) = dictionary.filter(|it| it.values().len() / MOST_UNUSED > it.len()) {
-            return self.append(&take(coded.values(), coded.keys(), None).map_err(arrow_failure)?);
-        }
-        let texts = dictionary.map_or(array, |dictionary| dictionary.values());
-        let texts = cast(texts, &DataType::Utf8View).map_err(arrow_failure)?;
-        let texts = texts.as_string_view();
+    /// Appends the codes of some rows of an array.
+    fn append(
+        &mut self,
+        array: &ArrayRef,
+        rows: impl ExactSizeIterator<Item = usize> + Clone,
+    ) -> Result<()> {
+        self.column.codes.reserve(rows.len());
         downcast_dictionary_array!(
-            array => self.append_keys(array.keys().values(), texts),
-            _ => self.append_texts(texts),
+            array => {
+                let keys = array.keys().values();
+                self.append_keys(rows.map(|row| keys[row].as_usize()), array.values());
+            }
+            DataType::Utf8 => self.append_texts(array.as_string::<i32>(), rows),
+            DataType::LargeUtf8 => self.append_texts(array.as_string::<i64>(), rows),
+            DataType::Utf8View => self.append_texts(array.as_string_view(), rows),
+            _ => {
+                let (integers, mut above) = (wide(array)?, None);
+                let integers = integers.as_primitive::<Int64Type>().values();
+                for integer in rows.map(|row| integers[row]) {
+                    let same = above.filter(|&(same, _)| same == integer);
+                    let (_, code) = *above.insert(same.unwrap_or_else(|| (integer, self.integer(integer))));
+                    self.column.codes.push(code);
+                }
+            }
         );
         Ok(())
     }
 
     /// Codes keep the order of the sender's dictionary, in which it tends to send its rows too.
-    fn append_keys<K: ArrowNativeType>(&mut self, keys: &[K], texts: &StringViewArray) {
+    fn append_keys(
+        &mut self,
+        keys: impl ExactSizeIterator<Item = usize> + Clone,
+        texts: &ArrayRef,
+    ) {
         const UNUSED: u32 = u32::MAX;
-        if texts.len() == 1 {
-            let code = self.text(texts.value(0));
-            return self.column.codes.extend(std::iter::repeat_n(code, keys.len()));
+        let text = |key: usize| match texts.data_type() {
+            DataType::Utf8 => texts.as_string::<i32>().value(key),
+            DataType::LargeUtf8 => texts.as_string::<i64>().value(key),
+            _ => texts.as_string_view().value(key),
+        };
+        // One large dictionary may serve any number of short batches, and is not gone through for each.
+        if texts.len() / MOST_UNUSED > keys.len() {
+            for key in keys {
+                let code = self.text(text(key));
+                self.column.codes.push(code);
+            }
+            return;
         }
         let mut codes = vec![UNUSED; texts.len()];
-        keys.iter().for_each(|key| codes[key.as_usize()] = 0);
-        for (key, code) in codes.iter_mut().enumerate().filter(|(_, code)| **code != UNUSED) {
-            *code = self.text(texts.value(key));
+        keys.clone().for_each(|key| codes[key] = 0);
+        if self.texts.is_empty() {
+            let used = codes.iter().filter(|&&code| code != UNUSED).count();
+            self.texts.reserve(used);
+            self.column.dictionary.reserve(used);
         }
-        self.column.codes.extend(keys.iter().map(|key| codes[key.as_usize()]));
+        for (key, code) in codes.iter_mut().enumerate().filter(|(_, code)| **code != UNUSED) {
+            *code = self.text(text(key));
+        }
+        self.column.codes.extend(keys.map(|key| codes[key]));
     }
 
-    /// Rows come in runs of one tag, and equal views are equal strings.
-    fn append_texts(&mut self, texts: &StringViewArray) {
-        let mut run = None;
-        for (row, &view) in texts.views().iter().enumerate() {
-            let code = match run {
-                Some((same, code)) if same == view => code,
-                _ => self.text(texts.value(row)),
+    /// A source lists its sensors in one order each time, so a text is first compared with the one that last followed the row above.
+    fn append_texts<'a>(
+        &mut self,
+        texts: impl ArrayAccessor<Item = &'a str>,
+        rows: impl Iterator<Item = usize>,
+    ) {
+        const GUESSES: usize = 512;
+        let (mut followers, mut above) = ([None::<(&str, u32)>; GUESSES], 0);
+        for text in rows.map(|row| texts.value(row)) {
+            let follower = &mut followers[above as usize % GUESSES];
+            above = match *follower {
+                Some((same, code)) if same == text => code,
+                _ => follower.insert((text, self.text(text))).1,
             };
-            run = Some((view, code));
-            self.column.codes.push(code);
+            self.column.codes.push(above);
         }
     }
 

@@ -105,6 +105,14 @@ impl Keys {
         &self.tags[tag].dictionary[self.code(tag, place) as usize]
     }
 
+    /// A number for all the tags of a burst but the last, unless their dictionaries are too large for one.
+    #[inline]
+    pub(super) fn stem_number(&self, burst: usize) -> Option<u64> {
+        self.tags.split_last()?.1.iter().try_fold(0u64, |number, tag| {
+            number.checked_mul(tag.dictionary.len() as u64)?.checked_add(tag.codes[burst].into())
+        })
+    }
+
     /// A hash of each row's key, which is the same on every node.
     pub fn hashes(&self) -> Vec<u64> {
         let of_tag = |tag: &Tag| match tag {
@@ -193,6 +201,10 @@ impl Breaks {
         for (is_break, (before, item)) in breaks.iter_mut().zip(items.iter().zip(&items[1..])) {
             *is_break |= u8::from(before != item);
         }
+    }
+
+    pub fn set(&mut self, row: usize) {
+        self.0[row] = 1;
     }
 
     pub fn starts(mut self) -> Vec<u32> {

@@ -10,6 +10,7 @@ mod import;
 mod keys;
 mod narrow;
 mod parts;
+mod regroup;
 mod rounded;
 mod sheets;
 mod size;

@@ -68,10 +68,16 @@ proptest! {
             (sent[at].0, sent[at].1) = (sent[at - 1].0, sent[at - 1].1.clone());
         }
         let table = table();
-        let (first, second) = sent.split_at(sent.len() / 2);
+        let (first, rest) = sent.split_at(sent.len() / 3);
+        let (second, third) = rest.split_at(rest.len() / 2);
         let coded: DictionaryArray<Int8Type> = first.iter().map(|row| row.1.as_str()).collect();
         let plain = StringViewArray::from_iter_values(second.iter().map(|row| &row.1));
-        let batches = [batch(first, Arc::new(coded)), batch(second, Arc::new(plain))];
+        let joined = StringArray::from_iter_values(third.iter().map(|row| &row.1));
+        let batches = [
+            batch(first, Arc::new(coded)),
+            batch(second, Arc::new(plain)),
+            batch(third, Arc::new(joined)),
+        ];
         let rows = Rows::from_batches(&table, &batches).unwrap();
         prop_assert_eq!(listed(&rows), sent.clone());
 
@@ -98,6 +104,23 @@ proptest! {
             arrived += part.len();
         }
         prop_assert_eq!(arrived, sent.len());
+    }
+}
+
+proptest! {
+    #[test]
+    fn a_burst_is_as_long_as_its_texts_agree_wherever_its_batches_are_cut(
+        runs in prop::collection::vec(("a{0,3}b?", 1..90usize), 1..12),
+        cut: prop::sample::Index,
+    ) {
+        let sites = runs.iter().flat_map(|(site, len)| std::iter::repeat_n(site.clone(), *len));
+        let sent = Vec::from_iter((0..).zip(sites).map(|(meter, site)| (0, site, meter, None)));
+        let whole = batch(&sent, Arc::new(StringArray::from_iter_values(sent.iter().map(|row| &row.1))));
+        let cut = cut.index(sent.len());
+        let batches = [whole.slice(0, cut), whole.slice(cut, sent.len() - cut)];
+        let rows = Rows::from_batches(&table(), &batches).unwrap();
+        prop_assert_eq!(rows.keys.ends.len(), sent.chunk_by(|a, b| a.1 == b.1).count());
+        prop_assert_eq!(listed(&rows), sent);
     }
 }
 

@@ -633,7 +633,11 @@ fn encode(entry: &TableEntry, rows: Gathered, now: i64) -> Result<Vec<Write>> {
             let write = writes
                 .entry((window, shard))
                 .or_insert_with(|| Write::empty(partitions(window)[shard as usize].clone()));
-            let part = whole.map_or_else(|| rows.encode(), |whole| Ok(whole.clone()))?;
+            let part = match (rows.regrouped(), whole) {
+                (Some(regrouped), _) => regrouped.encode()?,
+                (None, Some(whole)) => whole.clone(),
+                (None, None) => rows.encode()?,
+            };
             // A tag or a text that many rows share is now in each of their partitions.
             bytes += part.size();
             if bytes > 2 * MAX_ENCODED_BYTES {

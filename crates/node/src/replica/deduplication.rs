@@ -43,6 +43,12 @@ impl Replica {
         let compare = move || -> Result<Option<Parts>> {
             let mut none = None;
             for part in sent.iter() {
+                // History that is loaded for the first time shows that by any one of its keys.
+                if let Some(key) = part.sheets().and_then(|it| it.any_key_of(it.bursts() / 2))
+                    && view.stored_among(&Rows::new(key, Vec::new()))?.next().is_none()
+                {
+                    return Ok(None);
+                }
                 let rows = part.decode()?;
                 if !view.holds(&rows)? {
                     return Ok(None);

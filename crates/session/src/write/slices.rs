@@ -47,16 +47,20 @@ fn cut(
     columns: &[usize],
     growth: &[usize],
 ) -> Result<Vec<Slice>, (usize, Error)> {
-    let mut texts = Vec::new();
+    let (mut texts, mut fixed) = (Vec::new(), table.row_bytes());
     for (array, column) in batch.columns().iter().zip(columns) {
         let tag = table.tags.contains(column).then(|| &table.columns[*column].name);
-        if tag.is_none() || !has_few_short_texts(array) {
+        if let Some(longest) = tag.and_then(|_| longest_if_short(array)) {
+            fixed += longest;
+        } else if tag.is_none() || !has_few_short_texts(array) {
             texts.extend(lengths(array).map(|lengths| (lengths, tag)));
         }
     }
-    let (rows, fixed) = (batch.num_rows(), table.row_bytes());
-    if texts.is_empty() && growth.is_empty() && rows * fixed <= PART_BYTES {
-        return Ok(vec![(0..rows, rows * fixed)]);
+    let rows = batch.num_rows();
+    if texts.is_empty() && growth.is_empty() && fixed <= PART_BYTES {
+        let each = PART_BYTES / fixed;
+        let slices = (0..rows.max(1)).step_by(each).map(|start| start..rows.min(start + each));
+        return Ok(slices.map(|rows| (rows.clone(), rows.len() * fixed)).collect());
     }
 
     let (mut slices, mut start, mut bytes) = (Vec::new(), 0, 0);
@@ -85,9 +89,19 @@ fn cut(
 /// Leaves room for what a row's tags take in a write's dictionaries.
 const MAX_ROW_BYTES: usize = MAX_PART_BYTES - (2 << 20);
 
+/// The longest tag that counts as short.
+const SHORT: usize = 128;
+
+/// The length of the longest of some plain texts, if all are short. Each is then taken to be that long.
+fn longest_if_short(array: &ArrayRef) -> Option<usize> {
+    let offsets = array.as_string_opt::<i32>()?.offsets();
+    let longest =
+        offsets.iter().zip(&offsets[1..]).fold(0, |most, (start, end)| most.max(end - start));
+    Some(longest as usize).filter(|&it| it <= SHORT)
+}
+
 /// The usual form of a tag, which need not be looked at row by row.
 pub(super) fn has_few_short_texts(array: &ArrayRef) -> bool {
-    const SHORT: usize = 128;
     let Some(values) = array.as_any_dictionary_opt().map(|it| it.values()) else { return false };
     let are_short = |lengths: Lengths| (0..values.len()).all(|at| lengths(at) <= SHORT);
     values.len() <= array.len().min(1 << 14) && lengths(values).is_none_or(are_short)

@@ -59,6 +59,8 @@ struct Index {
     times: Vec<i64>,
     /// The least of their series.
     first: u32,
+    /// Their distinct series, ascending.
+    series: Vec<u32>,
     /// Where in `entries` each series from `first` on begins, and where the last ends.
     starts: Vec<u32>,
     /// The time and row of each, sorted by series, time and row.
@@ -71,7 +73,13 @@ impl Index {
         let ids = || suspects.iter().map(|&row| rows.series[row as usize]);
         let (first, last) = ids().fold((u32::MAX, 0), |(a, b), id| (a.min(id), b.max(id)));
         let mut starts = vec![0; (last - first) as usize + 2];
-        ids().for_each(|id| starts[(id - first) as usize] += 1);
+        let mut series = Vec::new();
+        for id in ids() {
+            let count = &mut starts[(id - first) as usize];
+            series.extend((*count == 0).then_some(id));
+            *count += 1;
+        }
+        series.sort_unstable();
         let mut total = 0;
         for start in &mut starts {
             total += *start;
@@ -88,12 +96,13 @@ impl Index {
             times.extend((times.last() != Some(&time)).then_some(time));
         }
         if !times.is_sorted_by(|later, earlier| later >= earlier) {
-            let ranges = starts.windows(2).map(|ends| ends[0] as usize..ends[1] as usize);
-            ranges.for_each(|range| entries[range].sort_unstable());
+            for at in series.iter().map(|&id| (id - first) as usize) {
+                entries[starts[at] as usize..starts[at + 1] as usize].sort_unstable();
+            }
         }
         times.sort_unstable();
         times.dedup();
-        Self { times, first, starts, entries }
+        Self { times, first, series, starts, entries }
     }
 
     #[inline]
@@ -115,8 +124,8 @@ impl Index {
     /// For each row, whether a later one has its key. All but the first of those are suspects.
     fn losers(&self, rows: &RowSet, suspects: &[u32]) -> Vec<bool> {
         let mut losers = vec![false; rows.len()];
-        for ends in self.starts.windows(2) {
-            let pairs = self.entries[ends[0] as usize..ends[1] as usize].windows(2);
+        for &id in &self.series {
+            let pairs = self.of_series(id).windows(2);
             pairs
                 .filter(|pair| pair[0].0 == pair[1].0)
                 .for_each(|it| losers[it[0].1 as usize] = true);
@@ -147,7 +156,8 @@ impl Index {
     fn predicate(&self, time: TimeRange, stamp: Stamp) -> Predicate {
         let end = self.first + self.starts.len() as u32 - 1;
         let has_one = |&id: &u32| self.of_series(id).iter().any(|entry| time.contains(entry.0));
-        let series = Selection::of(end as usize, (self.first..end).filter(has_one).collect());
+        let series =
+            Selection::of(end as usize, self.series.iter().copied().filter(has_one).collect());
         Predicate { stamp, time, series: Some(series), ..Predicate::ALL }
     }
 }

@@ -4,8 +4,10 @@
 //! packed is each word's difference from the line's word in the sheet before, less the least of those. A column that is
 //! new, or has changed its scale, begins from zero. A line without a cell repeats its word, so readers need no mask.
 //!
+//! The differences are cut into *digits* of up to 8 bits. Eight lines' digits fit a `u64`, which one vector takes apart.
+//!
 //! ```text
-//! column = scale:u8 width:u8 least:varint (`width` bits for each line)
+//! column = scale:u8 width:u8 least:varint (a digit for each line)*
 //! ```
 
 use std::hint::select_unpredictable;
@@ -23,8 +25,8 @@ const NO_SCALE: u8 = u8::MAX;
 const ROUNDER: f64 = 6_755_399_441_055_744.0;
 /// Bits are read and written a `u64` at a time, so this many bytes must follow the last column.
 pub const PADDING: usize = 8;
-/// More bits than this may not lie within one `u64` that begins at a byte, unless they are all 64.
-const WIDEST_UNALIGNED: u32 = 56;
+/// The lines whose digits are packed together. Slices of words are padded to a multiple of this.
+pub const GROUP: usize = 8;
 
 /// The scale and the words that each column of one of a table's values last had.
 pub struct History {
@@ -47,12 +49,13 @@ pub struct Column<'a> {
 
 impl History {
     pub fn new(columns: usize, lines: usize, sheets: usize) -> Self {
-        let stride = if sheets > 1 { lines } else { 0 };
-        let words = vec![0; lines.max(columns * stride)];
+        let padded = lines.next_multiple_of(GROUP);
+        let stride = if sheets > 1 { padded } else { 0 };
+        let words = vec![0; padded.max(columns * stride)];
         Self { scales: vec![NO_SCALE; columns], words, lines, stride }
     }
 
-    /// Appends the next sheet's column `at`. `words` is room for one of each line.
+    /// Appends the next sheet's column `at`. `words` is room for one of each line, padded.
     pub fn put(&mut self, out: &mut Vec<u8>, at: usize, column: Column, words: &mut [u64]) {
         let first = column.present.iter().position(|&it| it).expect("a line has a cell");
         let mut scale = BITS;
@@ -67,7 +70,7 @@ impl History {
                 }
             }
         } else {
-            words.copy_from_slice(column.cells);
+            words[..self.lines].copy_from_slice(column.cells);
         }
         let last = &mut self.words[at * self.stride..][..self.lines];
         let mut origin = 0;
@@ -89,9 +92,9 @@ impl History {
         let (&[scale, width], rest) = bytes.split_first_chunk()?;
         *bytes = rest;
         let (least, width) = (unzigzag(take_varint(bytes)?) as u64, u32::from(width));
-        (scale <= BITS && (width <= WIDEST_UNALIGNED || width == u64::BITS)).then_some(())?;
+        (scale <= BITS && width <= u64::BITS).then_some(())?;
         let len = (self.lines * width as usize).div_ceil(8);
-        let words = &mut self.words[at * self.stride..][..self.lines];
+        let words = &mut self.words[at * self.stride..][..self.lines.next_multiple_of(GROUP)];
         if std::mem::replace(&mut self.scales[at], scale) != scale {
             words.fill(0);
         }
@@ -101,9 +104,13 @@ impl History {
     }
 }
 
+/// A division would take several times as long. This rounds as one does, and a cell that it failed would not get its scale.
 #[inline(always)]
 fn from_digits(word: u64, power: f64, was_float: bool) -> f64 {
-    let decimal = (f64::from_bits(word.wrapping_add(ROUNDER.to_bits())) - ROUNDER) / power;
+    let (digits, inverse) =
+        (f64::from_bits(word.wrapping_add(ROUNDER.to_bits())) - ROUNDER, 1.0 / power);
+    let near = digits * inverse;
+    let decimal = near.mul_add(-power, digits).mul_add(inverse, near);
     select_unpredictable(was_float, f64::from(decimal as f32), decimal)
 }
 
@@ -117,13 +124,13 @@ fn word_of(scale: u8, cell: u64, was_float: bool) -> (u64, bool) {
         _ => {
             let power = POWERS[usize::from(scale)];
             let word = (value * power + ROUNDER).to_bits().wrapping_sub(ROUNDER.to_bits());
-            (word, (from_digits(word, power, was_float).to_bits() == cell) & !value.is_nan())
+            (word, (from_digits(word, power, was_float).to_bits() == cell) & value.is_finite())
         }
     }
 }
 
 /// Says whether the scale fits all the cells.
-#[multiversion(targets("x86_64+avx512f+avx512bw+avx512vl", "x86_64+avx2"))]
+#[multiversion(targets("x86_64+avx512f+avx512bw+avx512vl", "x86_64+avx2+fma"))]
 fn to_words(scale: u8, column: Column, were_floats: &[bool], words: &mut [u64]) -> bool {
     let mut all_fit = true;
     let lines = words.iter_mut().zip(column.cells).zip(column.present.iter().zip(were_floats));
@@ -143,7 +150,7 @@ fn to_words(scale: u8, column: Column, were_floats: &[bool], words: &mut [u64]) 
 }
 
 /// Appends the differences of some words from the `last`, which become those words.
-#[multiversion(targets("x86_64+avx512f+avx512bw+avx512vl+bmi2", "x86_64+avx2+bmi2"))]
+#[multiversion(targets("x86_64+avx512f+avx512bw+avx512vl", "x86_64+avx2+fma"))]
 fn pack(out: &mut Vec<u8>, start: (u8, u64), present: &[bool], both: [&mut [u64]; 2]) {
     let ((scale, origin), [words, last]) = (start, both);
     let (mut least, mut most) = (i64::MAX, i64::MIN);
@@ -153,39 +160,53 @@ fn pack(out: &mut Vec<u8>, start: (u8, u64), present: &[bool], both: [&mut [u64]
         (least, most) = (least.min(*word as i64), most.max(*word as i64));
     }
     let width = u64::BITS - most.abs_diff(least).leading_zeros();
-    let width = if width > WIDEST_UNALIGNED { u64::BITS } else { width };
     out.extend([scale, width as u8]);
     put_varint(out, zigzag(least.wrapping_add(origin as i64)));
-    if width == 0 {
-        return;
+    words[present.len()..].fill(least as u64);
+    for (first, bits) in digits_of(width) {
+        let (start, (places, mask)) = (out.len(), places_of(bits));
+        out.resize(start + words.len() / GROUP * bits + PADDING, 0);
+        for (at, group) in (start..).step_by(bits).zip(words.as_chunks::<GROUP>().0) {
+            let digit = |line: usize| {
+                (group[line].wrapping_sub(least as u64) >> first & mask) << places[line]
+            };
+            let digits = (0..GROUP).fold(0, |all, line| all | digit(line));
+            out[at..at + 8].copy_from_slice(&digits.to_le_bytes());
+        }
+        out.truncate(start + (present.len() * bits).div_ceil(8));
     }
-    let mut at = out.len();
-    let end = at + (words.len() * width as usize).div_ceil(8);
-    out.resize(end + PADDING, 0);
-    let (bytes, mut pending, mut filled) = (&mut out[..], 0u64, 0);
-    for word in words {
-        pending |= word.wrapping_sub(least as u64) << filled;
-        bytes[at..at + 8].copy_from_slice(&pending.to_le_bytes());
-        filled += width;
-        at += filled as usize / 8;
-        (pending, filled) = (pending.unbounded_shr(filled & !7), filled % 8);
-    }
-    out.truncate(end);
+}
+
+/// The first bit of each digit of so wide a difference, and how many it has. All but the last have 8.
+#[inline(always)]
+fn digits_of(width: u32) -> impl Iterator<Item = (u32, usize)> {
+    (0..width).step_by(8).map(move |first| (first, (width - first).min(8) as usize))
+}
+
+/// Where each digit of a group begins, and the mask of one.
+#[inline(always)]
+fn places_of(bits: usize) -> ([u64; GROUP], u64) {
+    (std::array::from_fn(|line| (line * bits) as u64), (1 << bits) - 1)
 }
 
 /// Adds packed differences to some words, and turns those into cells.
-#[multiversion(targets("x86_64+avx512f+avx512bw+avx512vl+bmi2", "x86_64+avx2+bmi2"))]
+#[multiversion(targets("x86_64+avx512f+avx512bw+avx512vl", "x86_64+avx2+fma"))]
 fn unpack(bytes: &[u8], head: (u8, u32, u64), were_floats: &[bool], both: [&mut [u64]; 2]) {
     let ((scale, width, least), [words, cells]) = (head, both);
-    if width == 0 {
-        words.iter_mut().for_each(|word| *word = word.wrapping_add(least));
-    } else {
-        let (mask, mut bit) = (u64::MAX >> (u64::BITS - width), 0);
-        for word in words.iter_mut() {
-            let some = bytes[bit / 8..bit / 8 + 8].try_into().map_or(0, u64::from_le_bytes);
-            *word = word.wrapping_add(least).wrapping_add((some >> (bit % 8)) & mask);
-            bit += width as usize;
+    let mut rest = least;
+    for (first, bits) in digits_of(width) {
+        let (start, (places, mask)) = (first as usize / 8 * cells.len(), places_of(bits));
+        for (at, group) in (start..).step_by(bits).zip(words.as_chunks_mut::<GROUP>().0) {
+            let digits = bytes[at..at + 8].try_into().map_or(0, u64::from_le_bytes);
+            let digit = |line: usize| (digits >> places[line] & mask) << first;
+            *group = std::array::from_fn(|line| {
+                group[line].wrapping_add(rest).wrapping_add(digit(line))
+            });
         }
+        rest = 0;
+    }
+    if rest != 0 {
+        words.iter_mut().for_each(|word| *word = word.wrapping_add(rest));
     }
     let lines = cells.iter_mut().zip(&*words).zip(were_floats);
     match scale {

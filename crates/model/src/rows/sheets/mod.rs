@@ -255,7 +255,7 @@ impl<'a> Sheets<'a> {
         self.dictionaries.iter().zip(&self.stems).map(move |(all, codes)| all[codes[line] as usize])
     }
 
-    /// The key of one row of a burst.
+    /// The key of one of a burst's rows.
     pub fn any_key_of(&self, burst: usize) -> Option<Keys> {
         let mut codes = Vec::new();
         self.append_columns(burst, &mut codes)?;

@@ -6,7 +6,7 @@ use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::{DataType, Float32Type, Float64Type, Int16Type, Int32Type, Int64Type};
 use foldhash::HashMap;
 
-use super::cells::{Column, History, PADDING};
+use super::cells::{Column, GROUP, History, PADDING};
 use super::{JOINS, LOOSE, Layout, OPENS, Places};
 use crate::rows::narrow::are_floats;
 use crate::rows::{Keys, Rows, encode, is_all_null, steps};
@@ -60,7 +60,7 @@ pub(in crate::rows) fn put(rows: &Rows) -> Option<Written> {
 
     let (mut masks, mut places) = (Vec::with_capacity(layout.mask_bytes()), Places::new(&layout));
     let (mut present, mut were_floats) = (vec![false; lines], vec![false; lines]);
-    let (mut cells, mut words) = (vec![0; lines], vec![0; lines]);
+    let (mut cells, mut words) = (vec![0; lines], vec![0; lines.next_multiple_of(GROUP)]);
     for group in layout.groups() {
         if layout.kinds[group.start] == OPENS {
             let bursts = || group.clone().filter(|&burst| layout.kinds[burst] != LOOSE);
@@ -101,8 +101,7 @@ pub(in crate::rows) fn put(rows: &Rows) -> Option<Written> {
 
 /// Gives each burst a line and a sheet. Also returns the first burst of each line.
 fn lay_out(keys: &Keys) -> Option<(Layout, Vec<usize>)> {
-    let ((last, stem), bursts) = (keys.tags.split_last()?, keys.ends.len());
-    let columns = last.dictionary.len();
+    let (columns, bursts) = (keys.tags.last()?.dictionary.len(), keys.ends.len());
     let is_loose = |burst: usize| LOOSE_BELOW * keys.rows_of(burst).len() < columns;
     let loose = (0..bursts).filter(|&it| is_loose(it)).map(|it| keys.rows_of(it).len());
     if columns > usize::from(u16::MAX) || loose.sum::<usize>() > keys.len() / ROWS_PER_LOOSE {
@@ -113,10 +112,7 @@ fn lay_out(keys: &Keys) -> Option<(Layout, Vec<usize>)> {
     // The last sheet that has each line, counted from 1.
     let (mut taken_in, mut kinds, mut sheets) = (Vec::new(), Vec::with_capacity(bursts), 0);
     for burst in 0..bursts {
-        let name = stem.iter().try_fold(0u64, |name, tag| {
-            name.checked_mul(tag.dictionary.len() as u64)?.checked_add(tag.codes[burst].into())
-        })?;
-        let line = *known.entry(name).or_insert_with(|| {
+        let line = *known.entry(keys.stem_number(burst)?).or_insert_with(|| {
             first_bursts.push(burst);
             taken_in.push(0);
             first_bursts.len() as u32 - 1

@@ -46,14 +46,15 @@ impl Seating {
     ) -> Option<(Vec<Chunk>, Rows)> {
         let all = dictionary.read();
         let routes = self.route(sheets, &all)?;
-        let blank = |hall: u32| {
-            let slots = self.hall(hall).roster.series.len();
+        let blank = |frame: usize| {
+            let slots = self.hall(routes.plan.frames[frame].hall).roster.series.len();
             let with_cells = sheets.values().enumerate().filter(|(_, (_, has_cells))| *has_cells);
             let values = with_cells.map(|(value, _)| ValueColumn::zeros(table, value, slots));
             Filling { values: values.collect(), has_row: vec![0; slots.next_multiple_of(64)] }
         };
-        let mut fillings = Vec::from_iter(routes.plan.frames.iter().map(|draft| blank(draft.hall)));
-        let others = routes.fill(sheets, &mut fillings)?;
+        let mut fillings = Vec::from_iter(routes.plan.frames.iter().map(|_| None));
+        let others = routes.fill(sheets, &mut fillings, blank)?;
+        let fillings: Vec<Filling> = fillings.into_iter().collect::<Option<_>>()?;
 
         let mut used = BitSet::default();
         let chunk = |(draft, Filling { values, has_row })| {
@@ -90,8 +91,14 @@ impl Seating {
 }
 
 impl Routes {
-    /// Returns the rows that are left over. Nothing if a row has a column that its roster lacks.
-    fn fill(&self, sheets: &Sheets, fillings: &mut [Filling]) -> Option<Rows> {
+    /// Returns the rows that are left over. Nothing if a row has a column that its roster lacks. A frame is made `blank` only
+    /// when its turn comes, and so is filled while it is in the processor's cache.
+    fn fill(
+        &self,
+        sheets: &Sheets,
+        fillings: &mut [Option<Filling>],
+        blank: impl Fn(usize) -> Filling,
+    ) -> Option<Rows> {
         let left_over = (0..sheets.bursts()).filter(|&burst| self.frames[burst].is_none());
         let (mut shares, mut has_stranger) = (Vec::<Share>::new(), false);
         let others = sheets.read(&Vec::from_iter(left_over), |piece| match piece {
@@ -113,13 +120,19 @@ impl Routes {
                     let own = present.iter().zip(lines).map(|(present, own)| present & own);
                     match self.columns[*visit][column] {
                         NO_COLUMN => has_stranger |= own.into_iter().any(|word| word != 0),
-                        first => fillings[*frame].put((value, first), own, &self.lines, cells),
+                        first => fillings[*frame].get_or_insert_with(|| blank(*frame)).put(
+                            (value, first),
+                            own,
+                            &self.lines,
+                            cells,
+                        ),
                     }
                 }
             }
             Piece::Loose { value, burst, columns, cells } => {
                 let Some(frame) = self.frames[burst] else { return };
-                let (line, filling) = (sheets.burst(burst).line, &mut fillings[frame as usize]);
+                let (line, frame) = (sheets.burst(burst).line, frame as usize);
+                let filling = fillings[frame].get_or_insert_with(|| blank(frame));
                 for (&column, &cell) in columns.iter().zip(cells) {
                     match self.columns[self.visits[line]][column as usize] {
                         NO_COLUMN => has_stranger = true,
