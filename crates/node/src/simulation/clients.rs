@@ -27,6 +27,7 @@ use super::ambient;
 use super::checker::{Answer, Cell, Content};
 use super::failing_calls;
 use super::machine::RunningNode;
+use super::presumptions::{self, Presumption};
 use super::weather::{any, ms, up_to};
 use super::world::World;
 
@@ -203,14 +204,20 @@ impl Clients {
     async fn write(self, partitions: Vec<(i64, u32)>) -> Option<()> {
         let checker = &self.0.checker;
         let write = |node: Arc<RunningNode>| async move {
-            let snapshot = self.snapshot(&node, None).await?;
+            let presumption = Presumption::of(&node);
+            let snapshot = match &presumption {
+                Some(presumption) => presumption.snapshot.clone(),
+                None => self.snapshot(&node, None).await?,
+            };
             let entry = snapshot.catalog.table_at(TABLE, snapshot.stamp)?;
             // A long statement has its snapshot well before its rows.
             sleep(up_to(ms(any(&[0, 0, 0, 0, 1500])))).await;
             let number = checker.sent(partitions.iter().map(|&at| Cell::Partition(at)).collect());
             let rows = rows(&entry.table, &partitions, number).expect("they fit the table");
-            let rows = super::parts::gather(rows);
+            let mut rows = super::parts::gather(rows);
+            rows.is_presumed = presumption.is_some();
             let outcome = node.cluster.write(&snapshot, entry.id, rows).await.map(drop);
+            presumption.inspect(|it| it.check(&outcome));
             self.look_for_a_recovery();
             checker.ended(number, outcome)
         };
@@ -227,7 +234,9 @@ impl Clients {
         let checker = &self.0.checker;
         let create = |node: Arc<RunningNode>| async move {
             let number = checker.sent(vec![Cell::Catalog]);
-            checker.ended(number, node.cluster.create_table(table(&number.to_string())).await)
+            checker.ended(number, node.cluster.create_table(table(&number.to_string())).await)?;
+            presumptions::note_created(number.to_string());
+            Some(())
         };
         self.on(self.0.any_machine().id, create).await
     }

@@ -42,6 +42,7 @@ mod orders;
 mod overdue;
 mod parts;
 mod poison;
+mod presumptions;
 mod proxies;
 mod recoveries;
 mod replacing;
