@@ -90,6 +90,26 @@ pub fn fields(row: &[u8], delimiter: u8) -> impl Iterator<Item = &[u8]> {
     })
 }
 
+/// Appends the same fields, of a row that has no quote. It looks at eight bytes at a time, since fields are too short for `memchr`.
+pub fn bare_fields<'a>(row: &'a str, delimiter: u8, out: &mut Vec<&'a str>) {
+    const LOW_BITS: u64 = u64::from_ne_bytes([0x7f; 8]);
+    let (words, rest) = row.as_bytes().as_chunks::<8>();
+    let mut last = [!delimiter; 8];
+    last[..rest.len()].copy_from_slice(rest);
+    let mut start = 0;
+    for (first, word) in (0..).step_by(8).zip(words.iter().chain([&last])) {
+        let others = u64::from_le_bytes(*word) ^ u64::from_ne_bytes([delimiter; 8]);
+        // The highest bit of each byte that is zero.
+        let mut found = !(((others & LOW_BITS) + LOW_BITS) | others | LOW_BITS);
+        while found != 0 {
+            let end = first + found.trailing_zeros() as usize / 8;
+            out.push(&row[start..end]);
+            (start, found) = (end + 1, found & (found - 1));
+        }
+    }
+    out.push(&row[start..]);
+}
+
 /// Whether a field has spaces around it, outside any quotes.
 pub fn is_padded(field: &[u8]) -> bool {
     field.trim_ascii().len() != field.len()
@@ -160,6 +180,16 @@ mod tests {
             (lines, &out[..]),
             (vec![1, 2, 3, 6, 7, 8], &b"a,b\"x\ny\"\"\n\",1oldlast,2"[..])
         );
+    }
+
+    #[test]
+    fn a_row_without_quotes_has_the_same_fields_either_way() {
+        let whole = ",a,,-,\u{ac}\u{2c0},,,,,,,,,long enough for a word,+,";
+        for row in whole.char_indices().flat_map(|(at, _)| [&whole[..at], &whole[at..]]) {
+            let mut found = Vec::new();
+            bare_fields(row, b',', &mut found);
+            assert!(found.iter().map(|it| it.as_bytes()).eq(fields(row.as_bytes(), b',')), "{row}");
+        }
     }
 
     #[test]

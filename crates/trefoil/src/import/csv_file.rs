@@ -16,7 +16,7 @@ use trefoil_sql::literal::Charset;
 
 use super::columns::{Column, ColumnOptions, Fate};
 use super::source::{Chunk, Source, Values};
-use crate::csv::{Rows, fields, has_stray_quote, is_padded, unquoted};
+use crate::csv::{Rows, bare_fields, fields, has_stray_quote, is_padded, unquoted};
 use crate::definition::Definition;
 use crate::file_format::{is_gzip, is_standard_stream};
 
@@ -264,15 +264,20 @@ impl Lines {
         let room = |column: &Column| if column.is_read() { self.rows.len() } else { 0 };
         let mut texts =
             Vec::from_iter(columns.iter().map(|it| StringViewBuilder::with_capacity(room(it))));
-        let mut written = Vec::new();
+        let (mut written, has_any_quotes) =
+            (Vec::new(), memchr::memchr(b'"', &self.text).is_some());
         for (at, line) in &self.rows {
             let (row, mut start) = (&text[at.clone()], 0);
+            let has_quotes = has_any_quotes && memchr::memchr(b'"', row.as_bytes()).is_some();
             written.clear();
-            written.extend(fields(row.as_bytes(), options.delimiter()).map(|field| {
-                start += field.len() + 1;
-                &row[start - 1 - field.len()..start - 1]
-            }));
-            let has_quotes = memchr::memchr(b'"', row.as_bytes()).is_some();
+            if has_quotes {
+                written.extend(fields(row.as_bytes(), options.delimiter()).map(|field| {
+                    start += field.len() + 1;
+                    &row[start - 1 - field.len()..start - 1]
+                }));
+            } else {
+                bare_fields(row, options.delimiter(), &mut written);
+            }
             if let Err(fault) = options.add_row(&written, has_quotes, columns, &mut texts) {
                 bail!("line {line}{fault}");
             }

@@ -20,6 +20,9 @@ use super::values::{Converted, plain};
 use crate::definition::Definition;
 use crate::file_format::{PutField, field_writer, put_time};
 
+/// The most bytes that are set aside for a chunk's rows before they are known.
+const MOST_RESERVED: usize = 4 << 20;
+
 /// How the values of all the files are read.
 pub struct Conventions {
     pub times: Times,
@@ -178,6 +181,12 @@ impl Encoder {
                     );
                 }
                 let key = put(cell, &mut encoded.bytes);
+                if encoded.rows.is_empty() {
+                    // Most rows are about as long as the first, and a buffer that grew would be copied.
+                    let rows = values.places.len() * unpivoted.len().max(1);
+                    encoded.bytes.reserve((rows * (encoded.bytes.len() + 8)).min(MOST_RESERVED));
+                    encoded.rows.reserve(rows.min(MOST_RESERVED / size_of::<Row>()));
+                }
                 encoded.rows.push(Row { end: encoded.bytes.len(), place, key });
             }
         }

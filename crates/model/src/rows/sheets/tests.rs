@@ -19,8 +19,8 @@ fn keys(seed: u64, (seconds, machines): (u64, u32), is_ordered: bool) -> Vec<(i6
     for second in 0..seconds {
         for machine in 0..machines {
             let draw = |what: u64| chance([seed, second, machine.into(), what]);
-            let time = (second - u64::from(second > 0 && draw(100) % 9 == 0)) as i64;
-            if draw(101) % 30 == 0 {
+            let time = (second - u64::from(second > 0 && draw(100).is_multiple_of(9))) as i64;
+            if draw(101).is_multiple_of(30) {
                 rows.push((time - 1, draw(102) as u32 % machines, draw(103) as u32 % SENSORS));
             }
             let sensors = (0..SENSORS).map(|at| if is_ordered { at } else { at * 7 % SENSORS });
@@ -89,7 +89,7 @@ proptest! {
         let sheets = encoded.sheets();
         prop_assume!(sheets.is_some());
         let sheets = sheets.unwrap();
-        let picked = Vec::from_iter((0..sheets.bursts()).filter(|&it| chance([it as u64]) % 3 == 0));
+        let picked = Vec::from_iter((0..sheets.bursts()).filter(|&it| chance([it as u64]).is_multiple_of(3)));
         let mut expected = Vec::new();
         for &burst in &picked {
             let mut own = Vec::from_iter(sent.keys.rows_of(burst).map(|row| row as u32));
