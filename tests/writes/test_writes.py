@@ -144,7 +144,9 @@ def test_old_rows_sent_again_stay_out_of_the_log_unless_one_has_changed_since(cl
         return sum(len(file.read_bytes().rstrip(b"\0")) for file in files)
 
     cluster.sql(readings.create(shards=1))
-    rows = grid(400)
+    # The grid's own values would take next to no room in the log.
+    noise = random.Random(1)
+    rows = [it._replace(value=noise.random()) for it in grid(400)]
     readings.copy(cluster, rows)
     cluster.settle()
     before = logged()
