@@ -90,6 +90,7 @@ Why things are as they are, with what was tried and what failed.
 - [Joins and windows on the replicas](local-plans.md)
 - [Aggregates below joins](aggregates-below-joins.md)
 - [A benchmark of joined panels](joined-panels.md)
+- [Joins at the fleet's size](joins-at-the-fleets-size.md)
 - [Ordinary tables, views and updates, on the store as it is](ordinary-tables.md)
 - [Real transactions, as a connection sees them](real-transactions.md)
 - [Committing a transaction in the catalog](commit-protocol.md)

@@ -247,7 +247,7 @@ class OrderedPanel(Panel):
                 self.items, self.rest = ["time", *tags, f"{x} AS own", f"lag({x}) {over} AS before"], ""
                 self.items += [f"lag(time) {over} AS since"] * maker.chance(0.3)
                 crossings = [f"own > {level} AND before <= {level}", f"own <= {level} AND (before > {level}) IS NOT FALSE"]
-                changes = ["own <> before", "own < before", "own IS DISTINCT FROM before", "own > before OR own IS NULL"]
+                changes = ["own <> before", "before <> own", "own <> before AND own > " + str(level), "own < before", "own IS DISTINCT FROM before", "own > before OR own IS NULL"]
                 rows = f"FROM ({{}}) AS steps WHERE {maker.one_of(*crossings * 2, *changes)}"
                 counts = [f"SELECT count(*) {rows}", f"SELECT {tags[0]}, count(*) {rows} GROUP BY 1"]
                 self.outer = maker.one_of(f"SELECT * {rows}", *[f"SELECT * {rows}{newest}"] * 2, *counts)

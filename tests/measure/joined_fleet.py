@@ -15,6 +15,7 @@ import statistics
 import sys
 import time
 from collections.abc import Iterable
+from dataclasses import replace
 from datetime import UTC, datetime
 from pathlib import Path
 from random import Random
@@ -28,7 +29,7 @@ from measure.variations import cpu_of
 from peers.tape import Query, Tape
 
 HISTORY, ROUNDS, PANEL_RATE = 3600, 4, 1200
-KINDS = ("rated", "limits", "forecast", "revenue", "during", "outside", "logbook")
+VARIED = ("turbine", "site", "region", "model", "fleet", "drop_down")
 TAGS = ["region", "site", "model", "turbine"]
 AHEAD = " WITH (max_ahead = '2 days')"
 TABLES = {
@@ -86,7 +87,7 @@ def text(query: Query) -> str:
 
 def group_of(query: Query) -> tuple[str, str]:
     scope = next((tag for tag in query.rows.tags if tag != "sensor"), "fleet")
-    return query.kind.removesuffix("_wide").removeprefix("fleet_"), scope
+    return query.kind.removeprefix("fleet_"), scope
 
 
 def log_events(db: psycopg.Connection, random: Random, now: int) -> None:
@@ -98,7 +99,7 @@ def log_events(db: psycopg.Connection, random: Random, now: int) -> None:
 
 def measure(cluster: Cluster, db: psycopg.Connection, tape: Tape, options: argparse.Namespace) -> int:
     every = tape.queries("panels", options.rate, ROUNDS)
-    queries = [it for it in every if group_of(it)[0] in KINDS and re.search(options.pattern, " ".join(group_of(it)))]
+    queries = [it for it in every if it.kind not in VARIED and re.search(options.pattern, " ".join(group_of(it)))]
     costs, waits, wrong, random = collections.defaultdict(list), collections.defaultdict(list), 0, Random()
     cost, pids = 0.0, []
     db.execute(f"SET statement_timeout = '{options.timeout}s'")
@@ -136,6 +137,7 @@ def main() -> int:
     parser.add_argument("pattern", nargs="?", default="", help="picks panels by their kind and scope")
     parser.add_argument("--dir", type=Path, required=True, help="where the nodes' data are kept from run to run")
     parser.add_argument("--port", type=int, required=True, help="the first port of the nodes, which know one another by it")
+    parser.add_argument("--panels", choices=["joined", "mixed"], default="joined")
     parser.add_argument("--seed", type=int, default=1, help="it must stay the same for one folder")
     parser.add_argument("--rate", type=int, default=120, help="that of the panels which are tried, and so their number")
     parser.add_argument("--timeout", type=int, default=5, help="in seconds")
@@ -146,9 +148,9 @@ def main() -> int:
         with psycopg.connect(cluster.start().node(1).url, autocommit=True) as db:
             is_new = not db.execute("SELECT 1 FROM pg_tables WHERE tablename = 'readings'").rowcount
             first = int(time.time()) - HISTORY if is_new else int(db.execute("SELECT min(registered) FROM fleet_assets").fetchone()[0].timestamp())
-            tape = Tape(options.seed, 40_000, 400, "joined", first, (first + HISTORY) * 10**6)
+            tape = Tape(options.seed, 40_000, 400, options.panels, first, (first + HISTORY) * 10**6)
             if is_new:
-                load(db, tape)
+                load(db, replace(tape, panels="joined"))
             db.execute("CREATE OR REPLACE VIEW telemetry AS SELECT *, value / 1000 AS thousands FROM readings")
             return measure(cluster, db, tape, options)
 

@@ -190,3 +190,95 @@ ASIDE = [
         f"SELECT r.site, count(*) FROM readings r {FORECASTS} {POWER} AND r.value < 0.5 * f.forecast GROUP BY 1 ORDER BY 1",
     ),
 ]
+
+#: These are of other shapes. None had been tried when it was written.
+OTHERS = [
+    Query(
+        "time_between_faults",
+        "SELECT a.owner, avg(gap), count(*) FROM (SELECT turbine, extract(epoch FROM started - lag(started) OVER (PARTITION BY turbine "
+        "ORDER BY started, id))::float8 AS gap FROM events WHERE kind = 'fault' AND started < {end}) e JOIN assets a USING (turbine) GROUP BY 1 ORDER BY 1",
+    ),
+    Query(
+        "last_event_of_each",
+        "SELECT DISTINCT ON (e.turbine) e.turbine, e.kind, e.started FROM events e JOIN assets a USING (turbine) "
+        "WHERE a.site = {site} AND e.started < {end} ORDER BY e.turbine, e.started DESC, e.id",
+    ),
+    Query(
+        "worst_codes",
+        "SELECT code, count(*), count(DISTINCT turbine) FROM events WHERE started >= {start}::timestamp - interval '7 days' "
+        "GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 5",
+    ),
+    Query(
+        "overlapping_events",
+        "SELECT a.kind, b.kind, count(*) FROM events a JOIN events b ON a.turbine = b.turbine AND a.id < b.id AND b.started < a.ended "
+        "WHERE a.started >= {start} AND b.started >= {start} GROUP BY 1, 2 ORDER BY 1, 2",
+    ),
+    Query(
+        "silent_assets",
+        "SELECT a.turbine FROM assets a WHERE NOT EXISTS (SELECT 1 FROM readings r WHERE r.turbine = a.turbine AND r.{power} AND r.{last} "
+        "AND r.value > 1500) ORDER BY 1",
+    ),
+    Query(
+        "hotter_than_site",
+        "SELECT r.turbine, count(*) FROM readings r JOIN (SELECT r.site, avg(r.value) AS mean FROM readings r "
+        f"{HEAT} GROUP BY 1) s ON s.site = r.site {HEAT} AND r.value > round(s.mean) + 2 GROUP BY 1 ORDER BY 1",
+    ),
+    rolled_up(
+        "share_of_owner",
+        "SELECT owner, turbine, total / sum(total) OVER (PARTITION BY owner) FROM (SELECT a.owner, r.turbine, sum(r.value) AS total "
+        f"FROM readings r {ASSETS} {POWER} GROUP BY 1, 2) x ORDER BY 1, 2",
+    ),
+    Query(
+        "load_histogram",
+        f"SELECT floor(10 * r.value / a.rated), count(*) FROM readings r {ASSETS} {POWER} GROUP BY 1 ORDER BY 1",
+    ),
+    Query(
+        "median_by_owner",
+        f"SELECT a.owner, percentile_cont(0.5) WITHIN GROUP (ORDER BY r.value / a.rated) FROM readings r {ASSETS} {POWER} GROUP BY 1 ORDER BY 1",
+    ),
+    Query(
+        "shortfall",
+        f"SELECT p.market, sum(greatest(f.forecast - r.value, 0) * p.price) FROM readings r {PRICES} {FORECASTS} {POWER} GROUP BY 1 ORDER BY 1",
+    ),
+    Query(
+        "forecast_fit",
+        f"SELECT r.site, corr(r.value, f.forecast), sqrt(avg((r.value - f.forecast) * (r.value - f.forecast))) FROM readings r {FORECASTS} "
+        f"{POWER} GROUP BY 1 ORDER BY 1",
+    ),
+    Query(
+        "value_at_event",
+        "SELECT e.id, (SELECT r.value FROM readings r WHERE r.turbine = e.turbine AND r.{speed} AND r.time <= e.started "
+        "AND r.time > e.started - interval '1 minute' ORDER BY r.time DESC LIMIT 1) FROM events e "
+        "WHERE e.kind = 'service' AND e.started >= {start} AND e.started < {end} ORDER BY 1",
+    ),
+    Query(
+        "before_and_after",
+        "SELECT e.code, avg(r.value) FILTER (WHERE r.time < e.started), avg(r.value) FILTER (WHERE r.time >= e.started) FROM events e "
+        "JOIN readings r ON r.turbine = e.turbine AND r.time >= e.started - interval '1 minute' AND r.time < e.started + interval '1 minute' "
+        f"{HEAT} AND e.started >= {{start}} GROUP BY 1 ORDER BY 1",
+    ),
+    Query(
+        "minutes_over_limit",
+        f"SELECT a.owner, count(*) FROM (SELECT r.turbine, {MINUTE} AS m, avg(r.value) AS mean FROM readings r {HEAT} GROUP BY 1, 2) x "
+        "JOIN assets a USING (turbine) WHERE mean > a.hottest - 5.003 GROUP BY 1 ORDER BY 1",
+    ),
+    Query(
+        "smoothed_peak",
+        "SELECT turbine, max(smooth) FROM (SELECT r.turbine, avg(r.value) OVER (PARTITION BY r.turbine ORDER BY r.time "
+        f"ROWS 29 PRECEDING) AS smooth FROM readings r {WIND}) x GROUP BY 1 ORDER BY 1",
+    ),
+    Query(
+        "gaps_in_data",
+        "SELECT turbine, count(*) FROM (SELECT r.turbine, r.time - lag(r.time) OVER (PARTITION BY r.turbine ORDER BY r.time) AS gap "
+        f"FROM readings r {POWER}) x WHERE gap >= interval '1.5 seconds' GROUP BY 1 ORDER BY 1",
+    ),
+    Query(
+        "latest_with_limit",
+        "SELECT a.owner, x.turbine, x.value - a.hottest FROM (SELECT DISTINCT ON (r.turbine) r.turbine, r.value FROM readings r "
+        f"{HEAT} ORDER BY r.turbine, r.time DESC) x JOIN assets a USING (turbine) ORDER BY 3 DESC, 2 LIMIT 10",
+    ),
+    Query(
+        "newest_too_hot",
+        f"SELECT r.time, r.turbine, r.value FROM readings r {ASSETS} {HEAT} AND r.value > a.hottest ORDER BY 1 DESC, 2 LIMIT 20",
+    ),
+]

@@ -1,6 +1,6 @@
 """Measures panels and studies that join assets, events, forecasts and prices, beside tuned DuckDB. Not a test.
 
-    TREFOIL_BIN=target/release/trefoil PYTHONPATH=tests python -m measure.joins [--dir DIR --port PORT] [--aside] [PATTERN]
+    TREFOIL_BIN=target/release/trefoil PYTHONPATH=tests python -m measure.joins [--dir DIR --port PORT] [--aside | --others] [PATTERN]
 
 It starts three nodes, has `trefoil bench` load an hour of a fleet, and adds the other tables. A *first sight* is of a sensor
 that the query has not been asked for, with its plan cached. A *refresh* moves the window on by ten seconds, after an event has been updated.
@@ -28,7 +28,7 @@ import psycopg
 
 from harness import Cluster, flight, ports
 from harness.command import spawn
-from measure.joined_queries import ASIDE, QUERIES, TABLES, Query
+from measure.joined_queries import ASIDE, OTHERS, QUERIES, TABLES, Query
 from measure.variations import cpu_of
 
 WINDOW, REFRESH, REFRESHES = timedelta(minutes=50), timedelta(seconds=10), 4
@@ -187,10 +187,11 @@ def main() -> int:
     parser.add_argument("pattern", nargs="?", default="", help="picks queries by their names")
     parser.add_argument("--turbines", type=int, default=200)
     parser.add_argument("--aside", action="store_true", help="run the queries that mix the kinds")
+    parser.add_argument("--others", action="store_true", help="run the queries of other shapes")
     parser.add_argument("--dir", type=Path, help="where the nodes' data are kept from run to run [a temporary folder]")
     parser.add_argument("--port", type=int, help="the first port of kept nodes, which know one another by it")
     options = parser.parse_args()
-    queries = [it for it in (ASIDE if options.aside else QUERIES) if re.search(options.pattern, it.name)]
+    queries = [it for it in (ASIDE if options.aside else OTHERS if options.others else QUERIES) if re.search(options.pattern, it.name)]
     with tempfile.TemporaryDirectory() as dir, ports.claim() as base_port:
         with contextlib.closing(Cluster(options.dir or dir, options.port or base_port, 3, memory="4GiB")) as cluster:
             with psycopg.connect(cluster.start().node(1).url, autocommit=True) as connection:

@@ -15,8 +15,8 @@ use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{BinaryExpr, ColumnarValue, Expr, LogicalPlan, Operator, lit};
 
 use crate::bounded::{self, Footprint};
-use crate::scalar::long_arrays::hold;
-use crate::{ELEMENT, POSITION, SPAN, called};
+use crate::called;
+use crate::scalar::long_arrays::with_holders;
 
 /// The most operations that are worked out for one run, and the most bytes that are copied into it.
 const MAX_OPERATIONS: usize = 256;
@@ -53,18 +53,12 @@ pub struct Filler<'a> {
     values: Values<'a>,
     operations: usize,
     bytes: usize,
-    holds_arrays: bool,
 }
 
 impl<'a> Filler<'a> {
     /// One that takes each placeholder's value from `values`.
     pub fn new(values: Values<'a>) -> Self {
-        Self { values, operations: 0, bytes: 0, holds_arrays: false }
-    }
-
-    /// The same, which may give lookups [holders](crate::holder_of) of their long arrays. Stages cannot be sent those.
-    pub fn holding_arrays(self, holds_arrays: bool) -> Self {
-        Self { holds_arrays, ..self }
+        Self { values, operations: 0, bytes: 0 }
     }
 
     /// Fills in a whole plan.
@@ -94,7 +88,7 @@ impl<'a> Filler<'a> {
     pub fn expr(&mut self, expr: Expr) -> Result<Expr> {
         let filled = expr.transform_up(|expr| {
             let Expr::Placeholder(placeholder) = &expr else {
-                return Ok(self.folded(&expr).map_or_else(|| self.held(expr), Transformed::yes));
+                return Ok(self.folded(&expr).map_or_else(|| with_holders(expr), Transformed::yes));
             };
             let value = (self.values)(placeholder);
             let value = value.ok_or_else(|| internal_datafusion_err!("{expr} has no value"))?;
@@ -106,18 +100,6 @@ impl<'a> Filler<'a> {
             Ok(Transformed::yes(lit(value)))
         });
         Ok(filled?.data)
-    }
-
-    /// An operation, with holders for its long arrays if it is a lookup.
-    fn held(&self, mut expr: Expr) -> Transformed<Expr> {
-        let mut is_changed = false;
-        if let Expr::ScalarFunction(call) = &mut expr
-            && self.holds_arrays
-            && [POSITION.name(), ELEMENT.name(), SPAN.name()].contains(&call.name())
-        {
-            call.args.iter_mut().for_each(|argument| is_changed |= hold(argument));
-        }
-        Transformed::new_transformed(expr, is_changed)
     }
 
     /// What is left of an operation, if some of its operands are constants that settle it.

@@ -34,7 +34,9 @@ pub use scalar::builtin::called;
 pub use scalar::epoch;
 pub use scalar::float::{CANONICAL, RANK};
 pub use scalar::gaps::{BUCKETS, buckets};
-pub use scalar::long_arrays::{KeyConstant, array_in, constant_in, held_by, holder_of};
+pub use scalar::long_arrays::{
+    KeyConstant, array_in, constant_in, held_by, holder_of, without_holders,
+};
 pub use scalar::lookup::{ELEMENT, POSITION, held_as};
 pub use scalar::nested::BYTES;
 pub use scalar::rows::{POSITIONS, RAISE, SAMPLE, SERIES, SHIFTABLE, SINGLE, series};

@@ -271,11 +271,8 @@ impl Execution {
         })
     }
 
-    /// Routes the scans of an optimised plan, and plans for the sizes that this reveals.
-    async fn attempt(&self, plan: &LogicalPlan) -> Result<Attempt> {
-        let keyed = (self.wanted == Wanted::Rows).then(|| with_key_to_draws(plan)).flatten();
-        let (keyed, key) = keyed.unzip();
-        let plan = keyed.as_ref().unwrap_or(plan);
+    /// Routes the scans of an optimised plan, and finds the size that this reveals.
+    async fn routed(&self, plan: &LogicalPlan) -> Result<(LogicalPlan, Size, Vec<Arc<Route>>)> {
         let mut scans = table::scans(plan).map_err(from_datafusion)?;
         if self.push_aggregates {
             table::find_groupings(plan, &self.states, &mut scans).map_err(from_datafusion)?;
@@ -287,8 +284,23 @@ impl Execution {
         };
         let routes = try_join_all(scans.iter().map(route)).await?;
         let plan = table::with_routes(plan.clone(), scans, &routes).map_err(from_datafusion)?;
-
         let (plan, size) = self.size(plan).map_err(from_datafusion)?;
+        Ok((plan, size, routes))
+    }
+
+    /// One routing of an optimised plan, and the operators for it.
+    async fn attempt(&self, plan: &LogicalPlan) -> Result<Attempt> {
+        let keyed = (self.wanted == Wanted::Rows).then(|| with_key_to_draws(plan)).flatten();
+        let (keyed, key) = keyed.unzip();
+        let plan = keyed.as_ref().unwrap_or(plan);
+        let mut routed = self.routed(plan).await?;
+        if routed.1 == Size::Staged {
+            let plain = trefoil_dialect::without_holders(plan.clone()).map_err(from_datafusion)?;
+            if plain.transformed {
+                routed = Box::pin(self.routed(&plain.data)).await?;
+            }
+        }
+        let (plan, size, routes) = routed;
         let kind = match size {
             Size::Narrow if table::scans(&plan).map_err(from_datafusion)?.is_empty() => {
                 Kind::Totals

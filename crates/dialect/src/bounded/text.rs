@@ -51,6 +51,9 @@ pub(super) fn longest(values: &ArrayRef) -> usize {
     match values.data_type() {
         DataType::Utf8View => values.as_string_view().lengths().max().unwrap_or(0) as usize,
         DataType::Utf8 => values.as_string::<i32>().offsets().lengths().max().unwrap_or(0),
+        DataType::LargeBinary => {
+            values.as_binary::<i64>().offsets().lengths().max().unwrap_or(0) + 16
+        }
         ty if super::is_fixed(ty) => ty.primitive_width().unwrap_or(1),
         _ => (0..values.len()).map(|at| expanded_bytes(&values.slice(at, 1))).max().unwrap_or(0),
     }

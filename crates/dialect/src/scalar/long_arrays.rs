@@ -8,15 +8,20 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, ListArray};
 use arrow::datatypes::DataType;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Result, ScalarValue};
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{
-    ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
+    ColumnarValue, Expr, LogicalPlan, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
+    Volatility, lit,
 };
 use datafusion::physical_expr::expressions::Literal;
 use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 
+use crate::{ELEMENT, POSITION, SPAN};
+
 /// An array of up to so many values stays a literal.
-const SHORT: usize = 16;
+const SHORT: usize = 4;
 
 /// A constant as a part of a key. Its hash reads only a few of an array's values.
 #[derive(Clone, Debug)]
@@ -78,11 +83,37 @@ pub fn held_by(function: &ScalarUDF) -> Option<&ScalarValue> {
     Some(&function.inner().downcast_ref::<LongArray>()?.array.0)
 }
 
-/// Makes an argument of a lookup a call of a [holder](holder_of), if it is a long array. Says whether it was.
-pub(crate) fn hold(argument: &mut Expr) -> bool {
-    let is_long = |it: &&ScalarValue| values_of(it).is_some_and(|it| it.len() > SHORT);
-    let holder = argument.as_literal().filter(is_long).cloned().map(holder_of);
-    holder.map(|holder| *argument = holder.call(Vec::new())).is_some()
+/// An operation, with [holders](holder_of) for its long arrays if it is a lookup.
+pub(crate) fn with_holders(mut expr: Expr) -> Transformed<Expr> {
+    let (is_long, mut is_changed) =
+        (|it: &&_| values_of(it).is_some_and(|it| it.len() > SHORT), false);
+    if let Expr::ScalarFunction(call) = &mut expr
+        && [POSITION.name(), ELEMENT.name(), SPAN.name()].contains(&call.name())
+    {
+        for argument in &mut call.args {
+            if let Some(array) = argument.as_literal().filter(is_long) {
+                (*argument, is_changed) = (holder_of(array.clone()).call(Vec::new()), true);
+            }
+        }
+    }
+    Transformed::new_transformed(expr, is_changed)
+}
+
+/// A plan with literals in place of its holders, which stages cannot be sent.
+pub fn without_holders(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    let written_out = |expr: Expr| match &expr {
+        Expr::ScalarFunction(call) if let Some(array) = held_by(&call.func) => {
+            Ok(Transformed::yes(lit(array.clone())))
+        }
+        _ => Ok(Transformed::no(expr)),
+    };
+    plan.transform_up(|node| {
+        let names = NamePreserver::new(&node);
+        node.map_expressions(|expr| {
+            let name = names.save(&expr);
+            Ok(expr.transform_up(written_out)?.update_data(|expr| name.restore(expr)))
+        })
+    })
 }
 
 /// The constant that an expression is, in either form.

@@ -91,24 +91,23 @@ fn positions(keys: &[ArrayRef], sorted: &[ArrayRef]) -> Result<UInt32Array> {
     let compare = |row: usize, place: usize| {
         comparators.iter().map(|it| it(row, place)).find(|it| it.is_ne()).unwrap_or(Ordering::Equal)
     };
-    // Rows come in runs of one series, so the last place that was found is tried first.
-    let mut last = None;
+    // Rows come in runs of one series, and those mostly in order. So the last place and the next are tried first.
+    let (count, mut last) = (sorted[0].len(), 0usize);
     let find = |row: usize| {
-        let (mut low, mut high) = (0, sorted[0].len());
-        if last.is_some_and(|place| compare(row, place as usize).is_eq()) {
-            return last;
-        }
+        let (mut low, mut high, mut guesses) =
+            (0, count, [last, last + 1, last.wrapping_sub(1)].into_iter());
         while low < high {
-            let middle = low.midpoint(high);
-            match compare(row, middle) {
-                Ordering::Less => high = middle,
-                Ordering::Greater => low = middle + 1,
+            let place = guesses.find(|it| (low..high).contains(it)).unwrap_or(low.midpoint(high));
+            match compare(row, place) {
+                Ordering::Less => high = place,
+                Ordering::Greater => low = place + 1,
                 Ordering::Equal => {
-                    last = Some(middle as u32);
-                    return last;
+                    last = place;
+                    return Some(place as u32);
                 }
             }
         }
+        last = low;
         None
     };
     Ok((0..keys[0].len()).map(find).collect())

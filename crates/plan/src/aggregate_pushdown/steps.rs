@@ -15,7 +15,7 @@ use datafusion::logical_expr::{
     Projection, TableScan, Window, cast, lit, when,
 };
 use trefoil_dialect::fill::Filler;
-use trefoil_dialect::{STEP_COUNT, STEPS};
+use trefoil_dialect::{CANONICAL, STEP_COUNT, STEPS};
 use trefoil_model::{Function, Grouping, Measure, Operand, WHOLE_NUMBER};
 use trefoil_scan::route::Steps;
 use trefoil_scan::states::ZoneStates;
@@ -36,8 +36,10 @@ pub(super) struct Found<'a> {
     /// What must hold of the earlier row, and of the later.
     tests: [Vec<Expr>; 2],
     must_differ: bool,
-    /// Whether the rows that pass are just those that end a step which passes the `tests`.
-    is_exact: bool,
+    /// The other tests, which read both rows.
+    comparisons: Vec<Expr>,
+    /// Whether one of the `tests` fails for a partition's first row.
+    fails_the_first: bool,
 }
 
 impl<'a> Found<'a> {
@@ -101,23 +103,31 @@ impl<'a> Found<'a> {
         let predicate =
             inline::all(std::slice::from_ref(&filter.predicate), &filter.input)?.pop()?;
         let predicate = inline::with_columns(predicate, definition)?;
-        let (tests, must_differ) = Default::default();
-        let mut found =
-            Self { scan, request, window, keys, point, lags, tests, must_differ, is_exact: true };
-        let mut fails_the_first = false;
+        let (tests, must_differ, comparisons, fails_the_first) = Default::default();
+        let mut found = Self {
+            scan,
+            request,
+            window,
+            keys,
+            point,
+            lags,
+            tests,
+            must_differ,
+            comparisons,
+            fails_the_first,
+        };
         for test in split_conjunction(&predicate) {
             let reads = |is: &dyn Fn(&Column) -> bool| test.column_refs().into_iter().any(is);
             if !reads(&|it| found.argument_of(it).is_some()) {
                 found.tests[1].push(test.clone());
             } else if !reads(&|it| found.point.contains(&it.clone().into())) {
                 found.tests[0].push(found.of_own_row(test)?);
-                fails_the_first |= found.fails_without_a_row_before(test);
+                found.fails_the_first |= found.fails_without_a_row_before(test);
             } else {
                 found.must_differ |= found.needs_a_change(test);
-                found.is_exact = false;
+                found.comparisons.push(test.clone());
             }
         }
-        found.is_exact &= fails_the_first;
         // A test of one side alone, such as that there is a row before, mostly passes.
         (found.must_differ || found.tests.iter().all(|it| !it.is_empty())).then_some(found)
     }
@@ -161,6 +171,35 @@ impl<'a> Found<'a> {
         }
     }
 
+    /// The same, if the store can pass just the steps that end with the rows which pass the filter. Its points may then be of an expression.
+    fn exactly(mut self) -> Option<Self> {
+        let Some(comparison) = self.comparisons.pop() else {
+            return self.fails_the_first.then_some(self);
+        };
+        let Expr::BinaryExpr(BinaryExpr { left, op: Operator::NotEq, right }) = comparison else {
+            return None;
+        };
+        // Whether all the columns of a side are of the earlier row, or none is.
+        let is_of = |side: &Expr, earlier: bool| {
+            side.column_refs().into_iter().all(|it| self.argument_of(it).is_some() == earlier)
+        };
+        let (own, earlier) = if is_of(&left, false) { (*left, *right) } else { (*right, *left) };
+        // Two such values differ just if their bits do, and a null makes a null of either.
+        let (plain, is_canonical) = match &own {
+            Expr::ScalarFunction(call) if call.func == *CANONICAL => (&call.args[0], true),
+            other => (other, false),
+        };
+        let suits = self.comparisons.is_empty()
+            && *plain == self.point[1]
+            && (is_canonical || !self.request.type_of(plain)?.is_floating())
+            && is_of(&earlier, true)
+            && self.of_own_row(&earlier)? == own
+            && self.fails_without_a_row_before(&earlier.is_not_null());
+        self.tests.iter_mut().for_each(|tests| tests.push(plain.clone().is_not_null()));
+        self.point[1] = own;
+        suits.then_some(self)
+    }
+
     fn asking(mut self, function: &AggregateUDF) -> Option<Self> {
         let tests = self.tests.clone().map(|it| conjunction(it).unwrap_or(lit(true)));
         let call = function.call([&self.point[..], &tests, &[lit(self.must_differ)]].concat());
@@ -188,7 +227,7 @@ impl<'a> Found<'a> {
                 && matches!(&call.params.args[..], [Expr::Literal(one, _)] if !one.is_null()))
         };
         matches!(&aggregate.aggr_expr[..], [call] if counts_rows(call)).then_some(())?;
-        let found = Self::of(filter, states).filter(|it| it.is_exact)?;
+        let found = Self::of(filter, states)?.exactly()?;
         let mut keys = aggregate.group_expr.clone();
         for plan in [&aggregate.input, &filter.input, &found.window.input] {
             keys = inline::all(&keys, plan)?;

@@ -154,7 +154,7 @@ impl Fragment {
         &self,
         variant: &Variant,
         tables: &[&Table],
-        (states, holds_arrays): (&ZoneStates, bool),
+        states: &ZoneStates,
     ) -> Option<Compiled> {
         let split = |(table, predicates): (&&Table, &Vec<Expr>)| {
             tag_tests::split(table, &states.zone, predicates.clone())
@@ -164,7 +164,7 @@ impl Fragment {
         let value = |placeholder: &Placeholder| {
             Some(variant.values[self.early.iter().position(|it| it == placeholder)?].0.clone())
         };
-        let mut filler = Filler::new(&value).holding_arrays(holds_arrays);
+        let mut filler = Filler::new(&value);
         let plan = map_early(self.plan.clone(), false, &mut |node| match node {
             LogicalPlan::TableScan(mut scan) => {
                 let number = UserTable::of(&scan).map_or(0, |table| table.place);

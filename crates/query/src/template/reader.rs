@@ -164,15 +164,17 @@ impl Reader<'_> {
             _ => self.route(scans, scan, None),
         });
         let routes = try_join_all(routes).await?;
-        // The routes that will be read, and the price of those for rows and for groups.
-        let (mut dear, mut prices) = (Vec::with_capacity(routes.len()), [None, None]);
+        // The routes at what they will cost, and the highest price of those for rows and of those for groups.
+        let (mut priced, mut prices) = (Vec::with_capacity(routes.len()), [None, None]);
         for ((_, leaf), route) in steps.routed().zip(&routes) {
             let has_copy = match (leaf, self.tables) {
                 (Leaf::Scan(it), Some(tables)) => it.has_copy(route, self.execution, tables),
                 _ => None,
             };
-            if has_copy != Some(true) {
-                dear.push(route.clone());
+            if has_copy == Some(true) {
+                priced.push(route.for_free());
+            } else {
+                priced.push(route.clone());
                 let price = &mut prices[usize::from(matches!(leaf, Leaf::Groups(_)))];
                 *price = Some(route.price).max(*price);
             }
@@ -208,7 +210,7 @@ impl Reader<'_> {
             let rows = inputs::collect(&answer.schema, answer.batches).await?;
             chains.push(rows.ok_or_else(needs_worker)?);
         }
-        let class = host.proceed(Some(self.arguments.snapshot.stamp), &dear, Some(kind)).await?;
+        let class = host.proceed(Some(self.arguments.snapshot.stamp), &priced, Some(kind)).await?;
         let (compiled, arguments) = (self.compiled.clone(), self.arguments.clone());
         let (execution, tables) = (self.execution.clone(), self.tables.cloned());
         let work = async move {

@@ -295,7 +295,7 @@ impl Run<'_> {
     fn scans(&self, template: &Template, fragment: &Fragment) -> Result<Scans> {
         let Arguments { snapshot, zone, .. } = &self.arguments;
         let value = |placeholder: &Placeholder| self.arguments.value(placeholder);
-        let mut filler = Filler::new(&value).holding_arrays(self.caches.is_some());
+        let mut filler = Filler::new(&value);
         if !fragment
             .must_fold
             .iter()
@@ -375,9 +375,7 @@ impl Run<'_> {
             return known;
         }
         let tables: Vec<_> = scans.entries.iter().map(|entry| &*entry.table).collect();
-        // Only a worker runs stages.
-        let states = (&*self.execution.states, self.caches.is_some());
-        let compiled = fragment.compile(variant, &tables, states).map(Arc::new);
+        let compiled = fragment.compile(variant, &tables, &self.execution.states).map(Arc::new);
         let bytes = ENTRY_BYTES + variant.bytes() + fragment.bytes();
         if let Some(caches) = self.caches.filter(|it| bytes <= it.compiled.capacity() / LARGE_SHARE)
         {

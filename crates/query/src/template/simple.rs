@@ -121,7 +121,8 @@ impl Visitor for Scales {
         let Some(each) = copies_of_operands(expr) else { return ControlFlow::Break(()) };
         let own = self.copies.last().copied().unwrap_or(1);
         self.copies.push(own * each);
-        self.subqueries += usize::from(matches!(expr, Expr::InSubquery { .. }));
+        self.subqueries +=
+            usize::from(matches!(expr, Expr::InSubquery { .. } | Expr::Exists { .. }));
         require(self.copies.len() <= MAX_DEPTH && self.subqueries <= MAX_SUBQUERIES)?;
         self.add(own)
     }
@@ -159,7 +160,7 @@ fn copies_of_operands(expr: &Expr) -> Option<usize> {
             let is_column = matches!(**expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_));
             (list.iter().all(is_constant), if is_column { 1 } else { list.len() })
         }
-        Expr::InSubquery { .. } | Expr::Between { .. } => (true, 2),
+        Expr::InSubquery { .. } | Expr::Exists { .. } | Expr::Between { .. } => (true, 2),
         Expr::Case { operand, conditions, .. } => {
             (true, conditions.len() + usize::from(operand.is_none()))
         }

@@ -88,7 +88,7 @@ impl Scanned {
                 (&schema, &columns),
                 (&fragment, footprint),
                 &scan.filters,
-            )),
+            )?),
             is_ordinary: table.is_ordinary(),
             predicates: (table.is_joined() && excerpts.is_none()).then(|| scan.filters.clone()),
             schema,

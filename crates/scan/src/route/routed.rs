@@ -81,6 +81,13 @@ impl std::ops::Deref for Route {
 }
 
 impl Route {
+    /// The same without its price, for a scan that the node has most of already.
+    pub fn for_free(&self) -> Arc<Self> {
+        let routing = Routing { price: Duration::ZERO, ..self.routing.clone() };
+        let (stats, replicas) = (self.stats.clone(), self.replicas.clone());
+        Arc::new(Self { entry: self.entry.clone(), routing, stats, replicas })
+    }
+
     /// About how many of the table's rows would pass another filter.
     pub async fn estimate_rows(&self, filter: &Filter) -> u64 {
         self.replicas.clone().estimate_rows(self, filter).await

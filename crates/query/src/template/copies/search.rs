@@ -16,13 +16,12 @@ use arrow::compute::{
 };
 use arrow::datatypes::{DataType, Schema, SchemaRef, TimeUnit};
 use arrow::error::ArrowError;
-use datafusion::common::ScalarValue;
+use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
-use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_expr::{PhysicalExpr, conjunction_opt};
 use datafusion::physical_plan::ExecutionPlan;
-use datafusion::physical_plan::filter::FilterExec;
-use trefoil_dialect::bounded::Footprint;
+use trefoil_dialect::bounded::{self, Footprint};
 use trefoil_dialect::{POSITION, array_in, called};
 use trefoil_model::{Stamp, Tag};
 use trefoil_plan::nullable;
@@ -33,11 +32,14 @@ use super::FEW_ROWS;
 use crate::execution::needs_worker;
 
 type Result<T> = std::result::Result<T, ArrowError>;
+type Predicate = Arc<dyn PhysicalExpr>;
 
 /// The rows that lie apart join the others once they are one in so many.
 const RECENT_SHARE: usize = 32;
-/// If an order leaves over one row in so many, it is quicker to check all.
-const PICKED_SHARE: usize = 8;
+/// To pick a row by an order takes about as long as to check so many, and to rule one out by a second order as long as one in so many.
+const PICKING: usize = 4;
+/// To check a row against a list of up to so many values is as quick as against one.
+const FEW_VALUES: usize = 8;
 /// So many rows are checked in one step, which may make so many bytes.
 const STEP_ROWS: usize = 1 << 15;
 const MAX_STEP_BYTES: usize = 32 << 20;
@@ -65,7 +67,12 @@ struct Probe {
     column: usize,
     lows: Option<ArrayRef>,
     highs: Option<ArrayRef>,
+    /// Whether all the rows within them pass.
+    is_exact: bool,
 }
+
+/// Some rows, those of them that a copy has, and what those must yet pass.
+type Candidates = (RecordBatch, BooleanBuffer, Option<Predicate>);
 
 /// What a scan makes of a copy.
 pub(in crate::template) struct Search {
@@ -73,8 +80,9 @@ pub(in crate::template) struct Search {
     columns: Vec<usize>,
     input: SchemaRef,
     output: SchemaRef,
-    predicate: Option<(Arc<dyn PhysicalExpr>, Footprint)>,
-    probes: Vec<Probe>,
+    /// The predicate's conjuncts.
+    tests: Vec<(Predicate, Option<Probe>)>,
+    footprint: Footprint,
 }
 
 impl TableCopy {
@@ -123,7 +131,12 @@ impl TableCopy {
         let Shared { columns, rows: shared, .. } = &*self.shared;
         let (at, schema) = (self.shared.position_of(tag), shared.schema());
         let keys = sort(&array_of(&keys, shared.column(at).data_type())?, None)?;
-        let probe = Probe { column: tag, lows: Some(keys.clone()), highs: Some(keys.clone()) };
+        let probe = Probe {
+            column: tag,
+            lows: Some(keys.clone()),
+            highs: Some(keys.clone()),
+            is_exact: true,
+        };
         let (order, replaced) = self.shared.find(&probe)?;
         let mut live = BooleanBufferBuilder::new(self.live.len());
         live.append_buffer(&self.live);
@@ -176,12 +189,15 @@ impl Shared {
             });
             start..end
         };
-        let count = probe.lows.as_ref().or(probe.highs.as_ref()).map_or(1, |it| it.len());
-        Ok((order, (0..count).map(range).collect()))
+        Ok((order, (0..probe.ranges()).map(range).collect()))
     }
 }
 
 impl Probe {
+    fn ranges(&self) -> usize {
+        self.lows.as_ref().or(self.highs.as_ref()).map_or(1, |it| it.len())
+    }
+
     fn of(predicate: &Expr, table: &Schema) -> Option<Self> {
         use Operator::{Eq, Gt, GtEq, Lt, LtEq};
         let (tested, op, values) = match predicate {
@@ -213,13 +229,14 @@ impl Probe {
             false => own == other && (own.is_integer() || is_time(own)),
         };
         let values = suits.then(|| cast(&values, own).ok())??;
+        let is_exact = op == Eq && values.null_count() == 0;
         let (lows, highs) = match op {
             Eq => (Some(values.clone()), Some(values)),
             Gt | GtEq => (Some(values), None),
             Lt | LtEq => (None, Some(values)),
             _ => return None,
         };
-        Some(Self { column, lows, highs })
+        Some(Self { column, lows, highs, is_exact })
     }
 }
 
@@ -229,16 +246,14 @@ impl Search {
         (table, columns): (&Schema, &[usize]),
         (fragment, footprint): (&Arc<dyn ExecutionPlan>, Footprint),
         predicates: &[Expr],
-    ) -> Self {
-        let filter = fragment.downcast_ref::<FilterExec>();
-        let parts = predicates.iter().flat_map(split_conjunction);
-        Self {
-            columns: columns.into(),
-            input: nullable(&filter.map_or(fragment, FilterExec::input).schema()),
-            output: nullable(&fragment.schema()),
-            predicate: filter.map(|it| (it.predicate().clone(), footprint)),
-            probes: parts.filter_map(|it| Probe::of(it, table)).collect(),
-        }
+    ) -> Option<Self> {
+        let input = nullable(&table.project(columns).ok()?);
+        let names = DFSchema::try_from(input.clone()).ok()?;
+        let test = |test| Some((bounded::lower(test, &names)?, Probe::of(test, table)));
+        let tests =
+            predicates.iter().flat_map(split_conjunction).map(test).collect::<Option<_>>()?;
+        let output = nullable(&fragment.schema());
+        Some(Self { columns: columns.into(), input, output, tests, footprint })
     }
 
     /// The rows that pass, unless they are too wide to be checked here. Fails with [`needs_worker`] for over the `most`.
@@ -248,18 +263,17 @@ impl Search {
         most: usize,
     ) -> trefoil_model::Result<Option<RecordBatch>> {
         let (mut found, mut count) = (Vec::new(), 0);
-        for (rows, live) in self.candidates(copy).map_err(from_arrow)? {
+        for (rows, live, predicate) in self.candidates(copy).map_err(from_arrow)? {
             for start in (0..rows.num_rows()).step_by(STEP_ROWS) {
                 if start > 0 {
                     tokio::task::yield_now().await;
                 }
                 let length = STEP_ROWS.min(rows.num_rows() - start);
                 let (rows, live) = (rows.slice(start, length), live.slice(start, length));
-                if self.predicate.as_ref().is_some_and(|it| it.1.bytes_for(&rows) > MAX_STEP_BYTES)
-                {
+                if self.footprint.bytes_for(&rows) > MAX_STEP_BYTES {
                     return Ok(None);
                 }
-                let rows = self.passing(&rows, live).map_err(from_datafusion)?;
+                let rows = self.passing(&rows, live, &predicate).map_err(from_datafusion)?;
                 count += rows.num_rows();
                 (count <= most).then(|| found.push(rows)).ok_or_else(needs_worker)?;
             }
@@ -269,23 +283,34 @@ impl Search {
         compacted(&all).map(Some).map_err(from_arrow)
     }
 
-    /// The shared rows that may pass, and the recent ones, each with those of them that the copy has.
-    fn candidates(&self, copy: &TableCopy) -> Result<[(RecordBatch, BooleanBuffer); 2]> {
-        let (shared, mut most, mut best) = (&*copy.shared, copy.live.len() / PICKED_SHARE, None);
-        for probe in self.probes.iter().filter(|_| copy.len() > FEW_ROWS) {
+    /// The shared rows that may pass, and the recent ones.
+    fn candidates(&self, copy: &TableCopy) -> Result<[Candidates; 2]> {
+        let (shared, mut found) = (&*copy.shared, Vec::new());
+        for (at, (_, probe)) in self.tests.iter().enumerate() {
+            let Some(probe) = probe.as_ref().filter(|_| copy.len() > FEW_ROWS) else { continue };
             let (order, ranges) = shared.find(probe)?;
-            let count = ranges.iter().map(Range::len).sum::<usize>();
-            if count <= most {
-                (most, best) = (count, Some((order, ranges)));
-            }
+            found.push((ranges.iter().map(Range::len).sum::<usize>(), at, probe, order, ranges));
         }
-        let picks = best.map(|(order, ranges)| {
-            let mut picks = Vec::from_iter(ranges.into_iter().flatten().map(|it| order[it]));
-            picks.retain(|&row| copy.live.value(row as usize));
-            picks.sort_unstable();
-            picks.dedup();
-            UInt32Array::from(picks)
-        });
+        let (all, fewest) = (copy.live.len(), found.iter().map(|it| it.0).min().unwrap_or(0));
+        let is_dear = |probe: &Probe| probe.ranges() > FEW_VALUES;
+        let repays = fewest * PICKING <= all || found.iter().any(|it| is_dear(it.2));
+        found.retain(|it| repays && (it.0 <= fewest * PICKING || is_dear(it.2)));
+
+        let mut picked = copy.live.clone();
+        for (.., order, ranges) in &found {
+            let mut within = BooleanBufferBuilder::new(all);
+            within.append_n(all, false);
+            let rows = ranges.iter().flat_map(|range| &order[range.clone()]);
+            rows.for_each(|&row| within.set_bit(row as usize, true));
+            picked = &picked & &within.finish();
+        }
+        let picks =
+            (!found.is_empty()).then(|| UInt32Array::from_iter_values(picked.set_indices_u32()));
+        let predicate = |is_settled: &dyn Fn(usize) -> bool| {
+            let tests = self.tests.iter().enumerate().filter(|it| !is_settled(it.0));
+            conjunction_opt(tests.map(|(_, test)| test.0.clone()))
+        };
+        let rest = predicate(&|at| found.iter().any(|it| it.1 == at && it.2.is_exact));
         let input = |rows: &RecordBatch, picks: Option<&UInt32Array>| {
             let column = |&column: &usize| {
                 let values = rows.column(shared.position_of(column));
@@ -294,9 +319,12 @@ impl Search {
             let columns = self.columns.iter().map(column).collect::<Result<_>>()?;
             coded::batch(&self.input, columns, picks.map_or(rows.num_rows(), |it| it.len()))
         };
-        let live = picks.as_ref().map_or(copy.live.clone(), |it| BooleanBuffer::new_set(it.len()));
+        let live = picks.as_ref().map_or(picked, |it| BooleanBuffer::new_set(it.len()));
         let recent = BooleanBuffer::new_set(copy.recent.num_rows());
-        Ok([(input(&shared.rows, picks.as_ref())?, live), (input(&copy.recent, None)?, recent)])
+        Ok([
+            (input(&shared.rows, picks.as_ref())?, live, rest),
+            (input(&copy.recent, None)?, recent, predicate(&|_| false)),
+        ])
     }
 
     /// The result's columns of those `live` rows that pass.
@@ -304,9 +332,10 @@ impl Search {
         &self,
         rows: &RecordBatch,
         live: BooleanBuffer,
+        predicate: &Option<Predicate>,
     ) -> datafusion::common::Result<RecordBatch> {
         let mut wanted = BooleanArray::from(live);
-        if let Some((predicate, _)) = &self.predicate {
+        if let Some(predicate) = predicate {
             // A row that has been replaced must not make a query fail.
             let passes = predicate
                 .evaluate(rows)

@@ -247,7 +247,7 @@ impl Steps {
         is_urgent: bool,
     ) -> trefoil_model::Result<RecordBatch> {
         let (mut leaves, mut stack, mut bytes) = (leaves.into_iter(), Vec::new(), 0usize);
-        let mut filler = Filler::new(values).holding_arrays(true);
+        let mut filler = Filler::new(values);
         for (step, footprint) in &self.steps {
             let compiled;
             let (step, footprint) = match step {
