@@ -131,11 +131,12 @@ kernel!(
 fn count<S: Simd>(simd: S, portions: Portions, totals: &mut Vec<Row>) {
     begin(totals, portions.bands.len(), 0);
     for (band, total) in portions.bands.iter().zip(totals) {
-        let (one, mut counts) = (simd.splat(1), simd.load(total));
+        let (one, mut counts) = (simd.splat32(1), simd.splat32(0));
         for mask in &portions.masks[band.rows.start as usize..band.rows.end as usize] {
-            counts = simd.plus(counts, simd.keep(mask & band.lanes, one));
+            counts = simd.plus32(counts, simd.keep32(*mask, one));
         }
-        *total = simd.store(counts);
+        let counts = simd.extended(simd.keep32(band.lanes, counts));
+        *total = simd.store(simd.plus(simd.load(total), counts));
     }
 }
 
@@ -148,19 +149,21 @@ kernel!(
 fn count_together<S: Simd>(_: S, portions: Portions, totals: &mut Vec<Row>) {
     begin(totals, portions.bands.len(), 0);
     for (band, total) in portions.bands.iter().zip(totals) {
-        let (mut at, end) = (band.rows.start as usize, band.rows.end as usize);
+        let (start, end) = (band.rows.start as usize, band.rows.end as usize);
+        let word = |&[a, b, c, d]: &[u16; 4]| {
+            u64::from(a) | u64::from(b) << 16 | u64::from(c) << 32 | u64::from(d) << 48
+        };
         let (lanes, mut count) = (u64::from(band.lanes) * 0x0001_0001_0001_0001, 0);
-        while at < end {
-            let (word, len) = match portions.masks[at..] {
-                [a, b, c, d, ..] => {
-                    let word =
-                        u64::from(a) | u64::from(b) << 16 | u64::from(c) << 32 | u64::from(d) << 48;
-                    (word << (16 * (at + 4).saturating_sub(end)), 4)
-                }
-                _ => (portions.masks[at].into(), 1),
-            };
-            (at, count) = (at + len, count + (word & lanes).count_ones());
+        let (fours, rest) = portions.masks[start..end].as_chunks();
+        for four in fours {
+            count += (word(four) & lanes).count_ones();
         }
+        count += match portions.masks[..end].last_chunk() {
+            Some(last) => {
+                (word(last) & lanes).unbounded_shr(64 - 16 * rest.len() as u32).count_ones()
+            }
+            None => rest.iter().map(|mask| (mask & band.lanes).count_ones()).sum(),
+        };
         total.0[0] += u64::from(count);
     }
 }

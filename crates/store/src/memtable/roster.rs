@@ -125,25 +125,6 @@ impl Roster {
         Some(BitSet::of_words(words))
     }
 
-    /// Appends the same, ascending, even if all are wanted.
-    pub fn list(&self, wanted: Option<&Selection>, out: &mut Vec<u32>) {
-        if let Some((wanted, columns)) = wanted.and_then(|it| Some((it, self.columns_for(it)?))) {
-            for start in columns.map(|column| column * self.lines) {
-                let mut len = out.len();
-                out.resize(len + self.lines, 0);
-                for (&id, slot) in self.series[start..][..self.lines].iter().zip(start as u32..) {
-                    out[len] = slot;
-                    len += usize::from(wanted.contains(id));
-                }
-                out.truncate(len);
-            }
-        } else if let Some(slots) = self.select(wanted) {
-            out.extend(slots.iter());
-        } else {
-            out.extend(self.series.iter().zip(0..).filter(|it| *it.0 != VACANT).map(|it| it.1));
-        }
-    }
-
     /// The columns, ascending, that may have wanted series, if the filter names values of the last tag.
     #[inline]
     fn columns_for(&self, wanted: &Selection) -> Option<impl Iterator<Item = usize>> {
@@ -181,35 +162,43 @@ impl Roster {
 
     /// Appends the same.
     pub fn list_strips(&self, wanted: Option<&Selection>, out: &mut Vec<(usize, u16)>) {
+        let mut add_all = |strips: Range<usize>| {
+            out.extend(
+                strips.clone().zip(self.occupied[strips].iter().copied()).filter(|it| it.1 != 0),
+            );
+        };
         let has_all =
             |it: &Selection| it.len() >= self.members() && are_all_wanted(&self.stretches, it);
-        if wanted.is_none_or(has_all) {
-            return out.extend(self.occupied.iter().copied().enumerate().filter(|it| it.1 != 0));
-        }
-        if let Some(wanted) = wanted.filter(|_| self.band as usize == self.lines)
-            && let Some(columns) = self.columns_for(wanted)
-        {
-            let lanes = |ids: &[u32]| {
-                ids.iter().rfold(0, |all, &id| all << 1 | u16::from(wanted.contains(id)))
-            };
-            for column in columns {
-                let all = self.series[column * self.lines..][..self.lines].chunks(LANES).map(lanes);
-                out.extend(
-                    (column * self.strips_of_a_band as usize..).zip(all).filter(|it| it.1 != 0),
-                );
+        let Some(wanted) = wanted.filter(|it| !has_all(it)) else { return add_all(0..self.strips) };
+        let each = self.strips_of_a_band as usize;
+        match self.columns_for(wanted).filter(|_| self.band as usize == self.lines) {
+            Some(columns) if wanted.goes_by_last_tag(&self.shared_codes, self.ends()[1]) => {
+                columns.for_each(|column| add_all(column * each..(column + 1) * each));
             }
-            return;
-        }
-        let mut slots = Vec::new();
-        self.list(wanted, &mut slots);
-        let mut rest = &slots[..];
-        while let Some(&first) = rest.first() {
-            let strip = self.strip_of(first as usize);
-            let (Range { start, end }, mut lanes) = (self.slots_of(strip), 0);
-            while let Some(&slot) = rest.first().filter(|&&slot| (slot as usize) < end) {
-                (lanes, rest) = (lanes | 1 << (slot as usize - start), &rest[1..]);
+            Some(columns) => {
+                let lanes = |ids: &[u32]| {
+                    ids.iter().rfold(0, |all, &id| all << 1 | u16::from(wanted.contains(id)))
+                };
+                for column in columns {
+                    let all =
+                        self.series[column * self.lines..][..self.lines].chunks(LANES).map(lanes);
+                    out.extend((column * each..).zip(all).filter(|it| it.1 != 0));
+                }
             }
-            out.push((strip, lanes));
+            None => {
+                let Some(slots) = self.select(Some(wanted)) else { return add_all(0..self.strips) };
+                let lanes = |Range { start, end }: Range<usize>| {
+                    slots.window(start as u32) as u16 & u16::MAX >> (LANES - (end - start))
+                };
+                let mut next = 0;
+                for slot in slots.iter() {
+                    if slot as usize >= next {
+                        let strip = self.strip_of(slot as usize);
+                        out.push((strip, lanes(self.slots_of(strip))));
+                        next = self.slots_of(strip).end;
+                    }
+                }
+            }
         }
     }
 

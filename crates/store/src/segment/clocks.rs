@@ -51,14 +51,6 @@ pub struct Clock {
     start: u32,
 }
 
-/// Where the times of a vector are: a page among those that are held, and positions in that.
-#[derive(Clone, Copy, Default)]
-pub struct HeldVector {
-    page: u32,
-    start: u32,
-    end: u32,
-}
-
 /// The vectors that the runs of some strips refer to.
 #[derive(Default)]
 pub struct Clocks {
@@ -195,23 +187,6 @@ impl Clocks {
             };
         }
         &self.period
-    }
-
-    /// Keeps the vector of this number at hand until it is cleared.
-    #[inline]
-    pub fn hold(&mut self, number: u32, index: &Index, source: &Source) -> Result<HeldVector> {
-        if !self.last_page.0.contains(&number) {
-            self.turn_to(number, index, source)?;
-        }
-        let (page, at) = (self.last_page.1, (number - self.last_page.0.start) as usize);
-        let own = self.pages[page as usize].positions_of(at);
-        let Range { start, end } = own.ok_or_else(|| malformed(&source.path))?;
-        Ok(HeldVector { page, start: start as u32, end: end as u32 })
-    }
-
-    #[inline]
-    pub fn times_in(&self, &HeldVector { page, start, end }: &HeldVector) -> &[i64] {
-        &self.pages[page as usize].times[start as usize..end as usize]
     }
 
     /// Makes the page that should have a vector the last page.

@@ -138,13 +138,13 @@ impl StripReader {
             column.bytes = source.fetch_value(index, column.cells.value, &after_keys)?;
         }
         if let Some(directory) = source.directory() {
-            let (source, Strips { clocks, hidden, strip, .. }) = (&*source, strips);
+            let (source, Strips { hidden, strip, .. }) = (&*source, strips);
             let bytes =
                 |it: &Column| it.bytes.as_ref().map(|it| source.bytes_from(it.0, it.1.start));
             let columns = &Vec::from_iter(columns.iter().map(bytes));
             let after_keys = source.bytes(0, after_keys);
             let block = PagedBlock { index, source, directory, after_keys, columns };
-            block.read(predicate, (strip, clocks), &mut |strip, time_of| {
+            block.read(predicate, strip, &mut |strip, time_of| {
                 hide((strip, time_of), hidden, (of, predicate));
                 visit(strip, time_of)
             })?;

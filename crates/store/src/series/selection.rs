@@ -27,6 +27,8 @@ pub struct Selection {
     members: Arc<BitSet>,
     /// Tags, each with the codes that a member can have there.
     allowed: Arc<[(usize, BitSet)]>,
+    /// Each series below this that has such codes is a member.
+    complete_below: u32,
     /// Shared by the copies of a filter's selection.
     rank_runs: Option<Arc<OnceLock<Option<RankRuns>>>>,
 }
@@ -43,6 +45,7 @@ struct RankRuns {
 pub struct ListedSelection {
     ids: Arc<[u32]>,
     allowed: Arc<[(usize, BitSet)]>,
+    complete_below: u32,
     rank_runs: Option<Arc<OnceLock<Option<RankRuns>>>>,
 }
 
@@ -55,16 +58,16 @@ impl ListedSelection {
     pub fn selection(&self, total: usize) -> Selection {
         let total = if self.ids.is_empty() { 0 } else { total };
         let members = BitSet::of(total, self.ids.iter().copied()).into();
-        let Self { ids, allowed, rank_runs } = self.clone();
-        Selection { ids, members, allowed, rank_runs }
+        let Self { ids, allowed, complete_below, rank_runs } = self.clone();
+        Selection { ids, members, allowed, complete_below, rank_runs }
     }
 }
 
 impl Selection {
     /// The form in which it is kept for long.
     pub fn listed(&self) -> ListedSelection {
-        let Self { ids, allowed, rank_runs, .. } = self.clone();
-        ListedSelection { ids, allowed, rank_runs }
+        let Self { ids, allowed, complete_below, rank_runs, .. } = self.clone();
+        ListedSelection { ids, allowed, complete_below, rank_runs }
     }
 
     /// The series that pass `filter`, or `None` if all do.
@@ -106,6 +109,7 @@ impl Selection {
             codes.iter().map(|code| series.tags[*tag].counts[code as usize]).sum::<u32>()
         });
 
+        let complete_below = if allowed_series.is_empty() { series.len() as u32 } else { 0 };
         let mut ids: Vec<u32> = Vec::new();
         match allowed.first() {
             Some((tag, codes))
@@ -137,6 +141,7 @@ impl Selection {
         }
         (ids.len() < series.len()).then(|| Self {
             allowed: allowed.into(),
+            complete_below,
             rank_runs: Some(Arc::default()),
             ..Self::of(series.len(), ids)
         })
@@ -157,8 +162,13 @@ impl Selection {
 
     /// These series, out of `total`.
     pub fn of(total: usize, ids: Vec<u32>) -> Self {
-        ListedSelection { ids: ids.into(), allowed: Arc::default(), rank_runs: None }
-            .selection(total)
+        ListedSelection {
+            ids: ids.into(),
+            allowed: Arc::default(),
+            complete_below: 0,
+            rank_runs: None,
+        }
+        .selection(total)
     }
 
     pub fn len(&self) -> usize {
@@ -198,6 +208,17 @@ impl Selection {
         let allowed =
             |(tag, set): &(usize, BitSet)| codes[*tag].is_none_or(|code| set.contains(code));
         !self.ids.is_empty() && self.allowed.iter().all(allowed)
+    }
+
+    /// Whether a series up to `last` that has these codes, of which only some are given, is a member just if its last
+    /// tag has one of [those](Self::codes_of) that members may have.
+    pub fn goes_by_last_tag(&self, codes: &[Option<u32>], last: u32) -> bool {
+        let passes =
+            |(tag, set): &(usize, BitSet)| codes[*tag].is_some_and(|code| set.contains(code));
+        let mut open = self.allowed.iter().filter(|it| it.0 + 1 == codes.len() || !passes(it));
+        last < self.complete_below
+            && open.next().is_some_and(|it| it.0 + 1 == codes.len())
+            && open.next().is_none()
     }
 
     /// The codes that members may have as a tag's, if their filter names those.

@@ -6,7 +6,6 @@
 mod file;
 mod packing;
 mod rows;
-mod strips;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -14,7 +13,6 @@ use std::sync::Arc;
 pub use file::{Home, PackReader, Unread, check_pack};
 pub use packing::Packing;
 pub use rows::Part;
-pub use strips::PageReader;
 use trefoil_kernels::bitset::BitSet;
 use trefoil_kernels::lanes::{Isa, LANES, PAGE_ROWS, Page, Row, lanes_in};
 use trefoil_kernels::prefetch::prefetch;
@@ -28,15 +26,15 @@ use crate::value_column::ValueColumn;
 const SLACK: usize = 128;
 /// While frames are packed, their cells are asked for so many slots ahead.
 const AHEAD: usize = 3 * LANES;
-const PARSED: &str = "each page was parsed when its chunk was made";
+pub const PARSED: &str = "each page was parsed when its chunk was made";
 
 pub struct Packed {
     pub roster: Arc<Roster>,
     /// One for each frame. A line's times rise among those in which it has rows.
     pub ticks: Box<[Tick]>,
     /// The time of each of those, and their last stamp, which are all that most readers want of them.
-    spans: Box<[TimeRange]>,
-    last_stamp: Stamp,
+    pub spans: Box<[TimeRange]>,
+    pub last_stamp: Stamp,
     /// The slots that have a row in any.
     pub present: BitSet,
     /// Those of the first value, strip by strip, then those of the next, and then some slack.
@@ -85,16 +83,16 @@ impl Packed {
 
     /// Its bytes, and all that follow.
     #[inline]
-    fn bytes_from(&self, value: usize, strip: usize) -> &[u8] {
+    pub fn bytes_from(&self, value: usize, strip: usize) -> &[u8] {
         &self.pages[self.starts[value * self.roster.strips() + strip] as usize..]
     }
 
-    /// Begins to load a page into the processor's cache.
+    /// Begins to load some pages into the processor's cache.
     #[inline]
-    fn prefetch(&self, value: usize, strip: usize) {
-        let at = value * self.roster.strips() + strip;
-        let end = self.starts.get(at + 1).map_or(self.pages.len(), |&it| it as usize);
-        prefetch(&self.pages[self.starts[at] as usize..end]);
+    pub fn prefetch(&self, value: usize, strips: Range<usize>) {
+        let starts = &self.starts[value * self.roster.strips()..];
+        let end = starts.get(strips.end).map_or(self.pages.len(), |&it| it as usize);
+        prefetch(&self.pages[starts[strips.start] as usize..end]);
     }
 
     fn bytes(&self) -> usize {

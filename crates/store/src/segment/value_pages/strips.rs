@@ -1,17 +1,19 @@
 //! Reading a block of [pages](super) as [strips](crate::strip).
 
-use std::cell::{Cell, OnceCell, RefCell};
+use std::cell::{Cell, OnceCell};
 use std::ops::Range;
+use std::sync::Arc;
 
 use trefoil_kernels::lanes::{Excerpt, LANES, Row, lanes_in};
-use trefoil_model::{Error, Result, TimeRange};
+use trefoil_kernels::prefetch::prefetch_one;
+use trefoil_model::{Error, Result};
 
 use super::{Directory, Head};
 use crate::predicate::Predicate;
-use crate::segment::clocks::{Axis, Clocks, HeldVector, rows_within};
+use crate::segment::clocks::{Axis, rows_within};
 use crate::segment::read::Source;
-use crate::segment::{Index, malformed};
-use crate::strip::{Strip, Times, Visit, lanes_within};
+use crate::segment::{Index, malformed, vectors};
+use crate::strip::{Strip, Times, Visit};
 
 /// The block that a source has at hand.
 pub struct PagedBlock<'a> {
@@ -26,15 +28,10 @@ pub struct PagedBlock<'a> {
 
 impl<'a> PagedBlock<'a> {
     /// Gives `visit` each live row that the predicate wants, and perhaps some of other times.
-    pub fn read(
-        &self,
-        predicate: &Predicate,
-        (strip, clocks): (&mut Strip, &mut Clocks),
-        visit: Visit,
-    ) -> Result<()> {
+    pub fn read(&self, predicate: &Predicate, strip: &mut Strip, visit: Visit) -> Result<()> {
         let malformed = || malformed(&self.source.path);
         let mut directory = Directory::parse(self.directory).ok_or_else(malformed)?;
-        let (clocks, mut excerpts) = (RefCell::new(clocks), Vec::with_capacity(LANES));
+        let (pages, mut excerpts) = (OnceCell::new(), Vec::with_capacity(LANES));
         while directory.has_more() {
             let head = directory.next_head().ok_or_else(malformed)?;
             let wanted = self.name_lanes(&head, predicate, strip).ok_or_else(malformed)?;
@@ -51,8 +48,9 @@ impl<'a> PagedBlock<'a> {
             self.fill((&directory, &head), (&rows, wanted), (strip, &mut excerpts))
                 .ok_or_else(malformed)?;
 
-            let (start, (vectors, ahead)) = (rows.start, Default::default());
-            let times = Ticks { block: self, head: &head, start, clocks: &clocks, vectors, ahead };
+            let (start, pages, (vectors, ahead, last_row)) =
+                (rows.start, &pages, Default::default());
+            let times = Ticks { block: self, head: &head, start, pages, vectors, ahead, last_row };
             visit(strip, &times)?;
             times.vectors.into_inner().transpose()?;
         }
@@ -121,20 +119,24 @@ impl<'a> PagedBlock<'a> {
     }
 }
 
+/// The pages of time vectors that a block may use, each once it has been wanted.
+type VectorPages = OnceCell<Box<[OnceCell<Arc<vectors::Page>>]>>;
+
 /// The times of a strip's readings. Most questions want none, so the vectors of uneven clocks are only read on demand.
-struct Ticks<'a, 'b> {
+struct Ticks<'a> {
     block: &'a PagedBlock<'a>,
     head: &'a Head<'a>,
     /// The first of the stored strip's rows that is read.
     start: usize,
-    clocks: &'a RefCell<&'b mut Clocks>,
+    pages: &'a VectorPages,
     /// After an error any time in the row's tick is given, and the strip's taker must fail.
-    vectors: OnceCell<Result<[HeldVector; LANES], Error>>,
+    vectors: OnceCell<Result<[&'a [i64]; LANES], Error>>,
     /// By how much the position of each lane's last time was ahead of its row.
     ahead: [Cell<isize>; LANES],
+    last_row: Cell<usize>,
 }
 
-impl Times for Ticks<'_, '_> {
+impl Times for Ticks<'_> {
     fn of(&self, row: usize, lane: usize) -> i64 {
         let mut times = Row::default();
         self.of_row(row, 1 << lane, &mut times);
@@ -144,36 +146,52 @@ impl Times for Ticks<'_, '_> {
     fn of_row(&self, row: usize, lanes: u16, out: &mut Row) {
         let (&Head { axis: Axis { step, origin }, phases, .. }, row) =
             (self.head, self.start + row);
-        let tick = origin + step * row as i64;
-        let span @ TimeRange { first, last } =
-            TimeRange { first: tick + phases[0], last: tick + phases[1] };
-        out.0 = [first as u64; LANES];
-        if first == last {
-            return;
-        }
-        let Ok(vectors) = self.vectors.get_or_init(|| self.find_vectors()) else { return };
-        let clocks = self.clocks.borrow();
-        let guess = |lane: usize| row.wrapping_add_signed(self.ahead[lane].get());
-        // Each time is in another line of memory. Nothing branches on one until all have been asked for.
+        let [first, last] = phases.map(|phase| origin + step * row as i64 + phase);
+        let vectors = (first < last).then(|| self.vectors.get_or_init(|| self.find_vectors()));
+        let Some(Ok(vectors)) = vectors else { return out.0 = [first as u64; LANES] };
+        // Each time is in another line of memory. So nothing branches on one until all have been asked for, and
+        // those of a later bucket are asked for meanwhile.
+        let (later, mut misfits) = (2 * row.saturating_sub(self.last_row.replace(row)), 0u16);
         for lane in lanes_in(lanes) {
-            out.0[lane] =
-                *clocks.times_in(&vectors[lane]).get(guess(lane)).unwrap_or(&i64::MIN) as u64;
+            let at = row.wrapping_add_signed(self.ahead[lane].get());
+            let time = *vectors[lane].get(at).unwrap_or(&i64::MIN);
+            vectors[lane].get(at.wrapping_add(later)).into_iter().for_each(prefetch_one);
+            misfits |= u16::from(time.wrapping_sub(first) as u64 > (last - first) as u64) << lane;
+            out.0[lane] = time as u64;
         }
-        for lane in lanes_in(lanes & !lanes_within(out, lanes, span)) {
-            let times = clocks.times_in(&vectors[lane]);
-            let position = search(times, guess(lane), (tick, step));
+        for lane in lanes_in(misfits) {
+            let (times, near) = (vectors[lane], row.wrapping_add_signed(self.ahead[lane].get()));
+            let position = search(times, near, (first - phases[0], step));
             self.ahead[lane].set(position.wrapping_sub(row) as isize);
             out.0[lane] = times.get(position).map_or(first, |&it| it.clamp(first, last)) as u64;
         }
     }
 }
 
-impl Ticks<'_, '_> {
+impl<'a> Ticks<'a> {
     #[inline(never)]
-    fn find_vectors(&self) -> Result<[HeldVector; LANES]> {
-        let (mut all, mut clocks) = ([HeldVector::default(); LANES], self.clocks.borrow_mut());
-        for (own, &number) in all.iter_mut().zip(self.head.vectors) {
-            *own = clocks.hold(u32::from_le_bytes(number), self.block.index, self.block.source)?;
+    fn find_vectors(&self) -> Result<[&'a [i64]; LANES]> {
+        let (PagedBlock { index, source, .. }, mut all) = (self.block, [&[][..]; LANES]);
+        let (places, malformed, mut at) = (source.pages(), || malformed(&source.path), 0);
+        let pages: &'a _ = self.pages.get_or_init(|| vec![OnceCell::new(); places.len()].into());
+        for (own, number) in
+            all.iter_mut().zip(self.head.vectors.iter().map(|&it| u32::from_le_bytes(it)))
+        {
+            let begins_by = |at: usize| places.get(at).is_some_and(|it| it.first <= number);
+            if !begins_by(at) || begins_by(at + 1) {
+                let after = places.partition_point(|it| it.first <= number);
+                at = after.checked_sub(1).ok_or_else(malformed)?;
+            }
+            let page = match pages[at].get() {
+                Some(page) => page,
+                None => {
+                    let decode = |bytes: &[u8]| vectors::Page::decode(bytes, false);
+                    let page = index.cached.get(&source.path, places[at].extent, decode)?;
+                    pages[at].get_or_init(|| page)
+                }
+            };
+            let positions = page.positions_of((number - places[at].first) as usize);
+            *own = &page.times[positions.ok_or_else(malformed)?];
         }
         Ok(all)
     }
