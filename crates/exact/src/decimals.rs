@@ -10,6 +10,8 @@ use multiversion::multiversion;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::tally::tally_roughly;
+
 const POWERS: [f64; 5] = [1e0, 1e1, 1e2, 1e3, 1e4];
 /// Adding 1.5 * 2^52 rounds a double to an integer, and leaves that in its low bits.
 const ROUNDER: f64 = 6_755_399_441_055_744.0;
@@ -61,25 +63,27 @@ impl Decimals {
                     values.iter().find(|&&it| !code_of(it, POWERS[places]).1)?,
                 );
             };
-            Some(Self::count((places as u8, total), &codes[..values.len()], ends))
+            let mut all = Self::count((places as u8, total), &codes[..values.len()], ends);
+            all.tidy();
+            Some(all)
         })
     }
 
     /// The same for the codes of decimals that have so many places. A code is twice the digits, plus one if rounding to a
-    /// float has changed the decimal.
+    /// float has changed the decimal. They may not be [tidy](Self::tidy).
     pub fn of_codes(places: u8, codes: &[i32]) -> Option<Self> {
         (places <= Self::MAX_PLACES && !codes.is_empty()).then_some(())?;
         Some(Self::count((places, codes.len().try_into().ok()?), codes, ends_of(codes)))
     }
 
     fn count((places, total): (u8, u32), codes: &[i32], ends: [i32; 2]) -> Self {
-        let codes = count_densely(codes.iter().map(|&code| (code, 1)), ends).unwrap_or_else(|| {
-            let mut all = Vec::from_iter(codes.iter().map(|&code| (code, 1)));
-            sort(&mut all, ends);
-            add_up_equals(&mut all);
-            all
-        });
-        Self { places, total, tidy: codes.len(), codes }
+        if let Some(codes) = count_densely(codes.iter().map(|&code| (code, 1)), ends) {
+            return Self { places, total, tidy: codes.len(), codes };
+        }
+        // Their taker may have no need of an order, or may sort several batches at once.
+        let mut codes = tally_roughly(codes);
+        codes.shrink_to(2 * codes.len());
+        Self { places, total, tidy: 0, codes }
     }
 
     /// How many it lists. Unless it is tidy, some may be the same.
@@ -139,7 +143,7 @@ impl Decimals {
     }
 
     /// Puts all in order, and lists each once.
-    pub(crate) fn tidy(&mut self) {
+    pub fn tidy(&mut self) {
         if self.untidy() == 0 {
             return;
         }
@@ -369,5 +373,27 @@ impl<'de> Deserialize<'de> for Decimals {
         }
         let total = total.try_into().map_err(|_| malformed())?;
         Ok(Self { places, total, tidy: codes.len(), codes })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn codes_are_counted_however_far_apart_they_lie(
+            codes in prop::collection::vec(-300..300, 1..3000),
+            spacing in prop::sample::select(&[1, 7, 100_000][..]),
+        ) {
+            let mut codes = Vec::from_iter(codes.into_iter().map(|code| code * spacing));
+            let mut counted = Decimals::of_codes(1, &codes).unwrap();
+            counted.tidy();
+            codes.sort_unstable();
+            let expected = codes.chunk_by(|a, b| a == b).map(|same| (same[0], same.len() as u32));
+            prop_assert_eq!(counted.codes, Vec::from_iter(expected));
+        }
     }
 }

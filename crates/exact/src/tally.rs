@@ -8,15 +8,17 @@ const MAX_TABLE_BITS: u32 = 14;
 /// So few are sorted by insertion.
 const FEW: usize = 24;
 
-/// Each different key with its count, in ascending order. There are under 2^32 keys.
-pub fn tally(keys: &[i64]) -> Vec<(i64, u32)> {
+/// The keys with their counts, in no order. A few may be listed more than once. There are under 2^32 keys.
+#[inline]
+pub fn tally_roughly<K: Copy + Default + Eq + Into<i64>>(keys: &[K]) -> Vec<(K, u32)> {
     let bits = (2 * keys.len()).next_power_of_two().ilog2().clamp(1, MAX_TABLE_BITS);
-    let (mut places, mut all, mut len) = (vec![0u32; 1 << bits], vec![(0, 0); keys.len()], 0);
+    let (mut places, mut all, mut len) =
+        (vec![0u32; 1 << bits], vec![(K::default(), 0); keys.len()], 0);
     for &key in keys {
         // Whether a key is new is as good as random, so nothing branches on it. One that finds its place
-        // taken is listed again, and joined with its equals later.
-        let place =
-            &mut places[((key as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (64 - bits)) as usize];
+        // taken is listed again.
+        let hash = (key.into() as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let place = &mut places[(hash >> (64 - bits)) as usize];
         all[len].0 = key;
         let at =
             std::hint::select_unpredictable(all[*place as usize].0 == key, *place as usize, len);
@@ -24,8 +26,14 @@ pub fn tally(keys: &[i64]) -> Vec<(i64, u32)> {
         len += usize::from(at == len);
     }
     all.truncate(len);
+    all
+}
+
+/// Each different key with its count, in ascending order.
+pub fn tally(keys: &[i64]) -> Vec<(i64, u32)> {
+    let mut all = tally_roughly(keys);
     sort_roughly(&mut all, &mut Vec::new());
-    for end in 1..len {
+    for end in 1..all.len() {
         let (item, mut at) = (all[end], end);
         while at > 0 && all[at - 1].0 > item.0 {
             (all[at], at) = (all[at - 1], at - 1);

@@ -196,7 +196,8 @@ impl Feed {
             }
             let bits = &mut batch.rows.values[*value].bits;
             batch.readings += match values {
-                Values::Counted(different, readings) => {
+                Values::Counted(mut different, readings) => {
+                    different.tidy();
                     bits.extend(different.iter().map(|it| it.0.to_bits()));
                     batch.repeats.extend(different.iter().map(|it| it.1));
                     readings
