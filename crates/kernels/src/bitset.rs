@@ -79,6 +79,12 @@ impl BitSet {
         ((word(at + 1) << 64 | word(at)) >> (first % 64)) as u64
     }
 
+    /// Begins to load an integer's bit into the processor's cache.
+    #[inline]
+    pub fn prefetch(&self, member: u32) {
+        self.0.get(member as usize / 64).into_iter().for_each(crate::prefetch::prefetch_one);
+    }
+
     /// Whether a member lies from one integer to another, both included.
     #[inline]
     pub fn any_in(&self, [first, last]: [u32; 2]) -> bool {

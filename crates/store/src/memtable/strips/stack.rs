@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use trefoil_kernels::lanes::{Excerpt, LANES, Row, lanes_in, number};
+use trefoil_kernels::prefetch::prefetch_one;
 use trefoil_model::ColumnType;
 
 use super::{Frames, Piece, roster_of};
@@ -31,7 +32,9 @@ pub struct Stack<'a, 'b> {
 pub fn prefetch(chunks: &[&Chunk], strips: Range<usize>, columns: &[Numbers]) {
     let roster = roster_of(chunks[0]);
     let slots = roster.slots_of(strips.start).start..roster.slots_of(strips.end - 1).end;
+    prefetch_one(&roster.series[slots.start]);
     for &chunk in chunks {
+        chunk.frame().inspect(|frame| frame.present.prefetch(slots.start as u32));
         for value in columns.iter().filter_map(|it| chunk.position_of(it.value)) {
             match chunk.packed() {
                 Some(packed) => packed.prefetch(value, strips.clone()),
