@@ -62,6 +62,8 @@ Why things are as they are, with what was tried and what failed.
 - [What a refresh reads and keeps on a replica](plates.md) (superseded by [pages](pages.md))
 - [Pages: storing what the vector kernels want](pages.md)
 - [What a first sight costs, and why it is not less](first-sights.md)
+- [Reading the memtable as files are read](long-strips.md)
+- [The bytes of a row, and the reads of a past day](past-days.md)
 - [What is pushed down, and what tiles keep](what-tiles-keep.md)
 - [Who should keep a panel's states](who-keeps-the-states.md)
 - [What replicas send at a refresh](what-replicas-send.md)
