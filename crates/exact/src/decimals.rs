@@ -17,6 +17,9 @@ const MAX_WHOLE: f64 = 5e8;
 /// Codes are counted in an array if they span no more than this, in all and for each.
 const MAX_SPAN: usize = 1 << 17;
 const MAX_SPARSENESS: usize = 64;
+/// The same for an array of bits.
+const MAX_SET_SPAN: usize = 1 << 24;
+const MAX_SET_SPARSENESS: usize = 512;
 /// That array is searched so many counts at a time.
 const STRIDE: usize = 64;
 /// Codes that are further apart are sorted by their digits, unless they are so few.
@@ -158,6 +161,38 @@ impl Decimals {
             add_up_equals(&mut self.codes);
         }
         self.tidy = self.codes.len();
+    }
+
+    /// The same, and counts each as one.
+    pub(crate) fn tidy_as_set(&mut self) {
+        let ends = |[least, most]: [i32; 2], it: &(i32, u32)| [least.min(it.0), most.max(it.0)];
+        let [least, most] = self.codes.iter().fold([i32::MAX, i32::MIN], ends);
+        let span = most.abs_diff(least) as usize + 1;
+        if self.untidy() > 0 && span <= MAX_SET_SPAN.min(MAX_SET_SPARSENESS * self.len()) {
+            let mut words = vec![0u64; span.div_ceil(64)];
+            for at in self.codes.drain(..).map(|it| it.0.abs_diff(least) as usize) {
+                words[at / 64] |= 1 << (at % 64);
+            }
+            for (mut word, first) in words.into_iter().zip((0..).step_by(64)) {
+                self.codes.extend((0..word.count_ones()).map(move |_| {
+                    let at = first + word.trailing_zeros();
+                    word &= word - 1;
+                    (least.wrapping_add_unsigned(at), 1)
+                }));
+            }
+            self.tidy = self.len();
+        }
+        self.tidy();
+        self.codes.iter_mut().for_each(|it| it.1 = 1);
+        self.codes.shrink_to(2 * self.tidy);
+        self.total = self.tidy as u32;
+    }
+
+    /// Whether it is sure that no two of its codes, which are tidy, stand for one double. Two decimals may round to one float.
+    pub(crate) fn are_different(&self) -> bool {
+        let mut codes = vec![0; self.len()];
+        to_codes(&self.values(), POWERS[usize::from(self.places)], &mut codes).is_some()
+            && codes.iter().eq(self.codes.iter().map(|it| &it.0))
     }
 
     /// Takes out up to `count` of those that pass a test, and says how many more there should have been.

@@ -9,6 +9,7 @@
 mod block;
 mod decimals;
 mod digest;
+mod distinct;
 mod dyadic;
 mod moments;
 mod order;
@@ -22,6 +23,7 @@ mod wide;
 pub use block::Splitter;
 pub use decimals::Decimals;
 pub use digest::Digest;
+pub use distinct::Distinct;
 pub use moments::{Comoments, Divisor, Moments, Value};
 pub use order::{canonical, greatest_rank, interpolate, least_rank, rank, unrank};
 pub use sketch::Sketch;

@@ -28,6 +28,8 @@ const WAITING: usize = 2048;
 const MANY: usize = 256;
 /// So many different decimals are counted at most.
 const MAX_COUNTED: usize = 8192;
+/// A merge lists so many before it tidies them, which takes a pass over all.
+const MAX_UNTIDY: usize = 4 * MAX_COUNTED;
 /// Buckets that are so many times fewer than its own find their places by a search.
 const FEWER: usize = 12;
 
@@ -87,13 +89,13 @@ impl Sketch {
 
     /// The same for values that have been counted.
     pub fn add_decimals(&mut self, steps: &[Step], decimals: Decimals) {
-        self.count(Counted { steps: steps.into(), decimals }.into());
+        self.count(Counted { steps: steps.into(), decimals }.into(), MAX_COUNTED);
     }
 
     /// Adds all that was added to `other`.
     pub fn merge(&mut self, other: Self) {
         self.wait(other.waiting.into_iter());
-        other.counted.into_iter().for_each(|counted| self.count(counted));
+        other.counted.into_iter().for_each(|counted| self.count(counted, MAX_UNTIDY));
         if other.shift > self.shift {
             self.shift = other.shift;
             join(&mut self.buckets, self.shift);
@@ -101,7 +103,9 @@ impl Sketch {
         self.take_in(other.buckets);
     }
 
-    /// The sketch of all but `some` of its values, if it has kept those exactly.
+    /// The sketch of all but `some` of its values, unless one of those is an end of a bucket that has been joined.
+    ///
+    /// Those ends are all that decides the shift, so it stays the least at which the rest fit.
     pub fn without(mut self, some: &Self) -> Option<Self> {
         let some = Some(some.settled()).filter(|it| it.shift == 0)?;
         self.tidy();
@@ -112,9 +116,14 @@ impl Sketch {
                     decimals.take_out(count, |it| key(Step::apply_all(steps, it)) == gone.least);
             }
             if count > 0 {
-                let at = self.buckets.binary_search_by_key(&gone.least, |it| it.least).ok();
-                let own = &mut self.buckets[at.filter(|_| self.shift == 0)?];
+                let at = self.buckets.partition_point(|it| it.greatest < gone.least);
+                let own = self.buckets.get_mut(at).filter(|it| it.least <= gone.least)?;
                 own.count = own.count.checked_sub(count)?;
+                let stays = match own.least == own.greatest {
+                    true => own.count > 0,
+                    false => own.least < gone.least && gone.least < own.greatest && own.count >= 2,
+                };
+                (stays || self.shift == 0).then_some(())?;
             }
         }
         self.buckets.retain(|bucket| bucket.count > 0);
@@ -156,7 +165,7 @@ impl Sketch {
     fn tidied(&self) -> Cow<'_, Self> {
         let mut tidied = Cow::Borrowed(self);
         if !self.waiting.is_empty()
-            || self.counted.as_ref().is_some_and(|it| it.decimals.untidy() > 0)
+            || self.counted.as_ref().is_some_and(|it| self.shift > 0 || it.decimals.untidy() > 0)
         {
             tidied.to_mut().tidy();
         }
@@ -180,16 +189,18 @@ impl Sketch {
     fn end_waiting(&mut self) {
         let values = std::mem::take(&mut self.waiting);
         match Decimals::of(&values) {
-            Some(decimals) => self.count(Counted { steps: Vec::new(), decimals }.into()),
+            Some(decimals) => {
+                self.count(Counted { steps: Vec::new(), decimals }.into(), MAX_COUNTED)
+            }
             None => self.take_in_values(&values),
         }
     }
 
     /// If they cannot be counted with its own, the fewer go into buckets.
-    fn count(&mut self, new: Box<Counted>) {
+    fn count(&mut self, new: Box<Counted>, most_untidy: usize) {
         if let Some(own) = &mut self.counted {
             if own.steps == new.steps && own.decimals.merge(&new.decimals) {
-                if own.decimals.untidy() >= MAX_COUNTED {
+                if own.decimals.untidy() >= most_untidy {
                     self.tidy_counted();
                 }
                 return;
@@ -198,32 +209,83 @@ impl Sketch {
             }
             self.take_in_counted();
         }
+        let are_many = new.decimals.len() > MAX_COUNTED;
         self.counted = Some(new);
-        self.tidy_counted();
+        if are_many {
+            self.tidy_counted();
+        }
     }
 
     fn tidy_counted(&mut self) {
         if let Some(own) = &mut self.counted {
-            own.decimals.tidy();
-            if own.decimals.len() > MAX_COUNTED {
+            // Once buckets have joined, there is no need to sort decimals, and no gain in keeping them.
+            if self.shift == 0 {
+                own.decimals.tidy();
+            }
+            if self.shift > 0 || own.decimals.len() > MAX_COUNTED {
                 self.take_in_counted();
             }
         }
     }
 
     fn take_in_counted(&mut self) {
-        if let Some(counted) = self.counted.take() {
-            self.take_in(counted.buckets());
+        match self.counted.take() {
+            Some(counted) if self.shift > 0 && counted.decimals.len() >= MANY => {
+                let keys = counted.values().into_iter().map(key);
+                self.bin(keys.zip(counted.decimals.counts()));
+            }
+            Some(counted) => self.take_in(counted.buckets()),
+            None => {}
         }
     }
 
     fn take_in_values(&mut self, values: &[f64]) {
         if !values.is_empty() {
             let keys = Vec::from_iter(values.iter().map(|&value| key(value)));
-            let binned = (self.shift > 0).then(|| binned(&keys, self.shift)).flatten();
-            self.take_in(
-                binned.unwrap_or_else(|| tally(&keys).into_iter().map(Bucket::of).collect()),
-            );
+            match self.shift > 0 && keys.len() >= MANY {
+                true => self.bin(keys.into_iter().map(|key| (key, 1))),
+                false => self.take_in(tally(&keys).into_iter().map(Bucket::of).collect()),
+            }
+        }
+    }
+
+    /// Adds ranks in any order, each with its count. Most of them find their bucket by one look in a table.
+    fn bin(&mut self, ranks: impl Iterator<Item = (i64, u32)>) {
+        const SLOTS: usize = 4 * Sketch::BUCKETS;
+        const VACANT: u16 = u16::MAX;
+        let mut ranks = ranks.peekable();
+        while ranks.peek().is_some() {
+            let (shift, known, mut table) = (self.shift, self.buckets.len(), [VACANT; SLOTS]);
+            let mut keys = Vec::from_iter(self.buckets.iter().map(|it| it.key(shift)));
+            let slot_of = |key: i64, table: &[u16; SLOTS], keys: &[i64]| {
+                let hash = (key as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+                let mut slot = (hash >> (u64::BITS - SLOTS.ilog2())) as usize;
+                while keys.get(usize::from(table[slot])).is_some_and(|&it| it != key) {
+                    slot = (slot + 1) % SLOTS;
+                }
+                slot
+            };
+            for (at, &key) in keys.iter().enumerate() {
+                table[slot_of(key, &table, &keys)] = at as u16;
+            }
+            for new in ranks.by_ref().map(Bucket::of) {
+                let slot = slot_of(new.key(shift), &table, &keys);
+                if let Some(own) = self.buckets.get_mut(usize::from(table[slot])) {
+                    own.count += new.count;
+                    (own.least, own.greatest) =
+                        (own.least.min(new.least), own.greatest.max(new.least));
+                    continue;
+                }
+                table[slot] = keys.len() as u16;
+                keys.push(new.key(shift));
+                self.buckets.push(new);
+                if keys.len() == SLOTS / 2 {
+                    break;
+                }
+            }
+            let mut new = self.buckets.split_off(known);
+            new.sort_unstable_by_key(|it| it.least);
+            self.take_in(new);
         }
     }
 
@@ -304,14 +366,19 @@ impl Bucket {
 }
 
 impl Counted {
-    /// One for each different value, in order.
-    fn buckets(&self) -> Vec<Bucket> {
-        let (mut all, mut is_in_order) = (Vec::with_capacity(self.decimals.len()), true);
+    /// What the steps make of each.
+    fn values(&self) -> Vec<f64> {
         let mut values = self.decimals.values();
         for &step in &self.steps {
             values.iter_mut().for_each(|value| *value = Step::apply_all(&[step], *value));
         }
-        let mut each = values.into_iter().map(key).zip(self.decimals.counts());
+        values
+    }
+
+    /// One for each different value, in order.
+    fn buckets(&self) -> Vec<Bucket> {
+        let (mut all, mut is_in_order) = (Vec::with_capacity(self.decimals.len()), true);
+        let mut each = self.values().into_iter().map(key).zip(self.decimals.counts());
         let Some(mut held) = each.next() else { return all };
         // Rounding to a float may have put a decimal before its twin. Mostly nothing else is out of order.
         let mut before = None;
@@ -334,26 +401,6 @@ impl Counted {
 #[inline]
 fn key(value: f64) -> i64 {
     rank(canonical(value))
-}
-
-/// The buckets of some ranks at a shift, in order, if they are finite and lie in few enough to need no sort.
-fn binned(ranks: &[i64], shift: u8) -> Option<Vec<Bucket>> {
-    let ends = |[least, most]: [i64; 2], &rank: &i64| [least.min(rank), most.max(rank)];
-    let [least, most] = ranks.iter().fold([i64::MAX, i64::MIN], ends);
-    let (first, span) = (least >> shift, (most >> shift).abs_diff(least >> shift));
-    (rank(f64::MIN) <= least && most <= rank(f64::MAX) && span < 2 * ranks.len() as u64)
-        .then_some(())?;
-    let mut all = vec![Bucket { count: 0, least: i64::MAX, greatest: i64::MIN }; span as usize + 1];
-    for &rank in ranks {
-        let it = &mut all[((rank >> shift) - first) as usize];
-        *it = Bucket {
-            count: it.count + 1,
-            least: it.least.min(rank),
-            greatest: it.greatest.max(rank),
-        };
-    }
-    all.retain(|bucket| bucket.count > 0);
-    Some(all)
 }
 
 /// The least at which some buckets, which are in order and apart, become few enough. Two neighbours
@@ -413,7 +460,8 @@ impl Serialize for Sketch {
     }
 }
 
-struct Bytes<'a>(&'a [u8]);
+/// Bytes that are serialised by one copy.
+pub(crate) struct Bytes<'a>(pub &'a [u8]);
 
 impl Serialize for Bytes<'_> {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {

@@ -6,7 +6,7 @@ use proptest::prelude::*;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use trefoil_exact::{
-    Comoments, Divisor, Moments, Sketch, Step, Sum, canonical, quotient, rank, unrank,
+    Comoments, Distinct, Divisor, Moments, Sketch, Step, Sum, canonical, quotient, rank, unrank,
 };
 
 fn exact(value: f64) -> BigRational {
@@ -243,6 +243,51 @@ proptest! {
             }
         }
     }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    /// Large decimals that went through a float have several codes for one value.
+    #[test]
+    fn distinct_values_are_counted_once_in_whatever_form_they_come(
+        digits in prop::collection::vec((any::<i32>(), any::<bool>()), 1..60_000),
+        (shift, piece, base, has_others) in (2..32, 1..9000usize, 0..3usize, any::<bool>()),
+    ) {
+        let key = |(at, (digits, is_single)): (usize, (i32, bool))| {
+            let digits = f64::from(digits >> shift) + [0.0, 1e5, 4e6][base];
+            let decimal = digits / [1.0, 10.0, 100.0][at / piece % 3];
+            match (has_others && at % 7_001 == 0, is_single) {
+                (true, _) => at as i64,
+                (_, true) => rank(f64::from(decimal as f32)),
+                _ => rank(decimal),
+            }
+        };
+        let keys = Vec::from_iter(digits.into_iter().enumerate().map(key));
+        let mut merged = Distinct::default();
+        for some in keys.chunks(piece).chain(keys.chunks(2 * piece).step_by(2)) {
+            let mut own = Distinct::default();
+            own.extend(some.iter().copied());
+            merged.merge(shipped(&own));
+        }
+        let expected = std::collections::BTreeSet::from_iter(keys).len();
+        prop_assert_eq!([shipped(&merged).count(), merged.count()], [expected; 2]);
+    }
+}
+
+#[test]
+fn a_value_inside_a_joined_bucket_can_be_taken_out_and_leaves_the_sketch_of_the_rest() {
+    let mut values = Vec::from_iter((0..30_000).map(|it| f64::from(it * 7_919 % 20_011) / 10.0));
+    let (mut sketch, mut taken) = (sketch_of(&values), 0);
+    for _ in 0..100 {
+        let gone = sketch_of(&[values.pop().unwrap()]);
+        let (rest, plain) = (sketch.without(&gone), sketch_of(&values));
+        let bytes = |sketch: &Sketch| postcard::to_stdvec(sketch).unwrap();
+        assert!(rest.iter().all(|rest| bytes(rest) == bytes(&plain)));
+        taken += usize::from(rest.is_some());
+        sketch = rest.unwrap_or(plain);
+    }
+    assert!((50..100).contains(&taken), "{taken}");
 }
 
 fn sketch_of(values: &[f64]) -> Sketch {
