@@ -117,7 +117,7 @@ impl PlanCache {
         Self {
             templates: Cache::new("templates", Share::Plans, 4 * sixteenth, 8 << 10),
             descriptions: Cache::new("statement_types", Share::Plans, sixteenth / 2, 2 << 10),
-            runs: super::RunCaches::new(4 * sixteenth, sixteenth, 3 * sixteenth / 2),
+            runs: super::RunCaches::new(4 * sixteenth, 5 * sixteenth / 2),
         }
     }
 

@@ -20,6 +20,7 @@ mod cache;
 mod copies;
 mod fragment;
 mod reader;
+mod results;
 mod run;
 mod simple;
 mod small_tables;

@@ -27,6 +27,7 @@ use trefoil_sql::failure::from_datafusion;
 
 use super::fragment::{Compiled, Fragment, Scan, Variant};
 use super::reader::{Reader, Rows, Scans};
+use super::results::{Kept, Results, Source};
 use super::small_tables::{self, SmallTables};
 use super::weight::{self, ENTRY_BYTES};
 use super::{Draft, Template};
@@ -74,15 +75,13 @@ const LARGE_SHARE: u64 = 64;
 pub(crate) struct RunCaches {
     /// Nothing, for a variant that a node may not run.
     compiled: Cache<Variant, Option<Arc<Compiled>>>,
-    /// The outcomes of inputs, each with the stamp at which it was read.
-    outcomes: Cache<InputKey, (Stamp, Outcome)>,
     tables: SmallTables,
 }
 
 /// All that an input's outcome depends on, but for the rows in its partitions. The panels of a
 /// dashboard mostly share their subqueries, so this does not name the template.
 #[derive(PartialEq, Eq, Hash)]
-struct InputKey {
+pub(super) struct InputKey {
     plan: LogicalPlan,
     /// Each scan's filter and residual predicates, which may be the same for other literals.
     scans: (Vec<Filter>, Vec<Vec<Expr>>),
@@ -96,11 +95,10 @@ struct InputKey {
 }
 
 impl RunCaches {
-    pub fn new(compiled_bytes: u64, outcome_bytes: u64, table_bytes: u64) -> Self {
+    pub fn new(compiled_bytes: u64, result_bytes: u64) -> Self {
         Self {
             compiled: Cache::new("compiled_plans", Share::Plans, compiled_bytes, 8 << 10),
-            outcomes: Cache::new("subquery_results", Share::Plans, outcome_bytes, 8 << 10),
-            tables: SmallTables::new(table_bytes),
+            tables: SmallTables::new(Results::new(result_bytes)),
         }
     }
 }
@@ -230,10 +228,12 @@ impl Run<'_> {
         purpose: &Purpose,
     ) -> Result<Outcome> {
         let (scans, stamp) = (self.scans(template, fragment)?, self.arguments.snapshot.stamp);
-        let cached = self.caches.and_then(|it| Some((it, self.key(fragment, purpose, &scans)?)));
-        if let Some((caches, (key, last_write))) = &cached
-            && let Some((read_at, outcome)) = caches.outcomes.get(key)
-            && (*last_write..=stamp).contains(&read_at)
+        let cached = self.caches.and_then(|caches| {
+            let (key, last_write) = self.key(fragment, purpose, &scans)?;
+            Some((&caches.tables.results, Source::Input(key.into()), last_write))
+        });
+        if let Some((results, source, last_write)) = &cached
+            && let Some(Kept::Input(outcome)) = results.get(source, &(*last_write..=stamp))
         {
             return Ok(outcome);
         }
@@ -251,13 +251,15 @@ impl Run<'_> {
         let outcome =
             if are_few { outcome.await } else { self.execution.pools.run(outcome).await }?;
         let outcome: Outcome = outcome.map_err(Declined::Misjudged)?.into();
-        if let Some((caches, (key, _))) = cached {
+        if let Some((results, source, _)) = cached
+            && let Source::Input(key) = &source
+        {
             let values =
                 key.values.iter().map(|it| &it.0).chain(&*outcome).map(bounded::constant_bytes);
             let scans = key.scans.0.iter().zip(&key.scans.1).map(|it| weight::of_scan(it.0, it.1));
             let bytes =
                 ENTRY_BYTES + fragment.bytes() + values.sum::<usize>() as u64 + scans.sum::<u64>();
-            caches.outcomes.insert(key, (stamp, outcome.clone()), bytes);
+            results.insert(source, stamp, Kept::Input(outcome.clone()), bytes);
         }
         Ok(outcome)
     }

@@ -15,12 +15,12 @@ use datafusion::physical_plan::filter::FilterExec;
 use trefoil_model::{Filter, PartitionId, Result, Stamp, TimeRange};
 use trefoil_plan::table::UserTable;
 use trefoil_plan::{inputs, spans};
-use trefoil_resources::{Cache, Share};
 use trefoil_scan::leaf::{Excerpts, LeafExec, Source};
 use trefoil_scan::route::Route;
 use trefoil_scan::serve::footprint;
 
 use super::copies::{Copies, Search, Wanted, gather};
+use super::results::{self, Kept, Results};
 use super::weight;
 use crate::execution::{Execution, needs_worker};
 
@@ -29,7 +29,7 @@ const QUIET: i64 = 5_000_000;
 
 /// All that the rows of a scan depend on, but for those of its partitions.
 #[derive(PartialEq, Eq, Hash)]
-struct Key {
+pub(super) struct ScanKey {
     partitions: Vec<PartitionId>,
     /// Those that it reads, and how many of them it gives.
     columns: (Vec<usize>, usize),
@@ -40,17 +40,13 @@ struct Key {
 
 #[derive(Clone)]
 pub(super) struct SmallTables {
-    /// The rows of scans, each with the stamp at which they were read.
-    passed: Cache<Key, (Stamp, RecordBatch)>,
+    pub results: Results,
     pub copies: Copies,
 }
 
 impl SmallTables {
-    pub fn new(bytes: u64) -> Self {
-        Self {
-            passed: Cache::new("small_tables", Share::Plans, bytes, 16 << 10),
-            copies: Copies::new(),
-        }
+    pub fn new(results: Results) -> Self {
+        Self { results, copies: Copies::new() }
     }
 }
 
@@ -154,21 +150,22 @@ impl Scanned {
         let Some((stamps, predicates)) = stamps.zip(self.predicates.clone()) else {
             return self.fetch((route, most), execution).await;
         };
-        let key = Key {
+        let key = ScanKey {
             partitions: route.targets.iter().map(|target| target.partition).collect(),
             columns: (self.columns.clone(), self.fragment.schema().fields().len()),
             zone: execution.states.zone.clone(),
             filter: route.filter.clone(),
             predicates,
         };
-        if let Some((_, rows)) = tables.passed.get(&key).filter(|it| stamps.contains(&it.0)) {
+        let key_bytes = weight::ENTRY_BYTES + weight::of_scan(&key.filter, &key.predicates);
+        let (results, source) = (&tables.results, results::Source::Scan(key.into()));
+        if let Some(Kept::Scan(rows)) = results.get(&source, &stamps) {
             return Ok(rows);
         }
         let rows = self.fetch((route, most), execution).await?;
-        let bytes =
-            rows.get_array_memory_size() as u64 + weight::of_scan(&key.filter, &key.predicates);
-        if bytes <= tables.passed.capacity() / 2 {
-            tables.passed.insert(key, (route.stamp, rows.clone()), weight::ENTRY_BYTES + bytes);
+        let bytes = rows.get_array_memory_size() as u64 + key_bytes;
+        if bytes <= results.most_bytes() {
+            results.insert(source, route.stamp, Kept::Scan(rows.clone()), bytes);
         }
         Ok(rows)
     }
