@@ -147,9 +147,20 @@ impl Dispatcher {
             (_, true) => Freshness::Any,
             _ => Freshness::Trusted,
         };
-        let wish = Wish::new(table, filter, grouping.map(|it| &**it), shortcuts);
-        let Priced { partitions: priced, are_rows_known } =
-            self.price_replicas((table, &sample.asked), (filter, wish), stamp, freshness).await;
+        let kept = is_refresh.then(|| repeat.lock().prices(&sample.asked)).flatten();
+        let Priced { partitions: priced, are_rows_known, .. } = match kept {
+            Some(priced) => priced,
+            None => {
+                let wish = Wish::new(table, filter, grouping.map(|it| &**it), shortcuts);
+                let priced = self
+                    .price_replicas((table, &sample.asked), (filter, wish), stamp, freshness)
+                    .await;
+                if is_refresh {
+                    repeat.lock().keep_prices(&sample.asked, &priced);
+                }
+                priced
+            }
+        };
         let (mut priced, now) = (sample.spread(priced), Instant::now());
         let (least_work, correction) = {
             let window = filter.time.last.min(time).saturating_sub(filter.time.first).max(1) as f32;

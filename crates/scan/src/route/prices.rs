@@ -22,10 +22,13 @@ const FEW_VALUES: usize = 8;
 pub(super) type Quotes = Vec<Option<Quote>>;
 
 /// What a scan's prices show besides themselves.
+#[derive(Clone)]
 pub(super) struct Priced {
     pub partitions: Vec<Quotes>,
     /// Whether the filter leaves so little to be guessed that the estimate of its rows cannot be far too low.
     pub are_rows_known: bool,
+    /// Whether every partition's profiles are [settled](super::profiles::Known::is_settled).
+    pub is_lasting: bool,
 }
 
 /// A filter that leaves up to so many series or rows in each partition needs no better estimate.
@@ -62,14 +65,18 @@ impl Dispatcher {
             self.listings(partitions, stamp, freshness == Freshness::New).await;
         }
         let (now, mut judged, mut shares) = (Instant::now(), HashMap::default(), Vec::new());
-        let mut priced =
-            Priced { partitions: Vec::with_capacity(partitions.len()), are_rows_known: true };
+        let mut priced = Priced {
+            partitions: Vec::with_capacity(partitions.len()),
+            are_rows_known: true,
+            is_lasting: true,
+        };
         for (partition, known) in partitions.iter().zip(known) {
             let Some(known) = known else {
                 priced.partitions.push(vec![None; partition.replicas.len()]);
-                priced.are_rows_known = false;
+                (priced.are_rows_known, priced.is_lasting) = (false, false);
                 continue;
             };
+            priced.is_lasting &= known.is_settled(partition);
             let listing = points
                 .iter()
                 .any(|&it| it != Some(1))

@@ -48,6 +48,8 @@ pub(super) struct Known {
     revision: u64,
     /// Whether every replica gave a profile of its own.
     is_whole: bool,
+    /// Whether none had files in another's order.
+    is_sorted: bool,
     pub made: Instant,
     steady_since: Instant,
     /// When a renewal was last begun.
@@ -60,6 +62,15 @@ impl Known {
             .iter()
             .find(|(known, _)| known.member == replica.member)
             .map(|(_, pricer)| pricer)
+    }
+
+    /// Whether the next profiles will most likely be much the same: all replicas gave one, each is in its own order, and
+    /// the partition has long grown steadily.
+    pub fn is_settled(&self, partition: &Partition) -> bool {
+        self.is_whole
+            && self.is_sorted
+            && self.revision == partition.revision
+            && self.trust() >= 2 * RENEWAL
     }
 
     fn trust(&self) -> Duration {
@@ -122,6 +133,7 @@ impl Known {
             last_write: fullest.last_write,
             revision: partition.revision,
             is_whole,
+            is_sorted: heard.values().flatten().all(|profile| profile.orders.len() <= 1),
             made,
             steady_since: old.filter(is_steady).map_or(made, |old| old.steady_since.min(made)),
             asked: made.into(),

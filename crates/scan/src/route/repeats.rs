@@ -10,16 +10,21 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use foldhash::quality::FixedState;
 use parking_lot::Mutex;
+use trefoil_catalog::Partition;
 use trefoil_model::{Filter, Grouping, NodeId, PartitionId, TableId, TimeRange};
 use trefoil_resources::{Cache, Share};
 use trefoil_router::{ScanFingerprint, is_refresh};
+
+use super::prices::Priced;
 
 /// Several dashboards may show one panel, so it stays a refresh while its window moves at least this often.
 const REFRESH_LIFE: Duration = Duration::from_secs(30);
 /// A replica that has not been asked for so long is taken to have lost the tiles.
 const TILE_LIFE: Duration = Duration::from_secs(9_000);
+/// A sliding window's prices change slowly, so its refreshes go by the same ones for so long.
+const PRICE_LIFE: Duration = Duration::from_secs(45);
 /// About the memory that is kept for one scan, and for each of its partitions.
-const BYTES: (usize, usize) = (256, 64);
+const BYTES: (usize, usize) = (256, 256);
 
 pub(super) struct Repeats(Cache<ScanFingerprint, Arc<Mutex<Repeat>>>);
 
@@ -35,8 +40,16 @@ pub(super) struct Repeat {
     work: [Duration; 2],
     /// By how much replicas' own [estimates](super::estimates) have shown its rows and its price to be off, and when.
     pub correction: Option<([f64; 2], Instant)>,
+    prices: Option<Prices>,
     /// Its weight in the cache.
     weighed: usize,
+}
+
+/// The quotes of some partitions, each of which had a revision of its placement then.
+struct Prices {
+    placements: Vec<(PartitionId, u64)>,
+    priced: Priced,
+    made: Instant,
 }
 
 impl Default for Repeats {
@@ -103,6 +116,23 @@ impl Repeats {
 }
 
 impl Repeat {
+    /// The quotes that an earlier refresh was given for the same replicas, unless they are old.
+    pub fn prices(&self, partitions: &[Arc<Partition>]) -> Option<Priced> {
+        let Prices { placements, priced, made } = self.prices.as_ref()?;
+        let are_alike =
+            partitions.iter().map(|it| (it.id, it.revision)).eq(placements.iter().copied());
+        (are_alike && made.elapsed() < PRICE_LIFE).then(|| priced.clone())
+    }
+
+    /// Keeps a refresh's quotes, if they are [lasting](Priced::is_lasting).
+    pub fn keep_prices(&mut self, partitions: &[Arc<Partition>], priced: &Priced) {
+        self.prices = priced.is_lasting.then(|| Prices {
+            placements: partitions.iter().map(|it| (it.id, it.revision)).collect(),
+            priced: priced.clone(),
+            made: Instant::now(),
+        });
+    }
+
     /// The share of a window of so many microseconds for which a replica still has tiles.
     pub fn cached(&self, replica: (PartitionId, NodeId), window: f32, now: Instant) -> f32 {
         self.warm
