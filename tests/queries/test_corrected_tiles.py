@@ -31,3 +31,24 @@ def test_moments_and_sketches_are_mended_by_difference(up):
     assert blocks_of_a_refresh() == 0
     node.sql("DELETE FROM t WHERE v > 1000")
     assert blocks_of_a_refresh() > 0
+
+
+def test_large_states_are_merged_and_finished_in_divisions_and_stay_right_under_corrections(up):
+    """Each group has several thousand different values, so its sketch joins buckets and the totals take megabytes."""
+    node = up(2).node(1)
+    node.sql("CREATE TABLE t (time timestamptz, k int, m int, v float8, PRIMARY KEY (time, k, m)) WITH (on_duplicate = 'replace')")
+    node.sql("""INSERT INTO t SELECT to_timestamp(1700000000 + s), k, m, ((s * 20 + m) * 7919::bigint + k) % 900001 / 10.0
+        FROM generate_series(0, 599) AS s, generate_series(0, 59) AS k, generate_series(0, 19) AS m""")
+    measures = "approx_percentile_cont(v, 0.3), count(DISTINCT v), count(DISTINCT m), stddev(v)"
+    panels = [
+        f"SELECT k, {measures} FROM {{rows}} GROUP BY 1 ORDER BY 1",
+        f"SELECT k % 7, {measures} FROM {{rows}} GROUP BY 1 ORDER BY 1",
+        f"SELECT date_bin('1 min', time), k, {measures} FROM {{rows}} GROUP BY 1, 2 ORDER BY 1, 2",
+        f"SELECT k, max(v), {measures} FROM {{rows}} GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 3",
+    ]
+    for step in range(4):
+        rows = f"t WHERE time >= to_timestamp({1700000000 + 13 * step}) AND time < to_timestamp({1700000550 + 13 * step})"
+        for query in (panel.format(rows=rows) for panel in panels):
+            assert repr(node.sql(query)) == repr(node.sql(query, shortcuts="off")), (step, query)
+        node.sql(f"UPDATE t SET v = v * 2 + 0.05 WHERE m = {step} AND k % 4 = 0 AND time = to_timestamp({1700000200 + 70 * step})")
+        node.sql(f"DELETE FROM t WHERE k = {step} AND m = 3 AND time = to_timestamp(1700000300)" if step % 2 else "CHECKPOINT")

@@ -47,8 +47,8 @@ mod version;
 mod write;
 
 pub use aggregate::{
-    Accumulator, Aggregate, Aggregation, Best, Branch, Cache, Chain, Compiled, Known, Outline,
-    Shortening, Totals, Whole, declined, ranks_equal_to,
+    Accumulator, Aggregate, Aggregation, Best, Branch, Cache, Chain, Compiled, Derived, Known,
+    Outline, Shortening, Totals, Whole, declined, ranks_equal_to,
 };
 pub use audit::Scrub;
 pub use files::checkpoint::{Checkpoint, MANIFEST_NAME, Predecessor, still_to_copy};

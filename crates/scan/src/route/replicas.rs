@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
+use arrow::compute::concat_batches;
 use datafusion::execution::memory_pool::MemoryConsumer;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, try_join_all};
 use futures::stream::BoxStream;
 use tokio::runtime::Handle;
-use trefoil_model::{ErrorKind, Filter, Grouping, NodeId, Result, Stamp, Tag};
-use trefoil_store::{Best, Shortening, Totals};
+use trefoil_model::{ErrorKind, Filter, Grouping, NodeId, Result, Stamp, Table, Tag};
+use trefoil_sql::failure::from_arrow;
+use trefoil_store::{Aggregate, Best, Shortening, Totals};
 
 use super::apart::Apart;
 use super::buckets::Refresh;
@@ -23,8 +25,9 @@ use crate::messages::{Scan, Work};
 use crate::pools;
 use crate::serve::reserve;
 
-/// Totals of more bytes are slow to finish, however few their groups are.
+/// Totals of more bytes, in all or in the states of calls, are slow to finish, however few their groups are.
 const FEW_BYTES: usize = 4 << 20;
+const FEW_CALL_BYTES: usize = 512 << 10;
 
 impl Dispatcher {
     async fn plain_groups(
@@ -132,12 +135,34 @@ impl Dispatcher {
         let memory = MemoryConsumer::new("an aggregate's groups").register(scanner.memory());
         let bytes = totals.iter().map(Totals::bytes).sum();
         reserve(&memory, bytes)?;
-        let are_few =
-            bytes <= FEW_BYTES && totals.iter().map(Totals::len).sum::<usize>() <= FEW_GROUPS;
+        let sum = |of: fn(&Totals) -> usize| totals.iter().map(of).sum::<usize>();
+        let are_few = bytes <= FEW_BYTES
+            && sum(Totals::len) <= FEW_GROUPS
+            && sum(Totals::call_bytes) <= FEW_CALL_BYTES;
         let (table, aggregate) = (route.entry.table.clone(), scanner.compile(grouping)?);
-        let finish = async move { Totals::merge(totals).into_batch(&table, &aggregate) };
-        let batch = if are_few { finish.await } else { scanner.pools().run(finish).await }?;
+        let batch = match are_few {
+            true => Totals::merge(totals).into_batch(&table, &aggregate)?,
+            false => Box::pin(self.finish_large(totals, (table, aggregate))).await?,
+        };
         Ok(Groups::new(if let Some(it) = refresh { it.finish(batch)? } else { batch }, memory))
+    }
+
+    /// Finishes totals away from the threads that serve sockets, and on several if their states are large.
+    async fn finish_large(
+        &self,
+        totals: Vec<Totals>,
+        (table, aggregate): (Arc<Table>, Aggregate),
+    ) -> Result<RecordBatch> {
+        let (pools, most) = (self.scanner.pools(), self.scanner.states.threads);
+        let asked = Arc::new((table, aggregate));
+        let finish = |totals: Totals| {
+            let asked = asked.clone();
+            pools.run(async move { totals.into_batch(&asked.0, &asked.1) })
+        };
+        let own = asked.clone();
+        let divide = async move { Ok(Totals::merge(totals).divided(&own.1, most)) };
+        let batches = try_join_all(pools.run(divide).await?.into_iter().map(finish)).await?;
+        concat_batches(batches[0].schema_ref(), &batches).map_err(from_arrow)
     }
 }
 

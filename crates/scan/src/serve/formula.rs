@@ -118,6 +118,7 @@ impl Formulas {
             known: None,
             shortening: Default::default(),
             outer,
+            derived: Arc::default(),
         })
     }
 }

@@ -64,7 +64,7 @@ impl Question {
         let (mut cost, [mut planned, mut at_hand, mut put_off, mut on_disk]) =
             (Cost::default(), [0; 4]);
         for (partition, view) in views {
-            let whole = cache.and_then(|_| view.whole(*stamp, filter, &self.aggregate.grouping));
+            let whole = cache.and_then(|_| view.whole(*stamp, filter, &self.aggregate));
             if let Some(totals) = cache.zip(whole.as_ref()).and_then(|(cache, it)| cache.recall(it))
             {
                 done.push((self.of_whole(&view, totals), 0));
@@ -102,7 +102,7 @@ impl Question {
         let of_all = (put_off + on_disk == 0).then_some(of_all);
         let lanes = (0..lanes).map(|_| question.clone().lane(waiting.clone(), of_all));
         done.extend(request.widen(first, Vec::from_iter(lanes)).await?.into_iter().flatten());
-        Ok(question.merged(done)?)
+        Ok(question.merged(done).await?)
     }
 
     async fn lane(
@@ -121,10 +121,16 @@ impl Question {
         Ok(done)
     }
 
-    fn merged(&self, all: Vec<Done>) -> Result<Done> {
+    async fn merged(&self, all: Vec<Done>) -> Result<Done> {
         let blocks = all.iter().map(|(_, blocks)| blocks).sum();
         let totals = Totals::merge(all.into_iter().map(|(totals, _)| totals).collect());
-        Ok((totals.compacted(&self.aggregate)?, blocks))
+        let divisions = totals.divided(&self.aggregate, self.request.most_threads());
+        let compact = |totals: Totals| {
+            let aggregate = self.aggregate.clone();
+            async move { totals.compacted(&aggregate) }
+        };
+        let divisions = self.request.join(Vec::from_iter(divisions.into_iter().map(compact)));
+        Ok((Totals::merge(divisions.await?), blocks))
     }
 
     async fn finish(

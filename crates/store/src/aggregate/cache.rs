@@ -18,12 +18,13 @@ use trefoil_kernels::prefetch::prefetch;
 use trefoil_model::{Filter, Grouping, Outer, Result, Stamp, TagTest, TimeRange};
 use trefoil_resources::Share;
 
+use super::core::KeptCore;
 use super::needs::Needs;
 use super::partial::Slab;
 use super::scope::{KeptScope, Scope};
 use super::spans::KeptSpans;
 use super::tiles::SECOND;
-use super::{Totals, Whole};
+use super::{Aggregate, Totals, Whole};
 use crate::version::Version;
 
 /// What an entry is expected to weigh, and what it weighs besides its cells.
@@ -33,8 +34,6 @@ const KEY_BYTES: usize = 384;
 /// share of the cache.
 const CROWD: usize = 32;
 const SCOPES_SHARE: u64 = 7;
-/// The share of the cache for the totals of [whole replicas](super::wholes).
-const WHOLES_SHARE: u64 = 16;
 /// An entry has at most so many windows, and drops one that has not been asked for in so long.
 const MAX_WINDOWS: usize = 4;
 const MAX_IDLE: i64 = 900 * SECOND;
@@ -46,10 +45,28 @@ type Named<K, V> = trefoil_resources::Cache<K, V>;
 /// Partial aggregates, for any number of replicas, in bounded memory. Clones share them.
 #[derive(Clone)]
 pub struct Cache {
-    tiles: Named<Key, Entry>,
+    tiles: Named<Name, Kept>,
     scopes: Named<Series, Arc<KeptScope>>,
-    wholes: Named<Whole, Totals>,
     has_tiles: bool,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+enum Name {
+    Windows(Key),
+    Whole(Whole),
+}
+
+/// What is kept under a [`Name`] of the same name.
+#[derive(Clone)]
+enum Kept {
+    Windows(Entry),
+    Whole(Arc<Totals>),
+}
+
+impl Kept {
+    fn windows(self) -> Option<Entry> {
+        if let Self::Windows(entry) = self { Some(entry) } else { None }
+    }
 }
 
 /// The windows of one key, the most recently used first.
@@ -58,12 +75,10 @@ pub type Entry = Arc<[Arc<Window>]>;
 impl Cache {
     /// A cache of about so many bytes at most.
     pub fn new(bytes: u64) -> Self {
-        let [scopes, wholes] = [SCOPES_SHARE, WHOLES_SHARE].map(|share| bytes / share);
-        let tiles = bytes - scopes - wholes;
+        let scopes = bytes / SCOPES_SHARE;
         Self {
-            tiles: Named::new("tiles", Share::Tiles, tiles, USUAL_BYTES),
+            tiles: Named::new("tiles", Share::Tiles, bytes - scopes, USUAL_BYTES),
             scopes: Named::new("selections", Share::Tiles, scopes, USUAL_BYTES),
-            wholes: Named::new("partition_totals", Share::Tiles, wholes, USUAL_BYTES),
             has_tiles: true,
         }
     }
@@ -79,18 +94,21 @@ impl Cache {
 
     /// The bytes that it holds.
     pub fn bytes(&self) -> u64 {
-        self.tiles.bytes() + self.scopes.bytes() + self.wholes.bytes()
+        self.tiles.bytes() + self.scopes.bytes()
     }
 
     /// Keeps the totals of a whole replica.
     pub fn remember(&self, whole: Whole, totals: Totals) {
         let bytes = KEY_BYTES + totals.bytes();
-        self.wholes.insert(whole, totals, bytes as u64);
+        self.tiles.insert(Name::Whole(whole), Kept::Whole(totals.into()), bytes as u64);
     }
 
     /// Those totals, if it still has them.
     pub fn recall(&self, whole: &Whole) -> Option<Totals> {
-        self.wholes.get(whole).filter(|_| self.has_tiles)
+        match self.tiles.get(&Name::Whole(whole.clone())).filter(|_| self.has_tiles)? {
+            Kept::Whole(totals) => Some(Arc::unwrap_or_clone(totals)),
+            Kept::Windows(_) => None,
+        }
     }
 
     /// What `resolve` makes of the scope of a key, whose filter at `most` so many series pass. That is kept
@@ -116,19 +134,19 @@ impl Cache {
     }
 
     pub(super) fn get(&self, key: &Key) -> Option<Entry> {
-        let entry = self.tiles.get(key)?;
+        let entry = self.tiles.get(&Name::Windows(*key))?.windows()?;
         entry[0].slabs.iter().for_each(|slab| prefetch(std::slice::from_ref(&**slab)));
         Some(entry)
     }
 
     /// The same, without counting as a use.
     pub(super) fn peek(&self, key: &Key) -> Option<Entry> {
-        self.tiles.peek(key).filter(|_| self.has_tiles)
+        self.tiles.peek(&Name::Windows(*key)).filter(|_| self.has_tiles)?.windows()
     }
 
     /// Keeps a window, in place of any that it follows.
     pub(super) fn put(&self, key: Key, window: Window) {
-        let before = self.tiles.peek(&key).unwrap_or_default();
+        let before = self.peek(&key).unwrap_or_default();
         let stays = |old: &&Arc<Window>| {
             !window.follows(old) && window.now.saturating_sub(old.now) < MAX_IDLE
         };
@@ -137,11 +155,12 @@ impl Cache {
         windows.insert(0, Arc::new(window));
 
         let mut seen = HashSet::default();
-        let slabs = windows.iter().flat_map(|window| window.slabs.iter().chain(&window.core));
+        let slabs =
+            windows.iter().flat_map(|it| it.slabs.iter().chain(it.core.iter().map(|it| &it.slab)));
         let slabs = slabs.filter(|slab| windows.len() == 1 || seen.insert(Arc::as_ptr(slab)));
         let spans = windows.iter().map(|window| size_of_val(&*window.spans));
         let bytes = KEY_BYTES + slabs.map(|slab| slab.bytes).chain(spans).sum::<usize>();
-        self.tiles.insert(key, windows.into(), bytes as u64);
+        self.tiles.insert(Name::Windows(key), Kept::Windows(windows.into()), bytes as u64);
     }
 }
 
@@ -167,22 +186,29 @@ fn digest_of(value: &impl Serialize) -> u128 {
     u128::from_le_bytes(*Sha256::digest(bytes).first_chunk().expect("it has 32 bytes"))
 }
 
+/// A replica that has any shared group keeps no tiles, and to the others those make no difference.
+fn digest_of_grouping(grouping: &Grouping) -> u128 {
+    let grouping = &*grouping.without_listed_spans();
+    match grouping.outer.as_deref() {
+        Some(outer) if !outer.shared.is_empty() => {
+            let outer = Some(Arc::new(Outer { shared: Vec::new(), ..outer.clone() }));
+            digest_of(&Grouping { outer, ..grouping.inner() })
+        }
+        _ => digest_of(grouping),
+    }
+}
+
 impl Key {
     /// The filter's value ranges only prune. The grouping has the conditions that they came from.
-    pub fn new(version: &Version, filter: &Filter, grouping: &Grouping) -> Self {
-        let grouping = &*grouping.without_listed_spans();
+    pub fn new(version: &Version, filter: &Filter, aggregate: &Aggregate) -> Self {
         let tests = Vec::from_iter(filter.tests.iter().map(TagTest::digest));
         let series =
             Series { replica: version.changes.id, filter: digest_of(&(&filter.tags, tests)) };
-        // A replica that has any shared group keeps no tiles, and to the others those make no difference.
-        let grouping = match grouping.outer.as_deref() {
-            Some(outer) if !outer.shared.is_empty() => {
-                let outer = Some(Arc::new(Outer { shared: Vec::new(), ..outer.clone() }));
-                digest_of(&Grouping { outer, ..grouping.inner() })
-            }
-            _ => digest_of(grouping),
-        };
-        Self { series, grouping }
+        let (digested, grouping) = aggregate.derived.digest.get_or_init(|| {
+            (Arc::clone(&aggregate.grouping), digest_of_grouping(&aggregate.grouping))
+        });
+        assert!(Arc::ptr_eq(digested, &aggregate.grouping), "an aggregate has another's digest");
+        Self { series, grouping: *grouping }
     }
 
     /// A number that is the same for equal keys, and seldom for others.
@@ -201,7 +227,7 @@ pub struct Window {
     pub spans: KeptSpans,
     pub slabs: Vec<Arc<Slab>>,
     /// Those of its [core](super::core) once more, merged, if it has no buckets.
-    pub core: Option<Arc<Slab>>,
+    pub core: Option<KeptCore>,
 }
 
 impl Window {

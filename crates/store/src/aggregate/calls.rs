@@ -4,6 +4,7 @@
 //! joins their lists. The function's own [`Accumulator`] is needed to add rows, to make one state of a
 //! list before it is cached or sent, and to finish.
 
+use std::ops::{Deref, Range};
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, LargeBinaryArray, LargeBinaryBuilder, UInt32Array};
@@ -12,14 +13,14 @@ use serde::de::{SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use trefoil_model::{Result, TimeRange};
 
-use super::formulas::{Accumulator, Compiled};
+use super::formulas::{Accumulator, Compiled, Outline};
 use super::names::Plain;
 use crate::read::scan::bug;
 
 /// Cells are merged about so many bytes at a time, which stay near the processor, in memory that is used again.
 const CHUNK_BYTES: usize = 96 << 10;
 /// A cell of states that are so long on average is quicker passed on than merged. A replica passes on so many bytes.
-const LONG_BYTES: usize = 192;
+pub const LONG_BYTES: usize = 192;
 const PASSED_BYTES: usize = 384 << 10;
 
 /// Which cells are left with one state.
@@ -30,11 +31,40 @@ pub enum Compaction {
     Most,
 }
 
+/// One state. Short ones lie side by side in their tile's memory, so that using many misses the processor's cache seldom.
+#[derive(Clone, Debug)]
+pub struct State {
+    memory: Arc<[u8]>,
+    place: Range<u32>,
+}
+
+impl State {
+    pub fn within(memory: &Arc<[u8]>, place: Range<u32>) -> Self {
+        Self { memory: Arc::clone(memory), place }
+    }
+}
+
+impl From<&[u8]> for State {
+    fn from(bytes: &[u8]) -> Self {
+        let end = bytes.len().try_into().expect("the memory for queries bounds a state");
+        Self { memory: bytes.into(), place: 0..end }
+    }
+}
+
+impl Deref for State {
+    type Target = [u8];
+
+    #[inline]
+    fn deref(&self) -> &[u8] {
+        &self.memory[self.place.start as usize..self.place.end as usize]
+    }
+}
+
 /// Any number of states.
 #[derive(Clone, Debug)]
 pub enum States {
-    One(Arc<[u8]>),
-    List(Vec<Arc<[u8]>>),
+    One(State),
+    List(Vec<State>),
 }
 
 impl Default for States {
@@ -48,7 +78,7 @@ impl States {
         self.add(state.into());
     }
 
-    fn add(&mut self, state: Arc<[u8]>) {
+    pub fn add(&mut self, state: State) {
         *self = match std::mem::take(self) {
             Self::List(list) if list.is_empty() => Self::One(state),
             Self::List(mut list) => {
@@ -63,7 +93,7 @@ impl States {
         };
     }
 
-    fn all(&self) -> &[Arc<[u8]>] {
+    pub fn all(&self) -> &[State] {
         match self {
             Self::One(state) => std::slice::from_ref(state),
             Self::List(list) => list,
@@ -71,7 +101,18 @@ impl States {
     }
 
     pub fn merge(&mut self, other: &Self) {
-        other.all().iter().for_each(|state| self.add(Arc::clone(state)));
+        other.all().iter().for_each(|state| self.add(state.clone()));
+    }
+
+    /// Copies those that would keep other states' memory alive.
+    pub fn detach(&mut self) {
+        let all = match self {
+            Self::One(state) => std::slice::from_mut(state),
+            Self::List(list) => list,
+        };
+        for state in all.iter_mut().filter(|it| it.len() < it.memory.len()) {
+            *state = State::from(&**state);
+        }
     }
 
     /// As if it shared none.
@@ -172,13 +213,13 @@ fn merge_some<'a>(
     }
     let (mut states, mut groups) =
         (LargeBinaryBuilder::with_capacity(all, bytes), Vec::with_capacity(all));
-    let mut own = Vec::new();
+    let mut own: Vec<&State> = Vec::new();
     for (group, cell) in cells.take(count).enumerate() {
         // A merge may take as long as its larger side, so the short states go first.
         own.extend(cell.all());
         own.sort_by_key(|state| state.len());
         for state in own.drain(..) {
-            states.append_value(state);
+            states.append_value(&**state);
             groups.push(group);
         }
     }
@@ -209,11 +250,18 @@ pub fn compact(call: &dyn Compiled, all: &mut [States], which: Compaction) -> Re
     Ok(())
 }
 
-/// Takes the rows of `old`, which has at most one state, out of a cell, if the function can do that.
-pub fn take_out(call: &dyn Compiled, cell: &mut States, old: &States) -> Option<()> {
+/// Takes the rows of `old` out of a cell, if the function can do that. The cell's last states are those of `new`, which
+/// stay as they are. Each of the two has at most one.
+pub fn take_out(call: &dyn Compiled, cell: &mut States, [old, new]: [&States; 2]) -> Option<()> {
     let Some(old) = old.all().first() else { return Some(()) };
-    compact(call, std::slice::from_mut(cell), Compaction::All).ok()?;
-    *cell = States::One(call.without(cell.all().first()?, old)?.into());
+    if matches!(call.outline(), Some(Outline::OfDifferent)) {
+        return None;
+    }
+    let earlier = cell.all().len().checked_sub(new.all().len())?;
+    let mut earlier = [States::List(cell.all()[..earlier].into())];
+    compact(call, &mut earlier, Compaction::All).ok()?;
+    *cell = States::One(call.without(earlier[0].all().first()?, old)?[..].into());
+    cell.merge(new);
     Some(())
 }
 

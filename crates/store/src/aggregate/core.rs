@@ -1,16 +1,19 @@
 //! The *core* of a window that has no buckets: most of its tiles, merged into one slab.
 //!
 //! A refresh then merges about ten slabs where it has thirty, which matters if they have many groups or large states.
-//! A core grows at its end as tiles ripen, and has only the groups that were corrected merged again. It is made anew
-//! when the window's start has reached it.
+//! A core grows at its end as tiles ripen, and is made anew when the window's start has reached it. A corrected group is
+//! merged again, unless it has the states of calls, which are quicker to mend by [differences].
 
 use std::sync::Arc;
 
 use trefoil_model::{Result, TimeRange};
 
-use super::formulas::Aggregate;
-use super::groups::Groups;
+use super::differences::{self, Difference};
+use super::groups::Resolved;
 use super::partial::{Partial, Slab};
+use super::parts::Kind;
+use super::question::Question;
+use super::ranking::Columns;
 use super::reuse::Reusable;
 use super::tiles::{SECOND, Tile, span};
 
@@ -23,8 +26,29 @@ const STEP: i64 = 60 * SECOND;
 
 pub struct Core {
     pub time: TimeRange,
-    /// A cached one that begins with it, and the groups that have changed in that, in order.
-    earlier: Option<(Arc<Slab>, Vec<u32>)>,
+    columns: Option<Columns>,
+    earlier: Option<Earlier>,
+}
+
+/// A cached core that begins where a new one does.
+struct Earlier {
+    slab: Arc<Slab>,
+    /// The single rows that have changed in it, and the groups that have changed otherwise.
+    rows: Vec<Difference>,
+    groups: Vec<u32>,
+}
+
+impl Earlier {
+    fn is_unchanged(&self) -> bool {
+        self.rows.is_empty() && self.groups.is_empty()
+    }
+}
+
+/// A core as the cache keeps it.
+pub struct KeptCore {
+    pub slab: Arc<Slab>,
+    /// Those that it has, unless it has all.
+    columns: Option<Columns>,
 }
 
 /// The time of a new core. Short tiles at the end are left out, since a longer one is about to take their place.
@@ -39,55 +63,71 @@ fn time_of(tiles: &[Tile], now: i64) -> Option<TimeRange> {
 }
 
 impl Core {
-    /// That of some tiles, if they are enough.
-    pub fn of(tiles: &[Tile], now: i64, reusable: &Reusable, groups: &Groups) -> Option<Self> {
+    /// That of some tiles, if they are enough. That of a [ranking](super::ranking) has only some `columns`.
+    pub fn of(
+        tiles: &[Tile],
+        now: i64,
+        reusable: &Reusable,
+        columns: Option<Columns>,
+    ) -> Option<Self> {
         let time = time_of(tiles, now)?;
-        let fits = |own: &&Arc<Slab>| {
-            let within = tiles.iter().filter(|it| it.lasts && it.time.overlaps(own.time));
-            own.time.first <= time.first
-                && time.contains(own.time.last)
-                && span(within.copied()) == own.time
+        let fits = |kept: &&KeptCore| {
+            let own = kept.slab.time;
+            let within = tiles.iter().filter(|it| it.lasts && it.time.overlaps(own));
+            kept.columns == columns
+                && own.first <= time.first
+                && time.contains(own.last)
+                && span(within.copied()) == own
         };
         let earlier = reusable.0.iter().find_map(|(window, touched)| {
-            let own = window.core.as_ref().filter(fits)?;
-            Some((Arc::clone(own), touched.groups_in(own.time, groups)?))
+            let slab = Arc::clone(&window.core.as_ref().filter(fits)?.slab);
+            let (groups, rows) = (touched.groups_in(slab.time)?, touched.rows_in(slab.time).into());
+            Some(Earlier { slab, rows, groups })
         });
-        let time = earlier.as_ref().map_or(time, |(own, changed)| {
-            let stays = changed.is_empty() && time.last - own.time.last < STEP;
-            if stays { own.time } else { TimeRange { last: time.last, ..own.time } }
+        let time = earlier.as_ref().map_or(time, |earlier| {
+            let own = earlier.slab.time;
+            let stays = earlier.is_unchanged() && time.last - own.last < STEP;
+            if stays { own } else { TimeRange { last: time.last, ..own } }
         });
-        Some(Self { time, earlier })
+        Some(Self { time, columns, earlier })
     }
 
-    /// Its slab, given those of its window's tiles, and cells like theirs.
+    /// Its cells, given the slabs of its window's tiles, and cells like theirs.
     pub fn finish(
         self,
         slabs: &[Arc<Slab>],
         like: &Partial,
-        aggregate: &Aggregate,
-    ) -> Result<Arc<Slab>> {
-        let Self { time, earlier } = self;
-        if let Some((own, _)) =
-            earlier.as_ref().filter(|(own, changed)| own.time == time && changed.is_empty())
-        {
-            return Ok(Arc::clone(own));
+        (question, resolved): (&Arc<Question>, &Arc<Resolved>),
+    ) -> Result<KeptCore> {
+        let Self { time, columns, mut earlier } = self;
+        if let Some(own) = earlier.take_if(|it| it.slab.time == time && it.is_unchanged()) {
+            return Ok(KeptCore { slab: own.slab, columns });
         }
-        let (mut merged, earlier) = (like.emptied(), earlier.filter(|it| it.1.len() < like.groups));
+        let (mut merged, only) = (like.emptied(), columns.as_deref());
         merged.add_intervals(std::iter::once(time));
-        if let Some((own, changed)) = &earlier {
-            merged.add_slab(own, 0..1, time.first);
-            changed.iter().for_each(|&group| merged.sheet.clear(group as usize));
+        if let Some(Earlier { slab, rows, groups }) = &mut earlier {
+            merged.add_columns_of(slab, only);
+            let has_calls = question.parts.iter().any(|it| matches!(it.kind, Kind::Call(_)));
+            if has_calls && only.is_none() && !rows.is_empty() {
+                let rows = Vec::from_iter(rows.iter());
+                let spoilt = differences::apply((question, resolved), &rows, &mut merged);
+                groups.extend(spoilt.into_iter().map(|it| it.1));
+            } else {
+                groups.extend(rows.iter().map(|row| resolved.groups.of(row.series)));
+            }
+            groups.sort_unstable();
+            groups.dedup();
+            groups.iter().for_each(|&group| merged.sheet.clear(group as usize));
         }
         for slab in slabs.iter().filter(|slab| slab.time.overlaps(time)) {
-            match earlier.as_ref().filter(|(own, _)| own.time.overlaps(slab.time)) {
-                Some((_, changed)) => merged.add_groups_of(slab, changed),
-                None => merged.add_slab(slab, 0..1, time.first),
+            match earlier.as_ref().filter(|it| it.slab.time.overlaps(slab.time)) {
+                Some(earlier) => merged.add_groups_of(slab, &earlier.groups, only),
+                None => merged.add_columns_of(slab, only),
             }
         }
-        merged.sheet.compact(aggregate)?;
-        Ok(Arc::new(
-            merged.slabs(std::iter::once(time)).next().expect("there is one for each tile"),
-        ))
+        merged.sheet.compact(question.aggregate.answer())?;
+        let slab = merged.slabs(std::iter::once(time)).next().expect("there is one for each tile");
+        Ok(KeptCore { slab: Arc::new(slab), columns })
     }
 }
 

@@ -18,6 +18,7 @@ use crate::changes::Cells;
 use crate::rowset::{RowSet, range_of};
 
 /// A key whose row has changed, with what it held before, if anything, and what it holds now.
+#[derive(Clone)]
 pub struct Difference {
     pub time: i64,
     pub series: u32,
@@ -108,9 +109,9 @@ fn take_out(
                 both.merge(&old[from]);
                 both.count() == new[from].count()
             }
-            (Calls(call, own), (Calls(_, old), _)) => {
-                calls::take_out(&*question.aggregate.formulas[*call], &mut own[to], &old[from])
-                    .is_some()
+            (Calls(call, own), (Calls(_, old), Calls(_, new))) => {
+                let call = &*question.aggregate.formulas[*call];
+                calls::take_out(call, &mut own[to], [&old[from], &new[from]]).is_some()
             }
             _ => unreachable!("the sheets have the same parts"),
         };

@@ -102,7 +102,7 @@ pub fn measure(
 
 impl Cells {
     /// The cells in order of bucket and name.
-    fn order(&self) -> Vec<usize> {
+    pub(super) fn order(&self) -> Vec<usize> {
         let ranks = self.names.ranks();
         let mut order: Vec<usize> = (0..self.keys.len()).collect();
         if ranks.len() == order.len() && self.keys.iter().all(|key| key.0 == self.keys[0].0) {

@@ -5,7 +5,7 @@
 //! been given a series that the query would never have met, so only a plain scan can say whether the
 //! query has an error.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use arrow::array::{ArrayRef, LargeBinaryArray};
 use arrow::datatypes::DataType;
@@ -29,6 +29,15 @@ pub struct Aggregate {
     pub shortening: Shortening,
     /// That of [`Grouping::outer`].
     pub outer: Option<Arc<Aggregate>>,
+    /// Shared by its clones, which must keep its grouping.
+    pub derived: Arc<Derived>,
+}
+
+/// What follows from an aggregate's grouping alone, and is worked out once for all the replicas that are asked.
+#[derive(Default)]
+pub struct Derived {
+    pub(super) digest: OnceLock<(Arc<Grouping>, u128)>,
+    inner: OnceLock<Aggregate>,
 }
 
 impl Aggregate {
@@ -44,7 +53,8 @@ impl Aggregate {
 
     /// The same aggregate, without any outer one, and with no buckets known.
     pub fn inner(&self) -> Self {
-        Self { formulas: self.formulas.clone(), ..self.grouping.inner().into() }
+        let inner = || Self { formulas: self.formulas.clone(), ..self.grouping.inner().into() };
+        self.derived.inner.get_or_init(inner).clone()
     }
 }
 
@@ -57,6 +67,7 @@ impl From<Grouping> for Aggregate {
             known: None,
             shortening: Shortening::default(),
             outer: None,
+            derived: Arc::default(),
         }
     }
 }

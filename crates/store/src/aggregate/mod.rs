@@ -33,6 +33,7 @@ mod core;
 mod cost;
 mod deleted;
 mod differences;
+mod division;
 mod feed;
 mod finish;
 mod fold;
@@ -48,6 +49,7 @@ mod partial;
 mod parts;
 mod patches;
 mod question;
+mod ranking;
 mod reuse;
 mod rows;
 mod scope;
@@ -69,7 +71,7 @@ mod workspace;
 
 use std::sync::Arc;
 
-use trefoil_model::{Cost, Filter, Grouping, Result, Stamp, TimeRange};
+use trefoil_model::{Cost, Filter, Result, Stamp, TimeRange};
 use trefoil_resources::Share;
 
 use crate::View;
@@ -80,7 +82,7 @@ pub use branch::Branch;
 pub use cache::Cache;
 use cache::{Entry, Key};
 pub use constants::{Chain, ranks_equal_to};
-pub use formulas::{Accumulator, Aggregate, Compiled, Outline, declined};
+pub use formulas::{Accumulator, Aggregate, Compiled, Derived, Outline, declined};
 use groups::Resolved;
 pub use known::Known;
 use nested::Nested;
@@ -131,7 +133,7 @@ enum Strategy {
     /// The sweep has covered the times after `earlier`, in so many rounds.
     Backwards { earlier: TimeRange, rounds: usize },
     /// The sweep covers the tiles that the cache lacks.
-    Tiled(Tiling),
+    Tiled(Box<Tiling>),
 }
 
 impl View {
@@ -153,38 +155,6 @@ impl View {
         question.version.check_tests(stamp, filter)?;
         Aggregation::new(&question)
     }
-
-    /// The share of the filter's time, as far as that may have rows, which is not [`uncached`](Self::uncached).
-    pub fn cached_share(&self, filter: &Filter, grouping: &Arc<Grouping>, cache: &Cache) -> f32 {
-        let uncached: f64 =
-            self.uncached(filter, grouping, cache).iter().map(|time| time.length()).sum();
-        (1.0 - uncached / filter.time.intersect(times_held(&self.0)).length()) as f32
-    }
-
-    /// The parts of the filter's time that may have rows and that no cached tile of this aggregate
-    /// covers, whatever has been written since. It is far quicker than planning, and reads nothing.
-    pub fn uncached(
-        &self,
-        filter: &Filter,
-        grouping: &Arc<Grouping>,
-        cache: &Cache,
-    ) -> Vec<TimeRange> {
-        let time = filter.time.intersect(times_held(&self.0));
-        // Where many of an outer aggregate's inner groups are shared, those are what has tiles.
-        let peek =
-            |it: &Grouping| Some((cache.peek(&Key::new(&self.0, filter, it))?, it.answer().grid));
-        let inner = || grouping.outer.as_ref().and_then(|_| peek(&grouping.inner()));
-        let (entry, grid) = peek(grouping).or_else(inner).unwrap_or_default();
-        let reusable =
-            Reusable(entry.iter().map(|window| (&**window, Default::default())).collect());
-        let mut gaps = Vec::new();
-        if !time.is_empty() {
-            let pieces = reusable.pieces_of(filter.time, grid);
-            let covered = pieces.iter().map(|piece| piece.time.intersect(time));
-            tiles::add_gaps(time, covered.filter(|it| !it.is_empty()), &mut gaps);
-        }
-        gaps
-    }
 }
 
 /// What is known of a question before any row is read.
@@ -204,7 +174,7 @@ impl Start {
         let resolve = |scope: &mut Scope| Resolved::new(question, scope).map(Arc::new);
         let (resolved, cached) = match cache.as_ref().filter(|_| most > 0) {
             Some(cache) => {
-                let key = Key::new(version, filter, &aggregate.grouping);
+                let key = Key::new(version, filter, aggregate);
                 // The slabs are taken before the series are, so that they hold no series unknown to us.
                 let found = cache.has_tiles().then(|| cache.get(&key));
                 (
@@ -252,7 +222,7 @@ fn plan(question: &Arc<Question>, searches: bool) -> Result<(Sweep, Strategy)> {
         let (tiling, gaps) =
             Tiling::new((question, &resolved), entry, (tiles, &reusable), &mut sweep.partial);
         sweep.cover(&gaps);
-        return Ok((sweep, Strategy::Tiled(tiling)));
+        return Ok((sweep, Strategy::Tiled(tiling.into())));
     }
     sweep.partial.add_intervals(intervals(time, grid));
     if searches {

@@ -1,7 +1,8 @@
 //! Which of a chart's buckets are worth keeping on a replica.
 //!
 //! An asker keeps the finished buckets, and asks again only for those that late rows may change. So older ones are of use
-//! only to other askers. Those of an outer aggregate are small and dear, and are always kept.
+//! only to other askers, such as those that take over from a lost node. They are kept if they are small, as those
+//! of an outer aggregate always are.
 
 use trefoil_model::TimeRange;
 
@@ -14,9 +15,9 @@ const MAX_LATENESS: i64 = 660 * SECOND;
 const SLACK: i64 = 20 * SECOND;
 /// What is kept of a large chart until more is known.
 const FIRST_LATENESS: i64 = 300 * SECOND;
-/// Old buckets are dropped once no asker has lacked any for so long.
+/// Large old buckets are dropped once no asker has lacked any for so long.
 const UNNEEDED: i64 = 60 * SECOND;
-/// Old buckets of more bytes are kept only once a second asker has lacked them.
+/// Old buckets of more bytes are large. They are kept only once a second asker has lacked them.
 pub const LARGE_BYTES: usize = 16 << 10;
 
 /// What the askers of one window have lacked.

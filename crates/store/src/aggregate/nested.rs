@@ -231,7 +231,7 @@ impl Nested {
 
     /// Its totals, once it has taken in every slice.
     pub fn finish(mut self) -> Result<Totals> {
-        let (question, outer) = (&*self.question, self.question.aggregate.answer());
+        let (question, outer) = (&self.question, self.question.aggregate.answer());
         self.partial.sheet.compact(outer)?;
         if let Some((tiling, cache)) = self.tiling.zip(question.cache.as_ref()) {
             self.partial = tiling.finish(question, &self.partial, cache)?;

@@ -5,8 +5,11 @@
 //! are kept as [`Words`], in only the bytes in which their cells differ. That takes a mean's cell from
 //! 40 bytes to 11, and a tile from several allocations to one.
 
+use std::sync::Arc;
+
 use trefoil_kernels::prefetch::prefetch;
 
+use super::calls::{LONG_BYTES, State, States};
 use super::sheet::{Column, NEVER, Sheet};
 
 /// Beyond so many, the processor reads ahead by itself.
@@ -16,7 +19,7 @@ pub struct Packed {
     cells: usize,
     /// The [`Form`] of each column, the rows of each cell, each column that is kept as words, and then
     /// room to read a whole word at the end.
-    bytes: Box<[u8]>,
+    bytes: Arc<[u8]>,
     /// The other columns.
     whole: Box<[Column]>,
 }
@@ -25,7 +28,7 @@ pub struct Packed {
 enum Form {
     /// Not at all, since it counts the same as the cells' rows.
     Rows,
-    /// As one or two words for each cell.
+    /// As one or two words for each cell. Short states of a call are the place of each one's end, and then their bytes.
     Words,
     Whole,
 }
@@ -92,7 +95,11 @@ impl Packed {
                 bytes[at] = Form::Rows as u8;
             } else if add_words(column, cells.clone(), &mut bytes).is_none() {
                 bytes[at] = Form::Whole as u8;
-                whole.push(column.select(cells.clone()));
+                let mut own = column.select(cells.clone());
+                if let Column::Calls(_, all) = &mut own {
+                    all.iter_mut().for_each(States::detach);
+                }
+                whole.push(own);
             }
         }
         bytes.extend([0; size_of::<u64>()]);
@@ -108,24 +115,40 @@ impl Packed {
     }
 
     /// For each pair of cells, merges the second, which is its own, into the first, which is of a
-    /// sheet with the same parts.
-    pub fn add_to(&self, pairs: impl Iterator<Item = (usize, usize)> + Clone, sheet: &mut Sheet) {
+    /// sheet with the same parts. If some `columns` are marked, it leaves the others out.
+    pub fn add_to(
+        &self,
+        pairs: impl Iterator<Item = (usize, usize)> + Clone,
+        sheet: &mut Sheet,
+        columns: Option<&[bool]>,
+    ) {
         let (forms, mut rest) = self.bytes.split_at(sheet.columns.len());
-        let mut take = || Words::take(&mut rest, self.cells);
-        let (rows, mut whole) = (take(), self.whole.iter());
+        let (rows, mut whole) = (Words::take(&mut rest, self.cells), self.whole.iter());
         pairs.clone().for_each(|(to, from)| sheet.rows[to] += rows.get(from));
-        for (column, &form) in sheet.columns.iter_mut().zip(forms) {
-            let pairs = pairs.clone();
+        for (at, (column, &form)) in sheet.columns.iter_mut().zip(forms).enumerate() {
+            let is_wanted = columns.is_none_or(|it| it[at]);
             if form == Form::Whole as u8 {
-                column.merge(pairs, whole.next().expect("it has one for each such form"));
+                let own = whole.next().expect("it has one for each such form");
+                is_wanted.then(|| column.merge(pairs.clone(), own));
                 continue;
             }
+            let mut take = || Words::take(&mut rest, self.cells);
             let own = if form == Form::Rows as u8 { rows } else { take() };
+            let has_pairs =
+                matches!(column, Column::Sums(_) | Column::IntegerSums(_) | Column::Latest(_));
+            let lows = if has_pairs { take() } else { own };
+            let states = (self.bytes.len() - rest.len()) as u32;
+            if let (Column::Calls(..), Some(last)) = (&*column, self.cells.checked_sub(1)) {
+                rest = &rest[own.get(last) as usize..];
+            }
+            if !is_wanted {
+                continue;
+            }
+            let pairs = pairs.clone();
             let key = |cell: usize| own.get(cell) as i64;
             match column {
                 Column::Counts(counts) => pairs.for_each(|(to, from)| counts[to] += own.get(from)),
                 Column::Sums(sums) => {
-                    let lows = take();
                     pairs.for_each(|(to, from)| {
                         sums[to].add_pair(
                             f64::from_bits(own.get(from)),
@@ -134,7 +157,6 @@ impl Packed {
                     });
                 }
                 Column::IntegerSums(sums) => {
-                    let lows = take();
                     pairs.for_each(|(to, from)| {
                         sums[to] += i128::from(key(from)) << 64 | i128::from(lows.get(from));
                     });
@@ -146,13 +168,19 @@ impl Packed {
                     pairs.for_each(|(to, from)| keys[to] = keys[to].max(key(from)));
                 }
                 Column::Latest(latest) => {
-                    let keys = take();
                     pairs.for_each(|(to, from)| {
-                        let (time, key) = (key(from), keys.get(from) as i64);
+                        let (time, key) = (key(from), lows.get(from) as i64);
                         latest[to] = latest[to].max((time, (time != NEVER.0).then_some(key)));
                     });
                 }
-                Column::Members(_) | Column::Calls(..) => unreachable!("those are kept whole"),
+                Column::Calls(_, all) => pairs.for_each(|(to, from)| {
+                    let end = |cell: usize| states + own.get(cell) as u32;
+                    let place = from.checked_sub(1).map_or(states, end)..end(from);
+                    if !place.is_empty() {
+                        all[to].add(State::within(&self.bytes, place));
+                    }
+                }),
+                Column::Members(_) => unreachable!("those are kept whole"),
             }
         }
     }
@@ -181,7 +209,22 @@ fn add_words(
         Column::Least(keys) | Column::Greatest(keys) => {
             Words::append(cells.map(|cell| keys[cell] as u64), bytes);
         }
-        Column::Members(_) | Column::Calls(..) => return None,
+        Column::Members(_) => return None,
+        Column::Calls(_, all) => {
+            let (mut ends, mut end) = (Vec::with_capacity(cells.size_hint().0), 0);
+            for cell in cells.clone() {
+                end += match all[cell].all() {
+                    [] => 0,
+                    [state] if !state.is_empty() => state.len(),
+                    _ => return None,
+                };
+                ends.push(end as u64);
+            }
+            (end <= LONG_BYTES * ends.len()).then_some(())?;
+            Words::append(ends.iter().copied(), bytes);
+            bytes.reserve(end + size_of::<u64>());
+            cells.flat_map(|cell| all[cell].all()).for_each(|it| bytes.extend_from_slice(it));
+        }
         Column::Sums(_) | Column::IntegerSums(_) | Column::Latest(_) => {
             let mut pairs = Vec::with_capacity(cells.size_hint().0);
             for cell in cells {

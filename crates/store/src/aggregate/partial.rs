@@ -169,11 +169,20 @@ impl Partial {
         })
     }
 
-    /// Adds some groups of a slab. Each of the two has one interval, and no row keys.
-    pub fn add_groups_of(&mut self, slab: &Slab, groups: &[u32]) {
+    /// Adds a slab, or only some of its `columns` if neither has row keys. Each of the two has one interval.
+    pub fn add_columns_of(&mut self, slab: &Slab, columns: Option<&[bool]>) {
+        if columns.is_none() {
+            return self.add_slab(slab, 0..1, slab.time.first);
+        }
+        let cells = 0..slab.groups.min(self.groups);
+        slab.cells.add_to(cells.map(|cell| (cell, cell)), &mut self.sheet, columns);
+    }
+
+    /// The same for some of its groups, if neither has row keys.
+    pub fn add_groups_of(&mut self, slab: &Slab, groups: &[u32], columns: Option<&[bool]>) {
         let cells = groups.iter().map(|&group| group as usize).filter(|&it| it < slab.groups);
         if !groups.is_empty() {
-            slab.cells.add_to(cells.map(|cell| (cell, cell)), &mut self.sheet);
+            slab.cells.add_to(cells.map(|cell| (cell, cell)), &mut self.sheet, columns);
         }
     }
 
@@ -209,17 +218,17 @@ impl Partial {
                 let pairs: Vec<_> =
                     (from(intervals.start)..from(intervals.end)).map(pair).collect();
                 self.sheet.grow(index.of_cells.places.len());
-                slab.cells.add_to(pairs.iter().copied(), &mut self.sheet);
+                slab.cells.add_to(pairs.iter().copied(), &mut self.sheet, None);
             }
             _ if slab.groups == groups => {
                 let (to, from) = (first * groups, intervals.start * groups);
                 let pairs = (0..intervals.len() * groups).map(|at| (to + at, from + at));
-                slab.cells.add_to(pairs, &mut self.sheet);
+                slab.cells.add_to(pairs, &mut self.sheet, None);
             }
             _ => {
                 for (to, from) in (first..).zip(intervals) {
                     let pairs = (0..len).map(|at| (to * groups + at, from * slab.groups + at));
-                    slab.cells.add_to(pairs, &mut self.sheet);
+                    slab.cells.add_to(pairs, &mut self.sheet, None);
                 }
             }
         }

@@ -14,7 +14,7 @@ use trefoil_model::{Grid, Grouping, TimeRange};
 
 use super::cache::{Entry, Window};
 use super::differences::Difference;
-use super::groups::{Groups, Resolved};
+use super::groups::Resolved;
 use super::partial::{Slab, count_intervals, intervals};
 use super::question::Question;
 use crate::changes::{Edit, Touch};
@@ -95,19 +95,15 @@ impl Touched {
         Some(touched)
     }
 
-    fn rows_in(&self, time: TimeRange) -> &[Difference] {
+    pub fn rows_in(&self, time: TimeRange) -> &[Difference] {
         let from = &self.rows[self.rows.partition_point(|row| row.time < time.first)..];
         &from[..from.partition_point(|row| row.time <= time.last)]
     }
 
-    /// The groups that may differ in some time, in order, unless any may.
-    pub fn groups_in(&self, time: TimeRange, all: &Groups) -> Option<Vec<u32>> {
+    /// The groups that may differ in some time by more than its [single rows](Self::rows_in), unless any may.
+    pub fn groups_in(&self, time: TimeRange) -> Option<Vec<u32>> {
         let spoilt = self.groups.iter().filter(|it| it.0.overlaps(time)).map(|it| it.1);
-        let mut groups =
-            Vec::from_iter(spoilt.chain(self.rows_in(time).iter().map(|it| all.of(it.series))));
-        groups.sort_unstable();
-        groups.dedup();
-        self.spares_some(time).then_some(groups)
+        self.spares_some(time).then(|| spoilt.collect())
     }
 
     fn spares_some(&self, time: TimeRange) -> bool {

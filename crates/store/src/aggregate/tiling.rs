@@ -13,6 +13,7 @@ use super::needs::{LARGE_BYTES, Needs};
 use super::partial::{Partial, Slab, count_intervals, intervals};
 use super::patches::{Patch, Patches};
 use super::question::Question;
+use super::ranking::Ranking;
 use super::reuse::{Piece, Reusable};
 use super::spans::KeptSpans;
 use super::tiles::{self, Tile};
@@ -28,10 +29,18 @@ pub struct Tiling {
     /// Each with its slab, if that was cached.
     tiles: Vec<(Tile, Option<Arc<Slab>>)>,
     core: Option<Core>,
+    ranking: Option<Ranking>,
+    resolved: Arc<Resolved>,
 }
 
 fn lies_in(own: TimeRange, time: Option<TimeRange>) -> bool {
     time.is_some_and(|time| time.intersect(own) == own)
+}
+
+/// Whether the slabs within some time take too much memory to be kept in case they are needed.
+fn are_large(slabs: &[Arc<Slab>], time: TimeRange) -> bool {
+    let within = slabs.iter().filter(|slab| lies_in(slab.time, Some(time)));
+    within.map(|slab| slab.bytes).sum::<usize>() > LARGE_BYTES
 }
 
 impl Tiling {
@@ -44,13 +53,14 @@ impl Tiling {
         partial: &mut Partial,
     ) -> (Self, Vec<TimeRange>) {
         let grid = question.grouping().answer().grid;
-        let core = grid
-            .is_none()
-            .then(|| Core::of(&all, question.now(), reusable, &resolved.groups))
-            .flatten();
+        let ranking = Ranking::of(question, partial.groups);
+        let columns = ranking.as_ref().map(|it| Arc::clone(&it.columns));
+        let core =
+            grid.is_none().then(|| Core::of(&all, question.now(), reusable, columns)).flatten();
         let needs = Needs::after(found.as_ref().map(|entry| entry[0].needs), question);
+        let are_large = |old: &TimeRange| found.iter().any(|it| are_large(&it[0].slabs, *old));
         let (unneeded, mut tiles, mut missing) =
-            (needs.unneeded(question), Vec::with_capacity(all.len()), Vec::new());
+            (needs.unneeded(question).filter(are_large), Vec::with_capacity(all.len()), Vec::new());
         for mut tile in all {
             let unknown =
                 range_of(question.unknown_in(tile.time).flat_map(|it| [it.first, it.last]));
@@ -84,7 +94,8 @@ impl Tiling {
             tiles::add_gaps(*time, pieces.iter().map(|piece| piece.time), &mut gaps);
         }
         let spans = resolved.spans.as_ref().map(|it| it.kept()).unwrap_or_default();
-        (Self { key, found, needs, spans, patches: patches.plan(resolved), tiles, core }, gaps)
+        let (patches, resolved) = (patches.plan(resolved), Arc::clone(resolved));
+        (Self { key, found, needs, spans, patches, tiles, core, ranking, resolved }, gaps)
     }
 
     /// A number that it shares with those that would add the same tiles to the cache, if it adds any.
@@ -101,9 +112,15 @@ impl Tiling {
 
     /// Caches the new tiles, once `partial` has its gaps too. Returns the cells of all tiles, as far as
     /// the asker does not know them.
-    pub fn finish(self, question: &Question, partial: &Partial, cache: &Cache) -> Result<Partial> {
-        let (Self { key, found, needs, spans, tiles, core, .. }, aggregate) =
-            (self, question.aggregate.answer());
+    pub fn finish(
+        self,
+        question: &Arc<Question>,
+        partial: &Partial,
+        cache: &Cache,
+    ) -> Result<Partial> {
+        let Self { key, found, needs, spans, tiles, core, ranking, resolved, .. } = self;
+        let (aggregate, columns) =
+            (question.aggregate.answer(), ranking.as_ref().map(|it| &*it.columns));
         let in_core = core.as_ref().map(|it| it.time);
         let wanted = |tile: Tile| {
             question.unknown_in(tile.time).filter(move |_| !lies_in(tile.time, in_core))
@@ -115,8 +132,11 @@ impl Tiling {
         let span = tiles::span(tiles.iter().map(|it| it.0));
         all.add_intervals(question.unknown_in(span).flat_map(|time| intervals(time, grid)));
         let missing = tiles.iter().filter(|it| it.0.lasts && it.1.is_none()).map(|it| it.0.time);
-        let (mut new, mut slabs) =
-            (partial.slabs(Vec::from_iter(missing).into_iter()), Vec::with_capacity(tiles.len()));
+        let (mut new, mut slabs, mut edges) = (
+            partial.slabs(Vec::from_iter(missing).into_iter()),
+            Vec::with_capacity(tiles.len()),
+            Vec::new(),
+        );
         for (tile, cached) in tiles {
             // Cells with row keys have to be sorted for each use, so their slab is used if there is one.
             let is_at_hand =
@@ -126,7 +146,8 @@ impl Tiling {
             let position =
                 |last| count_intervals(TimeRange { last, ..tile.time }, grid) as usize - 1;
             for time in wanted(tile) {
-                match slab.as_ref().filter(|_| !is_at_hand) {
+                match slab.as_ref().filter(|_| !is_at_hand || columns.is_some()) {
+                    Some(slab) if columns.is_some() => all.add_columns_of(slab, columns),
                     Some(slab) => all.add_slab(
                         slab,
                         position(time.first)..position(time.last) + 1,
@@ -135,15 +156,19 @@ impl Tiling {
                     None => all.add_part(partial, time),
                 }
             }
+            edges.extend((slab.is_none() && columns.is_some()).then_some(tile.time));
             slabs.extend(slab);
         }
-        let core = core.map(|core| core.finish(&slabs, partial, aggregate)).transpose()?;
-        core.iter().for_each(|slab| all.add_slab(slab, 0..1, slab.time.first));
+        let core = core.map(|it| it.finish(&slabs, partial, (question, &resolved))).transpose()?;
+        core.iter().for_each(|core| all.add_columns_of(&core.slab, columns));
+        if let Some(ranking) = &ranking {
+            ranking.complete(&mut all, &slabs, (&edges, partial), (question, &resolved.groups));
+        }
 
-        let old = needs.old(question).filter(|_| found.is_none());
-        let is_old = |slab: &Arc<Slab>| lies_in(slab.time, old);
-        if slabs.iter().filter(|it| is_old(it)).map(|it| it.bytes).sum::<usize>() > LARGE_BYTES {
-            slabs.retain(|slab| !is_old(slab));
+        if let old @ Some(time) = needs.old(question).filter(|_| found.is_none())
+            && are_large(&slabs, time)
+        {
+            slabs.retain(|slab| !lies_in(slab.time, old));
         }
         let (stamp, now, wanted) =
             (question.effective_stamp(), question.now(), question.filter.time);

@@ -5,10 +5,10 @@ use trefoil_model::ColumnType::{Float32, Float64, Int32, Int64, Timestamp};
 use trefoil_model::{
     Deletion, Filter, Function, Grid, Grouping, Measure, Outer, Tag, TagSet, TimeRange,
 };
-use trefoil_store::{Aggregate, Cache, Known, Options};
+use trefoil_store::{Aggregate, Best, Cache, Known, Options};
 
 use crate::aggregates::{aggregate, rows};
-use crate::groupings::{by, compiled, panel};
+use crate::groupings::{by, compiled, panel, total_of};
 use crate::histories::seeds;
 use crate::model::{Cell, EPOCH, Model, Row, SECOND, open, table};
 use crate::random::Random;
@@ -309,6 +309,54 @@ fn long_windows_stay_right_as_they_slide_over_corrections_and_late_rows() {
                     .grid
                     .map(|grid| (Known::new(stamp, grid.whole_buckets(time)), found.clone()));
             }
+        }
+    }
+}
+
+/// One aggregate is ranked by different measures in turn, and sometimes not at all, so its cores have different columns.
+#[test]
+fn a_ranking_has_every_measure_of_its_best_groups_as_it_slides_over_corrections() {
+    for seed in seeds(0..3) {
+        println!("seed {seed}");
+        let (mut model, dir, rng) =
+            (model(0), tempfile::tempdir().unwrap(), &mut StdRng::seed_from_u64(seed));
+        let (table, cache) = (model.table.clone(), Cache::new(256 << 20));
+        let replica = open(dir.path(), &table, seed as usize % 3, &Options::default()).unwrap();
+        let mut grouping = Grouping { tags: vec![2], ..total_of(4) };
+        let functions = [Function::Mean, Function::Max, Function::Last];
+        grouping.measures.extend(functions.map(|it| Measure::of(it, 4)));
+        let (mut sent, mut measure) = (Vec::<Row>::new(), None);
+        for second in 0..500 {
+            let mut fresh = batch(second, (2, 0, false), rng);
+            fresh.retain(|row| row[3] == Cell::Integer(0));
+            sent.extend(fresh.iter().cloned());
+            model.write(SECOND, &fresh);
+            let (row, other) = (sent.choose(rng).unwrap(), sent.choose(rng).unwrap());
+            model.write(1, &[[&row[..4], &other[4..]].concat()]);
+            if second < 200 || second % 5 != 3 {
+                continue;
+            }
+            model.catch_up(&replica);
+            if rng.random_bool(0.3) {
+                measure = Some(rng.random_range(0..5)).filter(|&it| it < 4);
+            }
+            let (view, stamp, mut asked) = (replica.view(), model.stamp(), compiled(&grouping));
+            let time = TimeRange { first: stamp.0 - 200 * SECOND, last: stamp.0 };
+            let filter = Filter { time, ..Filter::default() };
+            asked.shortening.best = measure.map(|measure| Best {
+                groups: 4,
+                measure,
+                is_descending: seed % 2 == 0,
+                nulls_first: false,
+                then_by_tags: true,
+            });
+            let [plain, tiled] = [None, Some(&cache)].map(|cache| {
+                let mut work = view.aggregate(stamp, &filter, &asked, cache).unwrap();
+                let totals = std::iter::repeat_with(|| work.step().unwrap()).flatten().next();
+                rows(totals.unwrap(), &table, &grouping).unwrap()
+            });
+            assert_eq!(tiled, plain, "{second} {measure:?}");
+            assert_eq!(plain.len() == 4, measure.is_some());
         }
     }
 }

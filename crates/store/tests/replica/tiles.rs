@@ -135,9 +135,10 @@ fn a_few_silent_series_are_searched_for_by_themselves() {
     hour.model.write(SECOND, &Vec::from_iter((1..40).map(|series| reading(4_000, series, 1.0))));
     for measures in [vec![], vec![Measure::of(Function::Last, 2)]] {
         let grouping = by(vec![1], None, measures);
-        assert!(hour.blocks(&grouping, TimeRange::default()) < 100);
-        let view = hour.replica.view();
-        assert_eq!(view.cached_share(&Filter::default(), &grouping.into(), &hour.cache), 0.0);
+        let blocks = hour.blocks(&grouping, TimeRange::default());
+        assert!(blocks < 100);
+        // It has made no tiles.
+        assert_eq!(hour.blocks(&grouping, TimeRange::default()), blocks);
     }
 }
 
@@ -151,24 +152,31 @@ fn a_ranking_of_many_groups_has_tiles_too() {
 }
 
 #[test]
-fn old_buckets_are_dropped_once_the_asker_has_known_them_for_a_minute() {
-    let mut hour = Hour::new();
-    let filter = Filter { time: seconds(0, 3_600), ..Filter::default() };
-    hour.blocks(&chart(), filter.time);
-    let mut share_after = |passed: i64| {
-        let known = Known::new(hour.model.stamp(), seconds(0, 3_500));
-        hour.model.write(passed * SECOND, &[reading(3_599, 0, 2.0)]);
-        hour.model.catch_up(&hour.replica);
-        let (view, asked) =
-            (hour.replica.view(), Aggregate { known: Some(known), ..chart().into() });
-        let mut work =
-            view.aggregate(hour.model.stamp(), &filter, &asked, Some(&hour.cache)).unwrap();
-        while work.step().unwrap().is_none() {}
-        view.cached_share(&filter, &asked.grouping, &hour.cache)
-    };
-    assert!(share_after(30) > 0.9);
-    assert!((0.15..0.3).contains(&share_after(40)));
-    assert!(hour.blocks(&chart(), filter.time) > 500);
+fn old_buckets_are_dropped_once_the_asker_has_known_them_for_a_minute_if_they_are_large() {
+    for (tags, are_large) in [(vec![1], true), (Vec::new(), false)] {
+        let (mut hour, chart) = (Hour::new(), Grouping { tags, ..chart() });
+        let noise = |at: i64| reading(at / 30 * 10, 2 + at % 30, (at as f64).sqrt());
+        hour.model.write(1, &Vec::from_iter((0..10_800).map(noise)));
+        let filter = Filter { time: seconds(0, 3_600), ..Filter::default() };
+        // Large ones are kept only once a second asker has lacked them.
+        assert!(hour.blocks(&chart, filter.time) > 500);
+        assert_eq!(hour.blocks(&chart, filter.time) > 500, are_large);
+        let at_first = hour.cache.bytes() as f64;
+        let mut share_after = |passed: i64| {
+            let known = Known::new(hour.model.stamp(), seconds(0, 3_500));
+            hour.model.write(passed * SECOND, &[reading(3_599, 0, 2.0)]);
+            hour.model.catch_up(&hour.replica);
+            let (view, asked) =
+                (hour.replica.view(), Aggregate { known: Some(known), ..chart.clone().into() });
+            let mut work =
+                view.aggregate(hour.model.stamp(), &filter, &asked, Some(&hour.cache)).unwrap();
+            while work.step().unwrap().is_none() {}
+            hour.cache.bytes() as f64 / at_first
+        };
+        assert!(share_after(30) > 0.9);
+        assert_eq!((0.15..0.3).contains(&share_after(40)), are_large);
+        assert_eq!(hour.blocks(&chart, filter.time) > 500, are_large);
+    }
 }
 
 #[test]
