@@ -392,8 +392,10 @@ fn digits_give_the_tests_extremes_and_sums_of_their_doubles() {
                 isa.gather(rows, portions, &[0xf0f0, 0x0f0f], (&mut doubles, &mut ends));
                 isa.gather_codes(digits, portions, &[0xf0f0, 0x0f0f], (&mut codes, &mut ends));
                 let (doubles, codes) = (&doubles[..ends[5] as usize], &codes[..ends[5] as usize]);
-                let listed =
-                    |it: Decimals| Vec::from_iter(it.iter().map(|it| (it.0.to_bits(), it.1)));
+                let listed = |mut it: Decimals| {
+                    it.tidy();
+                    Vec::from_iter(it.iter().map(|it| (it.0.to_bits(), it.1)))
+                };
                 let of_codes = Decimals::of_codes(scale.places(), codes).map(listed);
                 assert_eq!(of_codes, Decimals::of(doubles).map(listed));
                 extremes.add(isa, flip, digits, portions);
