@@ -104,13 +104,18 @@ def test_tiles_outlive_a_change_of_the_events(db):
         assert rows == answer_and_plan(db, sql, "off")[0] and read < first / 2
 
 
-def test_a_register_is_narrowed_to_the_machines_of_a_query(db):
+@pytest.fixture(scope="module")
+def register(db):
     db.execute(f"""
         CREATE TABLE fleet (time timestamptz, site text, turbine text, sensor text, value float8, PRIMARY KEY (time, site, turbine, sensor));
         CREATE TABLE register (turbine text PRIMARY KEY, rated float8);
         INSERT INTO fleet SELECT {START} + i / 6 * interval '1 s', 's' || i % 2, 't' || i % 6, 'power', i FROM generate_series(0, 599) i;
         INSERT INTO register SELECT 't' || i, i + 1 FROM generate_series(0, 9999) i""")
-    sql = f"SELECT avg(value / rated) FROM fleet JOIN register USING (turbine) WHERE site = 's1' AND time >= {START}"
+
+
+@pytest.mark.parametrize("scope", ["site = 's1'", "turbine IN (SELECT 't' || 2 * id - 1 FROM events WHERE id <= 3)"])
+def test_a_register_is_narrowed_to_the_machines_of_a_query(db, register, scope):
+    sql = f"SELECT avg(value / rated) FROM fleet JOIN register USING (turbine) WHERE {scope} AND time >= {START}"
     (rows, plan), (expected, _) = (answer_and_plan(db, sql, it) for it in ("on", "off"))
     assert rows == expected
     assert re.search(r"scan of register\n  filter: .*t1.*t3.*t5", plan), plan

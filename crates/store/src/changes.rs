@@ -16,8 +16,9 @@ use crate::series::Selection;
 const REMEMBERED: usize = 8192;
 /// A write is described by at most so many touches.
 const TOUCHES_PER_WRITE: usize = 32;
-/// One to an ordinary table may be described by so many.
-const MAX_LISTED_KEYS: usize = 512;
+/// One to an ordinary table may be described by so many, each of series that are so near one another.
+const MAX_RUNS: usize = 256;
+const NEAR_SERIES: u32 = 4;
 /// Wider rows are not remembered.
 const MAX_EDITED_VALUES: usize = 8;
 /// Rows whose times are within so many microseconds of a touch join it.
@@ -93,15 +94,14 @@ impl Touches {
         Self((0..rows.len()).filter(|&row| !dropped[row]).map(touch).collect())
     }
 
-    /// A box for each key of a small write to an ordinary table, whose rows all have one time and may be any of its series.
+    /// A box for each run of series in a write to an ordinary table, if those are few. Its rows may be any of the table's.
     pub fn of_keys(table: &Table, rows: &RowSet) -> Option<Self> {
-        let touch = |(&time, &series): (&i64, &u32)| Touch {
-            time: range_of([time]),
-            series: [series; 2],
-            edit: None,
-        };
-        (table.hides(table.time) && rows.len() <= MAX_LISTED_KEYS)
-            .then(|| Self(rows.times.iter().zip(&rows.series).map(touch).collect()))
+        (table.hides(table.time) && rows.len() <= REMEMBERED).then_some(())?;
+        let (time, mut series) = (range_of(rows.times.iter().copied()), rows.series.clone());
+        series.sort_unstable();
+        let runs = series.chunk_by(|own, next| next - own <= NEAR_SERIES);
+        let touch = |run: &[u32]| Touch { time, series: [run[0], run[run.len() - 1]], edit: None };
+        Some(Self(runs.map(touch).collect())).filter(|it| it.0.len() <= MAX_RUNS)
     }
 
     /// Times that lie apart get boxes of their own while there are few, so that a correction which comes

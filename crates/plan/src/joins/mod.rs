@@ -92,8 +92,12 @@ pub fn rewrite(
     if allowed == Rewrites::None || !has_any(&plan) {
         return Ok(Transformed::no(plan));
     }
-    let plan = sizes.noted_in(plan)?;
-    let mut rewriter = Rewriter { sizes, allowed, inputs, uses: Uses::of(&plan) };
+    let mut plan = sizes.noted_in(plan)?;
+    if allowed >= Rewrites::Filters {
+        plan = plan.transform_up(|node| scope::with_test_at_scan(node, sizes))?.data;
+    }
+    let (uses, whole_registers) = (Uses::of(&plan), Vec::new());
+    let mut rewriter = Rewriter { sizes, allowed, inputs, uses, whole_registers };
     plan.transform_up(|node| match node {
         LogicalPlan::Join(join) if rewriter.inputs.len() < MAX_INPUTS => rewriter.join(join),
         other => Ok(Transformed::no(other)),
@@ -105,6 +109,8 @@ struct Rewriter<'a> {
     allowed: Rewrites,
     inputs: &'a mut Vec<Input>,
     uses: Uses,
+    /// The keys of the lookups in large tables that have not been narrowed, which most likely have every machine.
+    whole_registers: Vec<Expr>,
 }
 
 /// A join as seen with one of its sides for the small one.
@@ -327,6 +333,9 @@ impl Rewriter<'_> {
 
         let large = &self.pruned(sides, false)?.unwrap_or_else(|| Arc::clone(large));
         let array = |at: usize| reference(input, at, array_of(&types[at]));
+        if !is_filtered(small) && self.sizes.rows(small) > scope::SOME_ROWS {
+            self.whole_registers.push(array(0));
+        }
         let own_keys = keys.iter().map(|&(key, _)| key.clone());
         let position = POSITION.call(own_keys.chain((0..keys.len()).map(array)).collect());
         let rows = match kind {

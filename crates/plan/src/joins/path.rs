@@ -120,6 +120,18 @@ impl<'a> Path<'a> {
         Some(schema.field(schema.maybe_index_of_column(column)?).data_type().clone())
     }
 
+    /// The same nodes over other rows, which have the scan's columns.
+    pub fn over(&self, rows: LogicalPlan) -> Result<LogicalPlan> {
+        self.nodes.iter().rev().try_fold(rows, |rows, &(node, side)| {
+            let (mut rows, mut sides) = (Some(rows), 0..);
+            let replace = |input| {
+                let is_next = sides.next() == Some(side);
+                Ok(Transformed::yes(rows.take_if(|_| is_next).unwrap_or(input)))
+            };
+            Ok(node.clone().map_children(replace)?.data)
+        })
+    }
+
     /// The same nodes over other rows, with only the columns that it takes to give the `wanted` ones. `rows` is told which
     /// of the scan's those are. Any further columns that it gives are passed all the way up, and take the place
     /// of the expressions that `passed_up` knows.

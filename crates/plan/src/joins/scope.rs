@@ -5,24 +5,50 @@
 
 use std::sync::Arc;
 
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, Result};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, JoinType, Result};
 use datafusion::logical_expr::expr_rewriter::unnormalize_cols;
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{
-    BinaryExpr, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator,
+    BinaryExpr, Expr, ExprSchemable, Join, LogicalPlan, LogicalPlanBuilder, Operator,
 };
 use trefoil_dialect::{MAX, POSITION, called};
 use trefoil_scan::serve::tag_tests::tags_read;
 
-use super::path::Path;
+use super::path::{Path, with_sides};
+use super::sizes::{self, Sizes};
 use super::{Rewriter, Sides, among, is_filtered, is_plain_key, select, window};
 use crate::aggregate_pushdown::inline::with_columns;
-use crate::inputs::{Bound, Input, Purpose, reference};
+use crate::inputs::{Bound, Input, MAX_ROWS, Purpose, reference};
 
 /// A small side of up to so many rows is not worth narrowing at all, and one of up to so many not worth a query.
 const FEW_ROWS: u64 = 64;
-const SOME_ROWS: u64 = 4096;
+pub(super) const SOME_ROWS: u64 = 4096;
+
+/// Moves a test for a match by tags, as in `turbine IN (SELECT ...)`, down to its scan. The joins that it passes then know the scope.
+pub(super) fn with_test_at_scan(
+    node: LogicalPlan,
+    sizes: &Sizes,
+) -> Result<Transformed<LogicalPlan>> {
+    let LogicalPlan::Join(join) = &node else { return Ok(Transformed::no(node)) };
+    let moved = || {
+        let is_a_filter = join.join_type == JoinType::LeftSemi
+            && join.filter.is_none()
+            && sizes.rows(&join.right) <= MAX_ROWS as u64
+            && sizes::is_repeatable(&join.right);
+        let path = Path::to_largest(&join.left).filter(|_| is_a_filter)?;
+        (path.joins().next().is_some() && path.padded_levels().next().is_none()).then_some(())?;
+        let key = |(own, other): &(Expr, Expr)| {
+            let own = path.traced_between(own, 0, path.nodes.len())?;
+            tags_read(&path.table.entry.table, &own).and(own.try_as_col())?;
+            Some((own, other.clone()))
+        };
+        let on = join.on.iter().map(key).collect::<Option<_>>()?;
+        let sides = [Arc::new(LogicalPlan::TableScan(path.scan.clone())), Arc::clone(&join.right)];
+        path.over(LogicalPlan::Join(with_sides(&Join { on, ..join.clone() }, sides).ok()?)).ok()
+    };
+    Ok(moved().map_or(Transformed::no(node), Transformed::yes))
+}
 
 impl Rewriter<'_> {
     /// What a row of the small side must pass to have any match, unless it matters even without.
@@ -32,7 +58,9 @@ impl Rewriter<'_> {
             return Ok(Vec::new());
         };
         let (table, rows) = (&*path.table.entry.table, self.sizes.rows(small));
-        let conditions = conditions_of(&path);
+        let mut conditions = conditions_of(&path);
+        let lists_all = |part: &Expr| Ok(self.whole_registers.contains(part));
+        conditions.retain(|it| matches!(it.exists(lists_all), Ok(false)));
         let tag = |&(own, other): &(&Expr, &Expr)| {
             let key =
                 path.traced(own, 0).filter(|_| rows > FEW_ROWS && is_plain_key(own, large))?;

@@ -17,7 +17,7 @@ use trefoil_dialect::bounded;
 use trefoil_plan::statement;
 use trefoil_sql::statement::parse_short;
 
-/// The most that one query may weigh, and the most that its weight and those of the queries in its `FROM` may multiply to.
+/// The most that one query may weigh, and the most that the weights of queries within one another's `FROM` may multiply to.
 const MAX_WEIGHT: usize = 384;
 const MAX_PRODUCT: usize = 4096;
 const MAX_DEPTH: usize = 16;
@@ -27,8 +27,8 @@ const MAX_RELATIONS: usize = 5;
 const MAX_SUBQUERIES: usize = 2;
 
 /// Functions that use each argument once, and give a result no larger than their arguments.
-const FUNCTIONS: &str = "abs approx_median approx_percentile_cont avg bool_and bool_or count date_bin date_part \
-    date_trunc dense_rank first lag last lead lower max min now rank row_number stddev stddev_pop stddev_samp sum \
+const FUNCTIONS: &str = "abs approx_median approx_percentile_cont avg bool_and bool_or corr count covar_pop covar_samp date_bin date_part \
+    date_trunc dense_rank first lag last lead lower max median min now percentile_cont percentile_disc rank row_number stddev stddev_pop stddev_samp sum \
     time_bucket to_timestamp trefoil_snapshot upper var_pop var_samp variance";
 /// Functions that may be rewritten so that they have an argument twice.
 const COPYING_FUNCTIONS: &str = "coalesce greatest least nullif";
@@ -40,7 +40,7 @@ impl Simple {
     /// Gives nothing unless the text is a simple query that names a table.
     pub fn parse(sql: &str) -> Option<Self> {
         let tree = parse_short(sql).filter(|it| matches!(**it, Statement::Query(_)))?;
-        tree.visit(&mut Scales { product: 1, ..Scales::default() }).continue_value()?;
+        tree.visit(&mut Scales::default()).continue_value()?;
         statement::admit(&tree).is_ok_and(|it| it.reads_table).then_some(Self(tree))
     }
 
@@ -56,8 +56,9 @@ struct Scales {
     copies: Vec<usize>,
     /// The weight so far of each query around the current expression.
     weights: Vec<usize>,
-    /// That of the weights of the queries that have ended.
-    product: usize,
+    /// For each of those, the sum of what the queries in its `FROM` have come to.
+    nested: Vec<usize>,
+    has_cte: bool,
     relations: usize,
     subqueries: usize,
 }
@@ -79,7 +80,9 @@ impl Visitor for Scales {
 
     fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<()> {
         self.weights.push(0);
+        self.nested.push(0);
         let ctes = query.with.as_ref().map(|it| (it.recursive, it.cte_tables.len()));
+        self.has_cte |= ctes.is_some();
         require(matches!(ctes, None | Some((false, 1))))?;
         require(match &*query.body {
             SetExpr::Select(select) => {
@@ -97,14 +100,19 @@ impl Visitor for Scales {
 
     fn post_visit_query(&mut self, query: &Query) -> ControlFlow<()> {
         let weight = self.weights.pop().unwrap_or(0);
+        let nested = self.nested.pop().unwrap_or(0).max(1);
         // The expressions of these are not written out in the query around them.
         if !self.copies.is_empty()
             || !self.weights.is_empty() && matches!(*query.body, SetExpr::Values(_))
         {
-            return self.add(weight);
+            return self.add(weight * nested);
         }
-        self.product *= weight.max(1);
-        require(self.product <= MAX_PRODUCT)
+        let product = weight.max(1) * nested;
+        // A common table expression may be read by any query after it.
+        if let Some(around) = self.nested.last_mut() {
+            *around = if self.has_cte { (*around).max(1) * product } else { *around + product };
+        }
+        require(product <= MAX_PRODUCT)
     }
 
     fn pre_visit_table_factor(&mut self, table: &TableFactor) -> ControlFlow<()> {
@@ -220,6 +228,10 @@ mod tests {
             "WITH b AS (SELECT site, last(value, time) FILTER (WHERE value > 1) m FROM r
              WHERE turbine IN (SELECT turbine FROM a WHERE farm LIKE 'x%') GROUP BY 1)
              SELECT *, m - lag(m) OVER (ORDER BY site), now() FROM b",
+            "SELECT floor(w.value * 2) / 2, corr(p.value, w.value), count(*)
+             FROM (SELECT time, unit, value FROM r WHERE site = 'a' AND sensor = 'w' AND time BETWEEN $1 AND $2) w
+             JOIN (SELECT time, unit, value FROM r WHERE site = 'a' AND sensor = 'p' AND time BETWEEN $1 AND $2) p
+             ON p.time = w.time AND p.unit = w.unit WHERE NOT EXISTS (SELECT 1 FROM e WHERE e.unit = p.unit) GROUP BY 1",
         ] {
             assert!(Simple::parse(sql).is_some(), "{sql}");
         }

@@ -143,7 +143,9 @@ impl Scanned {
         tables: Option<&SmallTables>,
     ) -> Result<RecordBatch> {
         let Some(tables) = tables else { return self.fetch((route, most), execution).await };
+        // The replicas keep their results only until a table is written to.
         if let Some(wanted) = self.of_copy(route, execution, tables)
+            && let most = if is_quiet(&wanted.stamps) { most } else { inputs::MAX_ROWS }
             && let Some(rows) = Box::pin(tables.copies.search(&wanted, &self.search, most)).await?
         {
             return Ok(rows);
