@@ -81,7 +81,7 @@ impl Session {
         })
     }
 
-    /// The settings for a statement's queries. In a continuous aggregate, it may delete only buckets that would not be computed again.
+    /// The settings for a statement's queries. In a continuous aggregate, it may change only buckets that would not be computed again.
     async fn settings_to_modify(
         &self,
         statement: &Modification,
@@ -89,13 +89,13 @@ impl Session {
         (snapshot, entry): (&Snapshot, &TableEntry),
     ) -> Result<Settings> {
         let settings = self.at_held_snapshot(Cow::Borrowed(&self.variables.settings)).into_owned();
-        if entry.table.continuous().is_none() || !statement.assignments.is_empty() {
+        if entry.table.continuous().is_none() {
             return check_not_materialized(&entry.table).map(|()| settings);
         }
         self.require_on(&entry.table, privilege_for(statement))?;
         if let Some(raw) = snapshot.catalog.raw_table_of(&entry.table, snapshot.stamp)
             && raw.table.declaration.rights.has_row_security
-            && self.require_on(&raw.table, Privilege::Delete)?.is_some()
+            && self.require_on(&raw.table, privilege_for(statement))?.is_some()
         {
             let message = format!("permission denied: \"{}\" has row policies", raw.table.name);
             return Err(ErrorKind::Forbidden.error(message));
@@ -110,8 +110,8 @@ impl Session {
         if live.batches.try_any(|batch| std::future::ready(batch.num_rows() > 0)).await? {
             let name = &entry.table.name;
             return Err(ErrorKind::WrongObjectType
-                .error(format!("cannot delete buckets of \"{name}\" whose raw rows are still kept"))
-                .with_hint("Delete those rows from the table first. system.continuous_aggregates says which buckets are final."));
+                .error(format!("cannot change buckets of \"{name}\" whose raw rows are still kept"))
+                .with_hint("Change those rows in the table, and leave their buckets out. system.continuous_aggregates says which buckets are final."));
         }
         Ok(of(AggregatePart::Deletable))
     }

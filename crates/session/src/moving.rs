@@ -77,6 +77,13 @@ impl Session {
 fn successors(statement: &Modification, table: &Table) -> Result<(Query, Target)> {
     let (assigned, key, columns) =
         (assignments(statement, table)?, stored_key(table), table.declared());
+    if table.continuous().is_some()
+        && (assigned.iter().any(|it| it.0 == table.time)
+            || table.tags.iter().any(|&it| table.hides(it)))
+    {
+        let message = "changing an aggregate's buckets, or the keys of one that groups by more than tags, is not supported";
+        return Err(ErrorKind::Unsupported.error(message));
+    }
     let expressions = Vec::from_iter(columns.iter().map(|(at, column)| {
         assigned
             .iter()

@@ -8,7 +8,7 @@ use trefoil_cluster::Settings;
 use trefoil_model::{DateOrder, Result};
 use trefoil_sql::failure::from_datafusion;
 use trefoil_sql::literal;
-use trefoil_sql::statement::{Command, Noun, Plain, Statement, Values};
+use trefoil_sql::statement::{Command, Plain, Statement, Values};
 
 use crate::Session;
 
@@ -35,7 +35,7 @@ impl Session {
             }
             _ => return Ok(scales),
         };
-        let entry = self.find_as(&self.fresh_snapshot().await?, table, Some(Noun::Table))?;
+        let entry = self.find_as(&self.fresh_snapshot().await?, table, None)?;
         let columns = entry.table.declared();
         values.for_each(|cell| {
             let column = match names.get(cell.position) {

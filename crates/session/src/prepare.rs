@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use arrow::datatypes::{DataType, SchemaRef};
 use trefoil_model::Result;
-use trefoil_sql::statement::{Command, Noun, Statement};
+use trefoil_sql::statement::{Command, Statement};
 
 use crate::execute::recovered;
 use crate::write::{self, insert};
@@ -72,8 +72,7 @@ impl Session {
                 (prepared.parameters, has_rows.then_some(prepared.schema))
             }
             Command::Modify(update) if !update.assignments.is_empty() => {
-                let entry =
-                    self.find_as(&self.fresh_snapshot().await?, &update.table, Some(Noun::Table))?;
+                let entry = self.find_as(&self.fresh_snapshot().await?, &update.table, None)?;
                 let (query, _) = modification::new_rows(update, &entry.table)?;
                 (engine.prepare(&query, declared, settings).await?.parameters, None)
             }

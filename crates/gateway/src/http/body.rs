@@ -17,13 +17,12 @@ use crate::{FREE_MESSAGE_BYTES, MAX_MESSAGE_BYTES, message_too_large, unless_sil
 /// How much is inflated at a time, before memory is reserved for more.
 const INFLATE_BYTES: usize = 256 << 10;
 
-/// The whole body, inflated if it came with gzip. `memory` grows to cover it.
+/// The whole body, inflated if it came with gzip or Snappy. `memory` grows to cover it.
 pub(super) async fn read(head: &Parts, body: Body, memory: &mut Reservation) -> Result<Vec<u8>> {
-    let is_gzip = match head.headers.get(CONTENT_ENCODING).map(|value| value.as_bytes()) {
-        None | Some(b"identity") => false,
-        Some(b"gzip") => true,
-        Some(_) => return Err(ErrorKind::Unsupported.error("the only content encoding is gzip")),
-    };
+    let encoding = head.headers.get(CONTENT_ENCODING).map_or(&b"identity"[..], |it| it.as_bytes());
+    if !matches!(encoding, b"identity" | b"gzip" | b"snappy") {
+        return Err(ErrorKind::Unsupported.error("the only content encodings are gzip and snappy"));
+    }
     let (mut chunks, mut sent) = (body.into_data_stream(), Vec::new());
     let broken = |error| ErrorKind::Protocol.error(format!("the request broke off: {error}"));
     while let Some(chunk) = memory
@@ -44,8 +43,20 @@ pub(super) async fn read(head: &Parts, body: Body, memory: &mut Reservation) -> 
     if head.extensions.get().is_some_and(|&Descriptor(socket)| is_closed(socket)) {
         return Err(ErrorKind::Protocol.error("the client has hung up"));
     }
-    if !is_gzip {
+    if encoding == b"identity" {
         return Ok(sent);
+    } else if encoding == b"snappy" {
+        let invalid = |error| {
+            ErrorKind::InvalidBinary.error(format!("the body is not valid Snappy: {error}"))
+        };
+        let bytes = snap::raw::decompress_len(&sent).map_err(invalid)?;
+        if bytes > MAX_MESSAGE_BYTES {
+            return Err(message_too_large().context("once it is inflated"));
+        } else if sent.len() + bytes > FREE_MESSAGE_BYTES {
+            memory.grow_to(sent.len() + bytes).await?;
+        }
+        return off_the_reactor(bytes, || snap::raw::Decoder::new().decompress_vec(&sent))
+            .map_err(invalid);
     }
 
     let (mut decoder, mut inflated) = (MultiGzDecoder::new(&sent[..]), Vec::new());

@@ -4,6 +4,7 @@ mod auth;
 mod body;
 mod console;
 mod failure;
+mod metrics;
 pub(crate) mod results;
 mod sql;
 mod write;
@@ -32,6 +33,9 @@ pub(crate) async fn serve(shared: Shared, listener: Listener) -> Result<()> {
         .route("/sql", post(sql::run))
         .route("/api/v2/write", post(write::write))
         .route(write::PATH_OF_1, post(write::write_as_1))
+        .route("/api/v3/write_lp", post(write::write_as_3))
+        .route("/api/v1/write", post(metrics::remote_write))
+        .route("/v1/metrics", post(metrics::export))
         .route("/ping", get(async || StatusCode::NO_CONTENT))
         .merge(console::routes())
         .with_state(shared.clone())

@@ -1,4 +1,4 @@
-//! `POST /api/v2/write`, which takes InfluxDB's line protocol as InfluxDB 2 does, and InfluxDB 1's `/write`.
+//! `POST /api/v2/write`, which takes InfluxDB's line protocol as InfluxDB 2 does, and the paths of InfluxDB 1 and 3.
 //!
 //! The organisation, bucket or database that clients must name choose no table, since there is one database. They
 //! only keep the points of one from replacing those of another.
@@ -7,13 +7,13 @@ use std::sync::Arc;
 
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, Request, State};
-use axum::http::{HeaderValue, StatusCode, Uri};
+use axum::http::{HeaderMap, HeaderValue, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use trefoil_model::{Client, Error, ErrorKind};
-use trefoil_session::{Precision, Refusals};
+use trefoil_session::{Points, Precision, Refusals, Session};
 
 use super::{Failure, body, check_cluster};
 use crate::{Shared, supervise};
@@ -88,6 +88,51 @@ pub(super) async fn write_as_1(
     })))
 }
 
+#[derive(Deserialize)]
+pub(super) struct OptionsOf3 {
+    #[serde(default)]
+    db: String,
+    precision: Option<String>,
+    accept_partial: Option<bool>,
+    #[serde(rename = "trefoil.cluster")]
+    cluster: Option<String>,
+}
+
+/// Its clients find what went wrong under `error` and `data`.
+pub(super) async fn write_as_3(
+    State(shared): State<Shared>,
+    Extension(client): Extension<Arc<Client>>,
+    options: Result<Query<OptionsOf3>, QueryRejection>,
+    request: Request,
+) -> Result<Response, Failure> {
+    let invalid = |why: String| ErrorKind::InvalidParameter.error(why);
+    let Query(OptionsOf3 { db, precision, accept_partial, cluster }) =
+        options.map_err(|it| invalid(it.body_text()))?;
+    let precision = match precision.as_deref().unwrap_or("auto") {
+        "auto" => Precision::Guessed,
+        "nanosecond" | "ns" => Precision::Nanoseconds,
+        "microsecond" | "us" => Precision::Microseconds,
+        "millisecond" | "ms" => Precision::Milliseconds,
+        "second" | "s" => Precision::Seconds,
+        _ => {
+            return Err(
+                invalid("the precision must be auto, or from second to nanosecond".into()).into()
+            );
+        }
+    };
+    if accept_partial == Some(false) {
+        let error = ErrorKind::Unsupported.error("accept_partial=false is not supported");
+        return Err(error.with_hint("The good lines of a request are always saved.").into());
+    }
+    let options = Options { precision, cluster, org: None, org_id: None, bucket: db };
+    Ok(answer(save(shared, client, options, request).await?.map(|(_, mut body)| {
+        let line = |it: &Value| json!({"line_number": it["line"], "error_message": it["message"]});
+        body["data"] = body["lines"].as_array().into_iter().flatten().map(line).collect();
+        body["error"] = "partial write of line protocol occurred".into();
+        (StatusCode::BAD_REQUEST, body)
+    })))
+}
+
 /// InfluxDB 1's clients may give their user and password in the address. This is the same as a header.
 pub(super) fn credentials_of_1(address: &Uri) -> Option<HeaderValue> {
     (address.path() == PATH_OF_1).then_some(())?;
@@ -111,18 +156,11 @@ async fn save(
     let ((head, body), mut memory) = (request.into_parts(), shared.messages.reservation());
     let text = body::read(&head, body, &mut memory).await?;
 
-    let mut session = shared.session(client);
-    check_cluster(&mut session, &head.headers).await?;
-    if let Some(cluster) = cluster {
-        session.configure("trefoil.cluster", &cluster).await?;
-    }
-    let time_out = session.time_out();
     // InfluxDB 2's clients give a dash where a server has no organisations.
     let org = org.or(org_id).filter(|it| it != "-" && !bucket.is_empty()).unwrap_or_default();
     let bucket = [&*org, bucket.trim_end_matches("/autogen").trim_end_matches('/')];
-    let outcome = supervise(session.write_points(&text, precision, &bucket), time_out).await;
-    session.until_settled().await;
-    let refusals = outcome.map_err(|error| with_advice(session.fail(error)))?;
+    let (session, points) = (shared.session(client), (Points::Lines(&text), precision));
+    let refusals = save_points(session, (&head.headers, cluster), points, &bucket).await?;
     let Some(error) = refusals.error() else { return Ok(None) };
 
     let mut body = with_advice(error).body();
@@ -135,8 +173,25 @@ async fn save(
     Ok(Some((status, body)))
 }
 
-/// InfluxDB's clients show only the message.
-fn with_advice(error: Error) -> Failure {
+/// Saves the good ones of some points, unless the request's headers or its parameter name another `cluster`.
+pub(super) async fn save_points(
+    mut session: Session,
+    (headers, cluster): (&HeaderMap, Option<String>),
+    (points, precision): (Points<'_>, Precision),
+    bucket: &[&str],
+) -> Result<Refusals, Failure> {
+    check_cluster(&mut session, headers).await?;
+    if let Some(cluster) = cluster {
+        session.configure("trefoil.cluster", &cluster).await?;
+    }
+    let time_out = session.time_out();
+    let outcome = supervise(session.write_points(points, precision, bucket), time_out).await;
+    session.until_settled().await;
+    outcome.map_err(|error| with_advice(session.fail(error)))
+}
+
+/// Collectors show only the message.
+pub(super) fn with_advice(error: Error) -> Failure {
     Failure(Error { message: format!("{error}. {}", error.advice()), ..error })
 }
 

@@ -73,8 +73,7 @@ impl Session {
         // Every write begins here, with or without a statement, and the catalog is now up to date.
         self.require(Access::Write, || trefoil_sql::statement::writing_to(&table.to_string()))?;
         let load = Load::begin(self, snapshot, table, self.variables.settings.uncommitted.clone())?;
-        let deletes = matches!(privilege, Privilege::Delete | Privilege::Truncate);
-        if !deletes || load.table().continuous().is_none() {
+        if privilege == Privilege::Insert || load.table().continuous().is_none() {
             check_not_materialized(load.table())?;
         }
         self.require_on(load.table(), privilege).map(|_| load)

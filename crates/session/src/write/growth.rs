@@ -17,6 +17,7 @@ use trefoil_sql::literal::excerpt;
 use trefoil_sql::statement::Statement;
 
 use super::line_protocol::{Point, Value};
+use super::points::Points;
 use crate::Session;
 use crate::definitions::check_may_create;
 use crate::upkeep::rows_of;
@@ -32,6 +33,8 @@ const MOST_REWRITTEN: i64 = 10_000_000;
 pub(super) struct Growth {
     catalog: Arc<Catalog>,
     client: Arc<Client>,
+    /// Whether a new table is made with only its last tag, which is then the one that it is sharded and sorted by.
+    begins_with_last_tag: bool,
     /// How many more tables there may be, and how many more may be made or widened.
     room: usize,
     changes_left: usize,
@@ -60,10 +63,11 @@ struct Column {
 }
 
 impl Growth {
-    pub fn new(session: &Session) -> Self {
+    pub fn new(session: &Session, points: Points) -> Self {
         let catalog = session.engine.cluster().catalog();
         Self {
             client: session.client.clone(),
+            begins_with_last_tag: matches!(points, Points::Samples(..)),
             room: MOST_TABLES.saturating_sub(catalog.tables_at(catalog.changed).count()),
             changes_left: MOST_AT_ONCE,
             wanted: BTreeMap::new(),
@@ -121,7 +125,8 @@ impl Growth {
         }
         let is_new =
             |column: &str| table.map_or(column != "time", |it| it.column(column).is_none());
-        let new = || point.pairs.iter().enumerate().filter(|(_, pair)| is_new(&pair.0));
+        let first = if table.is_none() && self.begins_with_last_tag { point.tags - 1 } else { 0 };
+        let new = || point.pairs.iter().enumerate().skip(first).filter(|(_, pair)| is_new(&pair.0));
         if !self.is_allowed(table) {
             let mut alone = Wanted { is_new: table.is_none(), lines: 1, ..Wanted::default() };
             new().for_each(|(at, (name, value))| {

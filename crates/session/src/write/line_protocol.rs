@@ -38,6 +38,9 @@ pub enum Precision {
     /// Hours, likewise.
     #[serde(skip)]
     Hours,
+    /// The longest of the first four units that gives a time before 2128, as InfluxDB 3 guesses it.
+    #[serde(skip)]
+    Guessed,
 }
 
 impl Precision {
@@ -53,6 +56,12 @@ impl Precision {
             Self::Milliseconds => (ticks.saturating_mul(1000), 0),
             Self::Seconds => (ticks.saturating_mul(1_000_000), 0),
             Self::Minutes => (ticks.saturating_mul(60_000_000), 0),
+            Self::Guessed => match ticks.unsigned_abs() / 1_000_000_000 {
+                ..5 => Self::Seconds.split(ticks),
+                5..5_000 => Self::Milliseconds.split(ticks),
+                5_000..5_000_000 => Self::Microseconds.split(ticks),
+                _ => Self::Nanoseconds.split(ticks),
+            },
             Self::Hours => (ticks.saturating_mul(3_600_000_000), 0),
         }
     }

@@ -52,6 +52,7 @@ pub(crate) use ingest::Ingest;
 pub use line_protocol::Precision;
 pub use memory::{Budget, Reservation};
 use parking_lot::Mutex;
+pub use points::{Labels, Points, Sample};
 pub use refusals::Refusals;
 pub use repeat::{Argument, Repeat};
 pub use rounding::{RoundedOff, nanoseconds_in};

@@ -6,6 +6,7 @@
 
 mod defaults;
 mod feed;
+mod source;
 
 use std::collections::BTreeMap;
 use std::fmt::Write;
@@ -24,10 +25,12 @@ use trefoil_sql::statement::TableName;
 
 use self::defaults::Defaults;
 use self::feed::{is_long, long_name};
+use self::source::Source;
+pub use self::source::{Labels, Points, Sample};
 use super::builder::{Field, RowsBuilder, in_column};
 use super::collisions::{self, collision_with};
 use super::growth::Growth;
-use super::line_protocol::{Parser, Point, Precision, Value};
+use super::line_protocol::{Point, Precision, Value};
 use super::{
     BATCH_BYTES, Load, Numbering, Refusals, Reservation, most_text_in_a_row, no_such_column,
     too_much_text,
@@ -89,7 +92,7 @@ struct Request<'a> {
     session: &'a Session,
     snapshot: Snapshot,
     precision: Precision,
-    parser: Parser<'a>,
+    source: Source<'a>,
     /// The last point, if it waits for its table's defaults to be worked out.
     waiting: Option<Point<'a>>,
     targets: Vec<Target>,
@@ -106,19 +109,19 @@ impl Session {
     /// An error is about the request as a whole, and good points may then be unsaved.
     pub async fn write_points(
         &mut self,
-        text: &[u8],
+        points: Points<'_>,
         precision: Precision,
         bucket: &[&str],
     ) -> Result<Refusals> {
         self.check_writable()?;
         let bucket = bucket.iter().any(|it| !it.is_empty()).then(|| feed::hash(bucket));
-        let (mut growth, mut readings, mut passes) = (Growth::new(self), 0, Vec::new());
+        let (mut growth, mut readings, mut passes) = (Growth::new(self, points), 0, Vec::new());
         let (targets, mut refusals, mut memory) = loop {
-            let read = self.read_points(text, precision, &mut growth).await?;
+            let read = self.read_points(points, precision, &mut growth).await?;
             if let Some(turn) = read.0.iter().find_map(|target| target.load.next_turn()) {
                 drop(read);
                 passes.push(turn.await);
-                growth = Growth::new(self);
+                growth = Growth::new(self, points);
                 continue;
             }
             readings += 1;
@@ -134,7 +137,8 @@ impl Session {
             let cut = Vec::from_iter(
                 target.origins.iter().filter(|it| it.has_cut_name).map(|it| it.line as usize),
             );
-            let (rows, origins) = off_the_reactor(text.len() / 8, || target.take(&mut refusals))?;
+            let (rows, origins) =
+                off_the_reactor(points.bytes() / 8, || target.take(&mut refusals))?;
             // The rows of an ordinary table are there to be changed.
             let bucket = bucket.filter(|_| !target.is_ordinary());
             let mut load = target.load;
@@ -186,17 +190,17 @@ impl Session {
 
     async fn read_points(
         &self,
-        text: &[u8],
+        points: Points<'_>,
         precision: Precision,
         growth: &mut Growth,
     ) -> Result<(Vec<Target>, Refusals, Reservation)> {
         let snapshot = self.engine.cluster().snapshot_to_write().await?;
-        let (parser, (targets, denied, refusals)) = (Parser::new(text), Default::default());
+        let (source, (targets, denied, refusals)) = (Source::new(points), Default::default());
         let mut request = Request {
             session: self,
             snapshot,
             precision,
-            parser,
+            source,
             waiting: None,
             targets,
             denied,
@@ -205,14 +209,14 @@ impl Session {
         };
         let (mut memory, mut has_more) = (self.loads.reservation(), true);
         while has_more {
-            has_more = off_the_reactor(text.len() / 8, || request.read_some())?;
+            has_more = off_the_reactor(points.bytes() / 8, || request.read_some())?;
             if let Some(target) = request.targets.last_mut().filter(|_| request.waiting.is_some()) {
                 Box::pin(target.work_out_defaults(self)).await?;
             }
             let bytes: usize = request.targets.iter().map(|target| target.rows.bytes()).sum();
             // Text that was sent as it is stored has the limit of the request.
             let made: usize = request.targets.iter().map(|target| target.rows.made_bytes()).sum();
-            if bytes - made.min(text.len()) > max_row_bytes() {
+            if bytes - made.min(points.bytes()) > max_row_bytes() {
                 let most = max_row_bytes() >> 20;
                 let message = format!("the request's rows take over {most} MiB in memory");
                 let error = ErrorKind::TooLarge.error(message);
@@ -252,9 +256,9 @@ impl Request<'_> {
                 break;
             }
             let is_table = |name: &str| find_table(&self.snapshot, name).is_ok();
-            let alike = above.take().and_then(|at| Some((at, self.parser.next_alike(&mut point)?)));
+            let alike = above.take().and_then(|at| Some((at, self.source.next_alike(&mut point)?)));
             let has_point = alike.is_some() || self.waiting.take().map(|it| point = it).is_some();
-            let read = if has_point { Ok(true) } else { self.parser.next(&mut point, &is_table) };
+            let read = if has_point { Ok(true) } else { self.source.next(&mut point, &is_table) };
             let outcome = match read {
                 Ok(false) => return Ok(false),
                 Ok(true) => match alike.map_or_else(|| self.target_of(&point), |(at, _)| Ok(at)) {
@@ -267,7 +271,7 @@ impl Request<'_> {
                         let before = target.rows.made_bytes();
                         let same_tags = alike.map(|(_, tags)| tags);
                         let outcome =
-                            target.push(&point, same_tags, self.precision, self.parser.line);
+                            target.push(&point, same_tags, self.precision, self.source.lines().0);
                         above = outcome.is_ok().then_some(at);
                         made += target.rows.made_bytes() - before;
                         outcome
@@ -292,7 +296,7 @@ impl Request<'_> {
                 },
                 Err(error) => Err(error),
             };
-            let Parser { line, last_line, .. } = self.parser;
+            let (line, last_line) = self.source.lines();
             if let Err(mut error) = outcome {
                 if matches!(error.kind, ErrorKind::UndefinedTable | ErrorKind::UndefinedColumn) {
                     let target = self.targets.iter().find(|it| it.measurement == point.measurement);
