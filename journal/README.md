@@ -119,6 +119,7 @@ Why things are as they are, with what was tried and what failed.
 - [Where grants and row policies are enforced](rights.md)
 - [Teams and owners](teams.md)
 - [Adding a tag to a live table](added-tags.md)
+- [Prometheus' and OpenTelemetry's samples](metrics-in-one-table.md)
 - [Changes that rewrite rows, and hypertables](rewriting-in-a-transaction.md)
 
 ### Logs and snapshots

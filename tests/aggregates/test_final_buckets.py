@@ -146,3 +146,18 @@ def test_an_hourly_aggregate_keeps_its_days_through_the_upgrade(old):
     with old.connect() as db:
         db.execute("UPDATE r SET kw = 2")
         assert rows(db) == refreshed(db) == before
+
+
+def test_final_buckets_can_be_corrected_and_follow_a_renamed_turbine(db):
+    before = create(db)
+    expire(db)
+    is_final = "day < date_trunc('day', now()) - interval '4 days'"
+    final = rows(db, f"SELECT * FROM daily WHERE {is_final}")
+    assert_refused(db, "UPDATE daily SET total = 0", "42809")
+    assert_refused(db, f"UPDATE daily SET day = day + interval '1 hour' WHERE {is_final}", "0A000")
+    run(db, "BEGIN", f"UPDATE daily SET total = 0 WHERE {is_final}", "ROLLBACK")
+    assert rows(db) == before
+    db.execute(f"UPDATE daily SET total = -total WHERE {is_final}")
+    db.execute(f"UPDATE daily SET turbine = 'W1' WHERE turbine = 'T1' AND {is_final}")
+    corrected = [(day, turbine.replace("T1", "W1"), n, -total) for day, turbine, n, total in final]
+    assert final and rows(db) == refreshed(db) == sorted(corrected + [it for it in before if it not in final])
