@@ -25,6 +25,7 @@ Why things are as they are, with what was tried and what failed.
 - [Series in runs](runs.md)
 - [A source's batch as a frame](frames.md)
 - [Writing each row once](writing-once.md)
+- [A log's entry as a matrix](sheets.md)
 - [Merging](merging.md)
 - [Merging, checking and rebuilding by coded runs](merging-by-runs.md)
 - [Gathering an hour into one file](gathering.md)

@@ -67,7 +67,7 @@ In ns of CPU for each of 360,000 narrow rows (`tests/measure/ways.py`, one run):
 ## What it costs, and what is left
 
 For 250 ms after a node is cut off, an upload through it may end as unknown (40003), where it would have been refused (57P03).
-The simulation does not make presumed writes. Only `tests/writes/test_presumed_uploads.py` and a unit test do.
+The simulation has since got [storms with presumed writes](../crates/node/src/simulation/presumptions.rs).
 
 A write still costs four times the model. The profile is flat: 62% is our own code, run with cold caches. Of 3.1 ms, `writes` has 0.95, `intake` 0.83,
 the log's writer 0.52, `apply` 0.45 and `control` 0.34. These gains are estimates from the profile, and were not built:

@@ -55,7 +55,7 @@ Three nodes with 1,875 turbines and 15 minutes of history, in rows a CPU-second.
 | later, on a busier host: ac9bf817, which has bursts and pages, one run | 1.55 | 391,000 | 826 |
 | with packs as well, one run | 2.03 | 545,000 | 790 |
 
-`tests/measure/shapes.py`, in one pair of runs, was 0 to 20% cheaper in eleven of its twelve shapes. **Bulk rows that come series by series went from 1,476 ns to 1,968.** That was not repeated or profiled.
+`tests/measure/shapes.py`, in one pair of runs, was 0 to 20% cheaper in eleven of its twelve shapes. **Bulk rows that come series by series went from 1,476 ns to 1,968.** [Regrouping them at the door](sheets.md) has since mended that.
 
 What packs do for panels was not measured by itself.
 
@@ -65,7 +65,7 @@ What packs do for panels was not measured by itself.
 A roster keeps a last time for each line, and the hashes for the digest in the order of its slots. Only what is irregular goes the old way. This is the step from 38 to 23 ns for applying.
 
 The log's entry was left as it was, so there is no old form to replay. An entry that names its roster by a hash and carries packed cells is **not built**. By the profile it would save a replica
-some 12 ns more: decoding (4.3), planning the bursts (3.6), the tally (1.4) and the scatter (2.2).
+some 12 ns more: decoding (4.3), planning the bursts (3.6), the tally (1.4) and the scatter (2.2). [Sheets](sheets.md) later brought the packed cells.
 
 ## Wrong guesses
 
