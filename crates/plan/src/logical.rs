@@ -24,8 +24,8 @@ use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::{
     AggregateUDF, Expr, HigherOrderUDF, LogicalPlan, ScalarUDF, TableSource, Volatility, WindowUDF,
 };
+use datafusion::optimizer::OptimizerConfig;
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
-use datafusion::optimizer::{Optimizer, OptimizerConfig};
 use datafusion::sql::sqlparser::ast::Statement;
 use trefoil_catalog::TableEntry;
 use trefoil_cluster::{Clearance, Settings, Snapshot};
@@ -61,22 +61,6 @@ const KEYWORD_FUNCTIONS: [&str; 12] = [
 
 /// Planning takes more than linear time in the columns. A planner of only tables takes so many in all, counted again if it binds again.
 const FEW_COLUMNS: usize = 192;
-
-/// The optimiser's rules for joins, unions and subqueries. Each takes a walk through a plan, even one that has none.
-const FOR_SEVERAL_SOURCES: [&str; 12] = [
-    "aggregate_of_union",
-    "decorrelate_lateral_join",
-    "decorrelate_predicate_subquery",
-    "eliminate_cross_join",
-    "eliminate_outer_join",
-    "extract_equijoin_predicate",
-    "filter_null_join_keys",
-    "null_safe_joins",
-    "optimize_unions",
-    "rewrite_set_comparison",
-    "scalar_subquery_to_join",
-    "unions_to_filter",
-];
 
 /// What a query needs from the catalog's leader, in ascending order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -255,12 +239,7 @@ impl<'a> Planner<'a> {
     /// Optimises a plan whose types are settled.
     pub fn optimize_analyzed(&self, plan: LogicalPlan) -> Result<LogicalPlan> {
         self.one_pass.set(is_one_select(&plan)?);
-        let all = self.states.narrow.optimizer();
-        if !has_one_source(&plan)? {
-            return all.optimize(plan, self, |_, _| {});
-        }
-        let rules = all.rules.iter().filter(|rule| !FOR_SEVERAL_SOURCES.contains(&rule.name()));
-        Optimizer::with_rules(rules.cloned().collect()).optimize(plan, self, |_, _| {})
+        self.states.narrow.optimizer().optimize(plan, self, |_, _| {})
     }
 
     pub(crate) fn need(&self, needs: Needs) {
@@ -424,36 +403,15 @@ impl<'a> Planner<'a> {
 /// changes nothing, but on such a plan the first does all that matters.
 fn is_one_select(plan: &LogicalPlan) -> Result<bool> {
     use LogicalPlan::{Aggregate, Filter, Limit, Projection, Sort, TableScan};
-    has_only(plan, |it| {
-        matches!(it, Aggregate(_) | Filter(_) | Limit(_) | Projection(_) | Sort(_) | TableScan(_))
-    })
-}
-
-/// Whether a plan is a chain of plain `SELECT`s and windows over one table.
-fn has_one_source(plan: &LogicalPlan) -> Result<bool> {
-    use LogicalPlan::{
-        Aggregate, Filter, Limit, Projection, Sort, SubqueryAlias, TableScan, Window,
-    };
-    has_only(plan, |it| {
-        matches!(
-            it,
-            Aggregate(_)
-                | Filter(_)
-                | Limit(_)
-                | Projection(_)
-                | Sort(_)
-                | SubqueryAlias(_)
-                | TableScan(_)
-                | Window(_)
-        )
-    })
-}
-
-/// Whether every node of a plan, and of its subqueries, passes a test.
-fn has_only(plan: &LogicalPlan, passes: fn(&LogicalPlan) -> bool) -> Result<bool> {
-    use TreeNodeRecursion::{Continue, Stop};
-    let walk = plan.apply_with_subqueries(|node| Ok(if passes(node) { Continue } else { Stop }))?;
-    Ok(walk == Continue)
+    let walk = plan.apply_with_subqueries(|node| {
+        Ok(match node {
+            Aggregate(_) | Filter(_) | Limit(_) | Projection(_) | Sort(_) | TableScan(_) => {
+                TreeNodeRecursion::Continue
+            }
+            _ => TreeNodeRecursion::Stop,
+        })
+    })?;
+    Ok(walk == TreeNodeRecursion::Continue)
 }
 
 fn undefined(kind: ErrorKind, what: &str, name: impl std::fmt::Display) -> DataFusionError {
