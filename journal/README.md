@@ -66,6 +66,7 @@ Why things are as they are, with what was tried and what failed.
 - [The bytes of a row, and the reads of a past day](past-days.md)
 - [What is pushed down, and what tiles keep](what-tiles-keep.md)
 - [Who should keep a panel's states](who-keeps-the-states.md)
+- [What a refresh costs](what-a-refresh-costs.md)
 - [What replicas send at a refresh](what-replicas-send.md)
 - [Aggregates of aggregates](outer-aggregates.md)
 - [The first and last rows](first-and-last-rows.md)

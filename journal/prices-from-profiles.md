@@ -59,3 +59,4 @@ With [planning in the node](simple-queries.md), the threads that serve panels we
 A quote said which replica had a panel's tiles. Now a node knows only where it has sent the panel itself. So a panel that is warm through another node is priced as cold the first time, also for admission.
 And where two layouts nearly tie, two nodes whose profiles differ by a flush may choose differently, and each warm a replica. `by_region` now breaks ties by the sensor, which makes such ties common: on the whole fleet 22% of the panels
 use both it and `by_sensor`, and scans did not get cheaper. **We have not shown whether the nodes disagree.** If they do, prices for a choice should leave out the youngest files, or a replica's reply should name the tiles that it lacked.
+One node's choice [is steady from refresh to refresh](what-a-refresh-costs.md#routing-does-not-warm-panels-twice).

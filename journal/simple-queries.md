@@ -42,6 +42,6 @@ On the whole fleet, with the new scheduler and other changes, the mean went from
 ## The distance to the floor
 
 The bar is 2 ms. Of the 2.5, optimising takes 0.9, binding 0.5, compiling the grouping 0.3 and parsing 0.25. The profile is flat: the dearest function is `memmove`, at 4%, and the rest is DataFusion's
-copying and hashing of expressions. Leaving out the rules that cannot apply to one table would save about a twelfth, going by the profile, and was not built.
+copying and hashing of expressions. Leaving out the rules that cannot apply to one table should have saved about a twelfth, going by the profile. Built in `3dd20053`, it saved 3% of the optimising in one pair of runs, which is within the noise, so we took it out.
 
 `Parse` adds 1.2 ms, since it binds and analyses the text with its literals, and `Execute` then does so with blanks. Describing a statement from its template's draft would save that.

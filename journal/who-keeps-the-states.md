@@ -1,6 +1,6 @@
 # Who should keep a panel's states
 
-This is a design and two models. **None of it is built.**
+This is a design and two models. **None of it is built.** The second model leaves out late batches, and in a trial with them [a keeper for each node cost twice as much](what-a-refresh-costs.md#one-keeper-for-a-node-loses).
 
 ## The problem
 
