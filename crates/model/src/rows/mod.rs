@@ -45,6 +45,13 @@ fn text<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Arc<str>, D::Error
     <&str>::deserialize(deserializer).map(Arc::from)
 }
 
+impl Tag {
+    /// Whether it is the empty text, which is what a series has in a tag that was added after it.
+    pub fn is_empty(&self) -> bool {
+        matches!(self, Self::Text(text) if text.is_empty())
+    }
+}
+
 /// A [`Tag`] that is borrowed, as from the bytes that it was serialised to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 pub enum TagRef<'a> {

@@ -67,6 +67,7 @@ impl View {
         column: usize,
         parts: usize,
     ) -> Result<Vec<Tag>> {
+        self.0.check_columns(filter.tag_columns())?;
         let version = self.0.awake()?;
         let ColumnRole::Tag(tag) = version.table.role(column) else { return Ok(Vec::new()) };
         let selection = Selection::matching(&version.dictionary, filter);
@@ -97,8 +98,10 @@ impl View {
             let has = |it: &TagRef| it.to_tag().is_some_and(|it| known.codes.contains_key(&it));
             !known.is_listed() || sent.iter().all(has)
         };
-        let has_each =
-            |sent: &[Vec<TagRef>]| self.0.dictionary.read().tags.iter().zip(sent).all(has_all);
+        let has_each = |sent: &[Vec<TagRef>]| {
+            sent.len() == self.0.table.tags.len()
+                && self.0.dictionary.read().tags.iter().zip(sent).all(has_all)
+        };
         let lists = |part: &EncodedRows| part.with_dictionaries(has_each) == Some(true);
         let bytes: usize = parts.iter().map(EncodedRows::decoded_bytes).sum();
         !self.0.dictionary.is_empty() && bytes <= MAX_WRITE_BYTES && parts.iter().all(lists)
