@@ -29,7 +29,7 @@ By function, refreshes spent about 3.7 cores on reading. Over all panels, mergin
 - There are three caches of results, where there were five: tiles, which now hold a replica's whole totals too, charts' finished buckets, and small results.
 
 These runs had three nodes, 2,500 turbines in four shards, 8 minutes of history and 400 panels a second. The old and the new program ran side by side on six cores of a busy host.
-The new one lacks the last changes to distinct values and to threads. No answer was wrong.
+The new one is the old with an early version of these changes, and nothing else. No answer was wrong.
 
 | before and after | seed 79001 | seed 41277 |
 | --- | --- | --- |
