@@ -38,6 +38,8 @@ const PATIENCE: Duration = Duration::from_secs(30);
 const SATURATED: Duration = Duration::from_millis(25);
 /// A request that has wanted no thread for so long is waiting for its client, and is in nobody's way.
 const STALLED_AFTER: Duration = Duration::from_secs(1);
+/// If no turn has ended for so long, the threads are waiting for something other than processors.
+const AT_A_STANDSTILL_AFTER: Duration = Duration::from_millis(250);
 
 /// Whose work a request is. Each account has an equal part of the fair turns.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -183,13 +185,24 @@ pub struct Queue<Task> {
     /// The account that had the last fair turn.
     last_served: Account,
     stalls_noted: Option<Instant>,
+    last_turn_ended: Option<Instant>,
 }
 
 impl<Task> Queue<Task> {
     /// An empty queue, for a node that has so many cores.
     pub fn new(threads: usize) -> Self {
-        let (last_id, requests, index, turns, last_served, stalls_noted) = Default::default();
-        Self { threads: threads.max(1), last_id, requests, index, turns, last_served, stalls_noted }
+        let (last_id, requests, index, turns, last_served) = Default::default();
+        let (threads, stalls_noted, last_turn_ended) = (threads.max(1), None, None);
+        Self {
+            threads,
+            last_id,
+            requests,
+            index,
+            turns,
+            last_served,
+            stalls_noted,
+            last_turn_ended,
+        }
     }
 
     /// Adds a request. Its `price` may be no more than a first guess.
@@ -267,10 +280,16 @@ impl<Task> Queue<Task> {
 
     /// A task has given up its thread, and its request has `done` so much by now.
     pub fn end_turn(&mut self, id: RequestId, done: Duration, now: Instant) {
+        self.last_turn_ended = Some(now);
         self.change(id, now, |request| {
             request.running -= 1;
             request.done = request.done.max(done);
         });
+    }
+
+    /// Whether any work is being done. While a disk hangs, the queue can be full and the processors idle.
+    pub fn is_moving(&self, now: Instant) -> bool {
+        self.last_turn_ended.is_some_and(|ended| now - ended < AT_A_STANDSTILL_AFTER)
     }
 
     /// How many tasks want a thread, of the small requests and of the large.

@@ -30,7 +30,8 @@ const RECENT: Duration = Duration::from_secs(1);
 /// A query is stuck after so long, if one that came half as long after it has been answered. So none is in a stall.
 const STUCK: Duration = Duration::from_secs(4);
 /// A *stall* is a time of over [`RECENT`] in which queries wait, none is answered, and the processors are idle.
-/// Nothing of its backlog is refused for so many times its length, up to a limit, unless the node is overloaded already.
+/// Nothing of its backlog is refused for so many times its length, up to a limit, unless the node is overloaded already
+/// or has yet to work off the last stall.
 const DRAIN: (u32, Duration) = (4, Duration::from_secs(20));
 /// Clients that are no dashboards wait for each answer, and so slow down by themselves. A node has these places
 /// if it has seen no refresh for so long, and its clients are not giving up.
@@ -103,6 +104,8 @@ pub struct Shedder {
     last_answer: Instant,
     /// Until when it may still be working off the backlog of a stall.
     drains_until: Instant,
+    /// When that stall began, until its backlog is gone.
+    stall: Option<Instant>,
     last_impatient: Option<Instant>,
     is_busy: bool,
     /// For how long it has had too many dear queries, weighted by how many. At a [`BURST`] it is overloaded.
@@ -121,6 +124,7 @@ impl Shedder {
             answered_up_to: now,
             last_answer: now,
             drains_until: now,
+            stall: None,
             last_impatient: None,
             is_busy: false,
             arrears: Duration::ZERO,
@@ -130,6 +134,7 @@ impl Shedder {
     /// A query has come. Gives nothing if it is refused.
     pub fn enter(&mut self, demand: Demand, now: Instant) -> Option<QueryId> {
         self.advance(now);
+        self.stall = self.stall.filter(|_| self.needs_ticks());
         self.last_id += 1;
         let id = QueryId(self.last_id);
         (self.queries.len() < MAX_QUERIES && self.admits(id, demand, now)).then_some(id)
@@ -167,8 +172,15 @@ impl Shedder {
     pub fn tick(&mut self, period: Duration, is_busy: bool, now: Instant) -> Vec<QueryId> {
         self.advance(now);
         let oldest = self.queries.values().next().map_or(now, |(_, came)| *came);
-        let silence = now.saturating_duration_since(oldest.max(self.last_answer));
-        if !is_busy && silence > RECENT && self.arrears < BURST {
+        let silent_from = oldest.max(self.last_answer);
+        let silence = now.saturating_duration_since(silent_from);
+        // Those that were refused count as if they had stayed, or refusing would end the overload.
+        let (dear, places) = self.dear();
+        let excess = (dear.len() as f64 + self.recent.refused) / places as f64;
+        self.stall = self.stall.filter(|_| excess > 1.0);
+        let is_excused = self.stall.is_none_or(|began| self.last_answer <= began);
+        if !is_busy && silence > RECENT && self.arrears < BURST && is_excused {
+            self.stall = Some(silent_from);
             self.drains_until = self.drains_until.max(now + DRAIN.1.min(DRAIN.0 * silence));
         }
         self.is_busy = is_busy && now >= self.drains_until;
@@ -176,10 +188,7 @@ impl Shedder {
             self.arrears = self.arrears.saturating_sub(period);
             return Vec::new();
         }
-        // Those that were refused count as if they had stayed, or refusing would end the overload.
-        let (dear, places) = self.dear();
-        let demand = if is_busy { dear.len() as f64 + self.recent.refused } else { 0.0 };
-        let arrears = self.arrears + period.mul_f64(demand / places as f64);
+        let arrears = self.arrears + period.mul_f64(if is_busy { excess } else { 0.0 });
         self.arrears = arrears.saturating_sub(period).min(2 * BURST);
 
         let mut refused = self.without_places(SLACK);

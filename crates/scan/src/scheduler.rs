@@ -149,6 +149,11 @@ impl Scheduler {
         self.load().is_saturated(class) || self.state.lock().starvation.holds(Instant::now())
     }
 
+    /// Whether panels have more work than processors, and that work is being done.
+    pub fn is_overworked(&self) -> bool {
+        self.is_saturated(Class::Panel) && self.state.lock().queue.is_moving(Instant::now())
+    }
+
     /// A task that `has_yielded` needs no thread woken, since its own is about to look at the queue.
     fn push(self: &Arc<Self>, id: RequestId, task: Task, has_yielded: bool) {
         let mut state = self.state.lock();

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
-use trefoil_router::{Class, Demand, QueryId, Shedder};
+use trefoil_router::{Demand, QueryId, Shedder};
 use trefoil_scan::route::Dispatcher;
 
 const TICK: Duration = Duration::from_millis(25);
@@ -64,8 +64,7 @@ impl Shedding {
             let began = Instant::now();
             tokio::time::sleep(TICK).await;
             // Partitions are spread evenly, so this node's load stands for that of the others.
-            let is_busy =
-                self.dispatcher.is_saturated(Class::Panel) || began.elapsed() > TICK + LATE;
+            let is_busy = self.dispatcher.is_overworked() || began.elapsed() > TICK + LATE;
             let State { shedder, refusals, is_ticking } = &mut *self.state.lock();
             let refused = shedder.tick(TICK, is_busy, Instant::now());
             refused.iter().filter_map(|id| refusals.get(id)).for_each(CancellationToken::cancel);

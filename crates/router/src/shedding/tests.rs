@@ -31,9 +31,16 @@ fn query(work: u32) -> Query {
     Query { price: work, work, ..Query::default() }
 }
 
-/// Runs a minute, a millisecond at a time, in which nothing is worked on during `stall`. The queries of
-/// each kind come at random, once in its period on average, during its times. Each has a task for each thread.
 fn run(kinds: &[(Query, u32, Range<u32>)], stall: Range<u32>) -> Vec<Query> {
+    run_with_stalls(kinds, |ms| stall.contains(&ms))
+}
+
+/// Runs a minute, a millisecond at a time, in which nothing is worked on while it `is_stalled`. The queries of
+/// each kind come at random, once in its period on average, during its times. Each has a task for each thread.
+fn run_with_stalls(
+    kinds: &[(Query, u32, Range<u32>)],
+    is_stalled: impl Fn(u32) -> bool,
+) -> Vec<Query> {
     let start = Instant::now();
     let (mut queue, mut shedder) = (Queue::new(THREADS), Shedder::new(THREADS, start));
     let (mut queries, mut unsent) = (Vec::<Query>::new(), [const { Vec::new() }; 2]);
@@ -48,7 +55,7 @@ fn run(kinds: &[(Query, u32, Range<u32>)], stall: Range<u32>) -> Vec<Query> {
                 queries.push(Query { due: ms, ..*query });
             }
         }
-        let is_busy = !stall.contains(&ms)
+        let is_busy = queue.is_moving(now)
             && (queue.load().is_saturated(Class::Panel) || queue.ready()[0] > 8 * THREADS);
         let is_due = ms % 25 == 0 && shedder.needs_ticks();
         let refused = if is_due { shedder.tick(MS * 25, is_busy, now) } else { Vec::new() };
@@ -73,7 +80,7 @@ fn run(kinds: &[(Query, u32, Range<u32>)], stall: Range<u32>) -> Vec<Query> {
                 open.insert(id, (at, request, 0));
             }
         }
-        for _ in (0..THREADS).filter(|_| !stall.contains(&ms)) {
+        for _ in (0..THREADS).filter(|_| !is_stalled(ms)) {
             let Some(Turn { request, task: id, .. }) = queue.pop(true, now) else { break };
             let (at, _, done) = open.get_mut(&id).unwrap();
             *done += 1;
@@ -185,6 +192,16 @@ fn a_burst_a_stall_and_a_slow_network_are_answered_in_full() {
     ] {
         assert!(are_all_answered(&run(&[(query(4), 10, ALWAYS), other], stall)), "{case}");
     }
+}
+
+#[test]
+fn stalls_that_recur_excuse_no_overload_and_each_is_excused_without_one() {
+    let kinds = |period| [(query(4), 10, ALWAYS), (query(200), period, ALWAYS)];
+    let queries = run_with_stalls(&kinds(20), |ms| ms % 5_000 < 1_200);
+    for start in [20_000, 35_000, 50_000] {
+        assert_eq!(share(&queries, 4, start + 3_000..start + 4_900, true, 100), 1.0);
+    }
+    assert!(are_all_answered(&run_with_stalls(&kinds(100), |ms| ms % 25_000 < 4_000)));
 }
 
 #[test]

@@ -85,6 +85,11 @@ impl Dispatcher {
         self.scanner.is_saturated(class)
     }
 
+    /// Whether this node's panels wait for its processors, and not for a disk that hangs.
+    pub fn is_overworked(&self) -> bool {
+        self.scanner.pools().scheduler.is_overworked()
+    }
+
     /// Whether the cluster has lately had no processors to spare, as far as this node can tell.
     pub(super) fn is_busy(&self) -> bool {
         self.health.is_busy(self.scanner.is_saturated(Class::Panel))

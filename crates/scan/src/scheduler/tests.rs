@@ -50,6 +50,35 @@ async fn work_that_outruns_its_price_becomes_large_and_ends_when_it_is_dropped()
 }
 
 #[tokio::test]
+async fn work_that_outruns_its_price_gives_way_to_cheaper_work_but_for_its_fair_turns() {
+    const TURNS: usize = 30;
+    let (scheduler, order) = (Scheduler::new(1), Arc::<Mutex<Vec<&str>>>::default());
+    let take_turns = |name, turns| {
+        let order = order.clone();
+        async move {
+            for _ in 0..turns {
+                order.lock().push(name);
+                tokio::task::yield_now().await;
+            }
+            Ok(())
+        }
+    };
+    // With one thread, the order of the turns is the queue's alone.
+    scheduler.state.lock().started = 1;
+    let liar = request(&scheduler, MS);
+    let _endless = liar.spawn(take_turns("liar", usize::MAX));
+    until(|| liar.meter.total() > 200 * MS).await;
+    request(&scheduler, 4 * MS).spawn(take_turns("honest", TURNS)).await.unwrap();
+    scheduler.stop();
+
+    let order = order.lock();
+    let from = order.iter().position(|&it| it == "honest").unwrap();
+    let to = order.iter().rposition(|&it| it == "honest").unwrap();
+    let passed_by = order[from..to].iter().filter(|&&it| it == "liar").count();
+    assert!((TURNS / 3 - 1..=TURNS / 3).contains(&passed_by), "{passed_by}");
+}
+
+#[tokio::test]
 async fn tasks_have_their_requests_class_and_their_callers_timers_and_may_panic() {
     let scheduler = Scheduler::new(2);
     let study = scheduler.request(Account { class: Class::Analyst, ..Account::default() }, MS);
