@@ -4,8 +4,8 @@
 //! merges one at a time and, if it is being queried, rests after each for several times as long as it worked.
 //! No merge is put off for long, so resting cannot run up a debt.
 //!
-//! Sorting a copy takes no rests, since it has only the cores that nothing else wants. On a node that is being
-//! queried it goes one copy at a time, and the hours that queries miss most go first.
+//! Sorting a copy takes no rests, since it has only the cores that nothing else wants. Each thread that comes
+//! free takes the hour that queries miss most, of any copy.
 
 use std::cmp::Reverse;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -70,8 +70,16 @@ impl CompactionThrottle {
     }
 
     /// Waits until a piece of a copy may be sorted. Others wait for as long as the result is kept.
-    pub(super) async fn turn_to_sort(&self, order: SortOrder) -> Option<Place<'_, SortOrder>> {
-        let turn = self.sorting.lock(order).await;
+    pub(super) async fn turn_to_sort(&self, order: SortOrder) -> Place<'_, SortOrder> {
+        self.sorting.lock(order).await
+    }
+
+    /// The same, but others need not wait unless there have been queries since the last such turn.
+    pub(super) async fn turn_to_sort_alone(
+        &self,
+        order: SortOrder,
+    ) -> Option<Place<'_, SortOrder>> {
+        let turn = self.turn_to_sort(order).await;
         self.was_queried[1].swap(false, Relaxed).then_some(turn)
     }
 }
@@ -91,9 +99,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn copies_are_sorted_one_at_a_time_only_while_there_are_queries() {
+    fn replicas_are_sorted_one_at_a_time_only_while_there_are_queries() {
         let throttle = CompactionThrottle::new();
-        let turn = || futures::FutureExt::now_or_never(throttle.turn_to_sort(SortOrder::default()));
+        let turn =
+            || futures::FutureExt::now_or_never(throttle.turn_to_sort_alone(SortOrder::default()));
         let unqueried = [turn(), turn()];
         assert!(unqueried.iter().all(Option::is_some));
         throttle.note_query();

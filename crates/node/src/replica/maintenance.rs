@@ -259,11 +259,13 @@ impl Replica {
                 () = tokio::time::sleep_until(deadline), if has_backlog => None,
             };
             if is_copy() && !self.store.wants_cheap_merge() && !is_overdue() {
-                let _turn = match is_awaited {
-                    true => None,
-                    false => context.throttle.turn_to_sort(self.sort_order()).await,
+                let turn = || async {
+                    match is_awaited {
+                        true => None,
+                        false => Some(context.throttle.turn_to_sort(self.sort_order()).await),
+                    }
                 };
-                if self.sort(&context.sorts, usize::MAX).await? {
+                if self.sort(&context.sorts, usize::MAX, turn).await? {
                     continue;
                 }
             }
@@ -278,13 +280,19 @@ impl Replica {
         Ok(())
     }
 
-    /// Sorts a segment on each thread that is free, up to `most`, and says whether there was any.
-    pub(super) async fn sort(self: &Arc<Self>, pool: &Pool, most: usize) -> Result<bool> {
+    /// Sorts up to so many segments side by side, each once it has its `turn`, and says whether there was any.
+    pub(super) async fn sort<Turn: Future>(
+        self: &Arc<Self>,
+        pool: &Pool,
+        most: usize,
+        turn: impl Fn() -> Turn,
+    ) -> Result<bool> {
         let sort = |_| {
-            let replica = self.clone();
-            pool.run(move || replica.store.sort())
+            let (replica, turn) = (self.clone(), turn());
+            async move { pool.run_in_turn(turn.await, move || replica.store.sort()).await }
         };
-        let outcomes = join_all((0..pool.free_slots().clamp(1, most)).map(sort)).await;
+        let unsorted = self.store.stats().foreign_segments as usize;
+        let outcomes = join_all((0..unsorted.clamp(1, most.min(pool.width))).map(sort)).await;
         outcomes.into_iter().try_fold(false, |any, outcome| Ok(any | outcome?))
     }
 }

@@ -166,8 +166,9 @@ impl LocalReplicas {
     /// Sorts one segment, or several if the node is not being queried. After the last, it passes the turn on.
     async fn sort_some(&self, replica: &Arc<Replica>) -> Result<()> {
         let (context, arrangement) = (&self.context, replica.store.arrangement());
-        let turn = context.throttle.turn_to_sort(AFTER_EVERY_COPY).await;
-        let any = replica.sort(&context.sorts, if turn.is_some() { 1 } else { usize::MAX }).await?;
+        let turn = context.throttle.turn_to_sort_alone(AFTER_EVERY_COPY).await;
+        let most = if turn.is_some() { 1 } else { usize::MAX };
+        let any = replica.sort(&context.sorts, most, || async {}).await?;
         drop(turn);
         if replica.is_unsorted() {
             if !any {

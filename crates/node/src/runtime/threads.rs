@@ -120,20 +120,27 @@ impl Drop for Threads {
 pub(crate) struct Pool {
     runtime: Handle,
     slots: std::sync::Arc<Semaphore>,
+    /// How many jobs it runs at once.
+    pub width: usize,
 }
 
 impl Pool {
     pub fn new(runtime: &Handle, slots: usize) -> Self {
-        Self { runtime: runtime.clone(), slots: Semaphore::new(slots).into() }
-    }
-
-    /// How many jobs could start now.
-    pub fn free_slots(&self) -> usize {
-        self.slots.available_permits()
+        Self { runtime: runtime.clone(), slots: Semaphore::new(slots).into(), width: slots }
     }
 
     pub async fn run<T: Send + 'static>(&self, job: impl FnOnce() -> T + Send + 'static) -> T {
+        self.run_in_turn((), job).await
+    }
+
+    /// The same for a job that has its `turn` among others, which it passes on as soon as it has a slot.
+    pub async fn run_in_turn<T: Send + 'static>(
+        &self,
+        turn: impl Sized,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
         let slot = self.slots.clone().acquire_owned().await.expect("it is never closed");
+        drop(turn);
         finish(set_aside(&self.runtime, move || (job(), slot).0)).await
     }
 }
