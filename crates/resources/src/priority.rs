@@ -17,14 +17,18 @@ pub enum Priority {
     Writes = 0,
     /// Clients' connections, queries' messages, and flushes.
     Queries = 3,
-    /// The scheduler's threads, which run all scans. The large ones give up much of this share, by yielding.
+    /// The scheduler's threads for small scans.
     Scans = 6,
     /// Planning in a worker.
     Bulk = 7,
+    /// Those for large scans.
+    LargeScans = 9,
     /// Merges, checks and backups.
     Background = 10,
-    /// Analysts, and sorting copies. They get a twentieth of a core that queries want: little, but their work does end.
-    Lowest = 16,
+    /// What analysts' queries do above the replicas. They get a twentieth of a core that queries want.
+    Analysts = 16,
+    /// Huge scans, and sorting copies. They get half as much: little, but their work does end.
+    Lowest = 19,
 }
 
 impl Priority {

@@ -27,7 +27,7 @@ pub use gate::{Gate, Ticket, Verdict};
 pub use hedge::{Allowance, hedge_delay, is_worth_racing};
 pub use lateness::{RecentWait, UsualWait, wait_in};
 pub use pricing::{Pricer, Selectivity, Wish};
-pub use queue::{Account, Load, Queue, RequestId, SMALL, Turn};
+pub use queue::{Account, Load, Queue, RequestId, SMALL, Tier, Turn};
 pub use rank::{BUSY_PATIENCE, Candidate, Policy, Reason, rank};
 pub use shedding::{Demand, Magnitude, QueryId, Shedder};
 pub use starvation::Starvation;

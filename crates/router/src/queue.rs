@@ -10,6 +10,7 @@
 //! [`FAIR_TURN`] goes round the [accounts](Account), to the oldest request of each.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
@@ -19,8 +20,8 @@ use crate::Class;
 
 /// Requests up to this size go first, in the order of their arrival. Each further level is for those twice as large.
 pub const SMALL: Duration = Duration::from_millis(2);
-/// From this level on, which begins at 8 ms, a request is *large*.
-const LARGE: usize = 3;
+/// The first level of each [`Tier`].
+const FIRST_LEVELS: [usize; 3] = [0, 3, 6];
 /// From this one on, which begins at two seconds, a panel's request is no load for other panels, as no analyst's is.
 const LOW: usize = 11;
 /// So many levels later than a panel's comes an analyst's request of the same size.
@@ -40,6 +41,22 @@ const SATURATED: Duration = Duration::from_millis(25);
 const STALLED_AFTER: Duration = Duration::from_secs(1);
 /// If no turn has ended for so long, the threads are waiting for something other than processors.
 const AT_A_STANDSTILL_AFTER: Duration = Duration::from_millis(250);
+
+/// The ranges of size that have threads of their own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Tier {
+    /// Under 8 ms.
+    Small,
+    /// Under 64 ms.
+    Large,
+    /// All others.
+    Huge,
+}
+
+impl Tier {
+    /// The smallest first.
+    pub const ALL: [Self; 3] = [Self::Small, Self::Large, Self::Huge];
+}
 
 /// Whose work a request is. Each account has an equal part of the fair turns.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -98,8 +115,8 @@ pub struct Turn<Task> {
     pub task: Task,
     /// That of the request.
     pub class: Class,
-    /// Whether the request is large.
-    pub is_large: bool,
+    /// That of the request.
+    pub tier: Tier,
 }
 
 struct Request<Task> {
@@ -128,8 +145,8 @@ impl<Task> Request<Task> {
         if self.account.class == Class::Analyst { LOW } else { self.level().min(LOW) }
     }
 
-    fn is_large(&self) -> bool {
-        self.level() >= LARGE
+    fn tier(&self) -> Tier {
+        Tier::ALL[FIRST_LEVELS.partition_point(|&first| first <= self.level()) - 1]
     }
 
     /// What has outrun its price will, on average, go on for about as long again.
@@ -145,11 +162,11 @@ impl<Task> Request<Task> {
 /// What a queue keeps track of, for all its requests.
 #[derive(Default)]
 struct Index {
-    /// The requests that have a task ready, by their levels and by their accounts.
+    /// The requests that have a task ready, by their levels, and in each tier by their accounts.
     by_level: BTreeSet<(usize, RequestId)>,
-    by_account: BTreeSet<(Account, RequestId)>,
-    /// The tasks that are ready, of the small requests and of the large.
-    ready: [usize; 2],
+    by_account: [BTreeSet<(Account, RequestId)>; 3],
+    /// The tasks that are ready, in each tier.
+    ready: [usize; 3],
     /// For each level, with all the low ones in the last.
     work_left: [Duration; LOW + 1],
 }
@@ -158,18 +175,18 @@ impl Index {
     fn add<Task>(&mut self, id: RequestId, request: &Request<Task>) {
         if !request.ready.is_empty() {
             self.by_level.insert((request.level(), id));
-            self.by_account.insert((request.account, id));
+            self.by_account[request.tier() as usize].insert((request.account, id));
         }
-        self.ready[usize::from(request.is_large())] += request.ready.len();
+        self.ready[request.tier() as usize] += request.ready.len();
         self.work_left[request.load_level()] += request.work_left();
     }
 
     fn remove<Task>(&mut self, id: RequestId, request: &Request<Task>) {
         if !request.ready.is_empty() {
             self.by_level.remove(&(request.level(), id));
-            self.by_account.remove(&(request.account, id));
+            self.by_account[request.tier() as usize].remove(&(request.account, id));
         }
-        self.ready[usize::from(request.is_large())] -= request.ready.len();
+        self.ready[request.tier() as usize] -= request.ready.len();
         self.work_left[request.load_level()] -= request.work_left();
     }
 }
@@ -180,10 +197,8 @@ pub struct Queue<Task> {
     last_id: u64,
     requests: BTreeMap<RequestId, Request<Task>>,
     index: Index,
-    /// Since the last fair one.
-    turns: u64,
-    /// The account that had the last fair turn.
-    last_served: Account,
+    /// For each tier's threads: the turns since the last fair one, and the account that had that.
+    rounds: [(u64, Account); 3],
     stalls_noted: Option<Instant>,
     last_turn_ended: Option<Instant>,
 }
@@ -191,18 +206,9 @@ pub struct Queue<Task> {
 impl<Task> Queue<Task> {
     /// An empty queue, for a node that has so many cores.
     pub fn new(threads: usize) -> Self {
-        let (last_id, requests, index, turns, last_served) = Default::default();
+        let (last_id, requests, index, rounds) = Default::default();
         let (threads, stalls_noted, last_turn_ended) = (threads.max(1), None, None);
-        Self {
-            threads,
-            last_id,
-            requests,
-            index,
-            turns,
-            last_served,
-            stalls_noted,
-            last_turn_ended,
-        }
+        Self { threads, last_id, requests, index, rounds, stalls_noted, last_turn_ended }
     }
 
     /// Adds a request. Its `price` may be no more than a first guess.
@@ -237,12 +243,12 @@ impl<Task> Queue<Task> {
         !(is_full || is_hopeless && class == Some(Class::Panel))
     }
 
-    /// Ends a request. Says for how long it has wanted a thread and had none, and whether it was large, and gives
+    /// Ends a request. Says for how long it has wanted a thread and had none, and in which tier, and gives
     /// back those of its tasks that were waiting.
-    pub fn leave(&mut self, id: RequestId, now: Instant) -> Option<(Duration, bool, Vec<Task>)> {
+    pub fn leave(&mut self, id: RequestId, now: Instant) -> Option<(Duration, Tier, Vec<Task>)> {
         let request = self.requests.remove(&id)?;
         self.index.remove(id, &request);
-        Some((request.waited(now), request.is_large(), request.ready))
+        Some((request.waited(now), request.tier(), request.ready))
     }
 
     /// A task wants a thread. It is given back if its request has ended.
@@ -252,20 +258,23 @@ impl<Task> Queue<Task> {
         task
     }
 
-    /// The task to run next, if any is ready.
+    /// The task to run next of those in some `tiers`, if any is ready.
     ///
     /// Of one request's tasks, it is the one that ran last. So if they are more than the threads, they end one after
     /// another, and a request that is given up half way has cached half of its partitions instead of none.
-    ///
-    /// A fair turn is put off until the caller `has_room_for_large` ones, since it is likely to be one.
-    pub fn pop(&mut self, has_room_for_large: bool, now: Instant) -> Option<Turn<Task>> {
-        let &(_, mut id) = self.index.by_level.first()?;
-        self.turns += 1;
-        if self.turns >= FAIR_TURN && has_room_for_large {
-            self.turns = 0;
-            let all = &self.index.by_account;
-            let later = all.range((self.last_served, RequestId(u64::MAX))..);
-            (self.last_served, id) = *later.chain(all).next()?;
+    pub fn pop(&mut self, tiers: RangeInclusive<Tier>, now: Instant) -> Option<Turn<Task>> {
+        let [first, last] = [*tiers.start() as usize, *tiers.end() as usize];
+        let &(_, mut id) =
+            self.index.by_level.range((FIRST_LEVELS[first], RequestId(0))..).next()?;
+        tiers.contains(&self.requests[&id].tier()).then_some(())?;
+        let (turns, last_served) = &mut self.rounds[first];
+        *turns += 1;
+        if *turns >= FAIR_TURN {
+            let all = self.index.by_account[first..=last].iter();
+            let after = (*last_served, RequestId(u64::MAX));
+            let later = all.clone().filter_map(|it| it.range(after..).next()).min();
+            (*last_served, id) = *later.or_else(|| all.filter_map(BTreeSet::first).min())?;
+            *turns = 0;
         }
         self.change(id, now, |request| {
             request.running += 1;
@@ -273,7 +282,7 @@ impl<Task> Queue<Task> {
                 request: id,
                 task: request.ready.pop().expect("only those with tasks are in the order"),
                 class: request.account.class,
-                is_large: request.is_large(),
+                tier: request.tier(),
             }
         })
     }
@@ -292,8 +301,8 @@ impl<Task> Queue<Task> {
         self.last_turn_ended.is_some_and(|ended| now - ended < AT_A_STANDSTILL_AFTER)
     }
 
-    /// How many tasks want a thread, of the small requests and of the large.
-    pub fn ready(&self) -> [usize; 2] {
+    /// How many tasks want a thread, in each tier.
+    pub fn ready(&self) -> [usize; 3] {
         self.index.ready
     }
 
@@ -346,6 +355,7 @@ mod tests {
     use super::*;
 
     const MS: Duration = Duration::from_millis(1);
+    const ANY: RangeInclusive<Tier> = Tier::Small..=Tier::Huge;
     const PANELS: Account = Account { user: UserId(1), class: Class::Panel };
     const STUDIES: Account = Account { class: Class::Analyst, ..PANELS };
 
@@ -355,7 +365,7 @@ mod tests {
         let id = queue.enter(PANELS, 4 * SMALL);
         (0..3).for_each(|task| _ = queue.push(id, task, now));
         let turns = [true, false, true, false, true, false].map(|goes_on| {
-            let task = queue.pop(true, now).unwrap().task;
+            let task = queue.pop(ANY, now).unwrap().task;
             queue.end_turn(id, Duration::ZERO, now);
             goes_on.then(|| queue.push(id, task, now));
             task
@@ -368,7 +378,7 @@ mod tests {
         let (now, mut queue) = (Instant::now(), Queue::new(1));
         let id = queue.enter(STUDIES, MS * 5000);
         queue.push(id, (), now);
-        queue.pop(true, now).unwrap();
+        queue.pop(ANY, now).unwrap();
         queue.end_turn(id, MS, now);
         let mut is_saturated_at = |ms, goes_on: bool| {
             goes_on.then(|| queue.push(id, (), now + MS * ms));
@@ -387,7 +397,7 @@ mod tests {
         let (now, mut queue) = (Instant::now(), Queue::new(1));
         let liar = queue.enter(PANELS, MS * 3);
         queue.push(liar, "liar", now);
-        let task = queue.pop(true, now).unwrap().task;
+        let task = queue.pop(ANY, now).unwrap().task;
         queue.end_turn(liar, MS * 200, now);
         queue.push(liar, task, now);
         for (name, account, price) in [
@@ -399,7 +409,7 @@ mod tests {
             let id = queue.enter(account, MS * price);
             queue.push(id, name, now);
         }
-        let order = std::iter::from_fn(|| queue.pop(true, now)).map(|turn| turn.task);
+        let order = std::iter::from_fn(|| queue.pop(ANY, now)).map(|turn| turn.task);
         assert_eq!(Vec::from_iter(order), ["older", "newer", "liar", "study", "dear"]);
         assert_eq!(
             [1, 50, 1_000].map(|ms| queue.load().wait_for(MS * ms).as_millis()),
@@ -418,7 +428,7 @@ mod tests {
         }
         let mut turns = [0; 5];
         for _ in 0..240 {
-            let Turn { request, task, .. } = queue.pop(true, now).unwrap();
+            let Turn { request, task, .. } = queue.pop(ANY, now).unwrap();
             turns[task] += 1;
             queue.end_turn(request, Duration::ZERO, now);
             queue.push(request, task, now);
@@ -427,14 +437,17 @@ mod tests {
     }
 
     #[test]
-    fn a_fair_turn_waits_for_a_thread_that_large_requests_may_have() {
+    fn a_fair_turn_goes_only_to_the_tiers_that_a_thread_may_take() {
         let (now, mut queue) = (Instant::now(), Queue::new(1));
         for (name, account, tasks) in [("study", STUDIES, 1), ("panel", PANELS, 20)] {
             let id = queue.enter(account, MS);
             (0..tasks).for_each(|_| _ = queue.push(id, name, now));
         }
-        assert!((0..10).all(|_| queue.pop(false, now).unwrap().task == "panel"));
-        assert!((0..=FAIR_TURN).any(|_| queue.pop(true, now).unwrap().task == "study"));
+        assert!(
+            (0..10).all(|_| queue.pop(Tier::Small..=Tier::Small, now).unwrap().task == "panel")
+        );
+        assert!((0..=FAIR_TURN).any(|_| queue.pop(ANY, now).unwrap().task == "study"));
+        assert!(queue.pop(Tier::Large..=Tier::Huge, now).is_none());
     }
 
     #[test]
@@ -445,15 +458,15 @@ mod tests {
             queue.push(id, (), now);
             id
         });
-        assert_eq!(queue.ready(), [1, 1]);
+        assert_eq!(queue.ready(), [1, 0, 1]);
         assert_eq!(queue.pop(true, now + MS).unwrap().request, panel);
         queue.end_turn(panel, 3_000 * MS, now + 9 * MS);
         queue.push(panel, (), now + 9 * MS);
-        assert_eq!(queue.ready(), [0, 2]);
+        assert_eq!(queue.ready(), [0, 0, 2]);
         assert!(
             !queue.load().is_saturated(Class::Panel) && queue.load().is_saturated(Class::Analyst)
         );
-        assert_eq!(queue.leave(panel, now + 10 * MS), Some((2 * MS, true, vec![()])));
+        assert_eq!(queue.leave(panel, now + 10 * MS), Some((2 * MS, Tier::Huge, vec![()])));
         queue.leave(study, now);
         assert_eq!((queue.load(), queue.push(panel, (), now)), (Load::default(), Some(())));
     }

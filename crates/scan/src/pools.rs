@@ -52,7 +52,7 @@ pub(crate) fn fetchers() -> &'static Runtime {
     static ALL: [OnceLock<Runtime>; 2] = [const { OnceLock::new() }; 2];
     ALL[class() as usize].get_or_init(|| {
         let mut builder = Builder::new_current_thread();
-        let priority = [Priority::Scans, Priority::Lowest][class() as usize];
+        let priority = [Priority::Scans, Priority::Analysts][class() as usize];
         builder.thread_name("fetch").on_thread_start(move || priority.take());
         builder.build().expect("it starts no thread yet")
     })
@@ -78,7 +78,7 @@ impl ScanPools {
             builder.enable_all().worker_threads(self.threads).thread_name("analyst");
             builder.thread_stack_size(trefoil_cluster::STACK_BYTES).on_thread_start(|| {
                 set_class(Class::Analyst);
-                Priority::Lowest.take();
+                Priority::Analysts.take();
             });
             builder.build().expect("threads can be started")
         };

@@ -3,15 +3,14 @@
 //! Work is futures that yield after each short [turn](TURN). A thread takes the first task, polls it once, and looks
 //! again. The threads that serve sockets only hand work over, so they are always free to hear the next message.
 //!
-//! There are two threads for each core. Large requests have at most one of them, so a small one finds a thread
-//! even while turns overrun or wait for the disk.
-//!
-//! The cores may be shared with other nodes, whose queues this one cannot see, and a thread's priority cannot be
-//! changed back and forth. So after each turn of a large request, a thread *offers its core* to any other that is
-//! waiting for it. If one takes it, large requests get a thread fewer, and otherwise one more. They thus
-//! fill the cores that are idle, and leave the others within a turn (journal/one-scheduler.md).
+//! Each [`Tier`] of sizes has threads of its own, at a priority of its own, since a thread cannot get back one that it has
+//! given up. Within a node the smaller tiers take the cores first, and the larger have threads only for those that are left.
+//! The priorities keep that order where a node cannot see who wants its cores, as when nodes share a host. So a huge scan
+//! may spread over every core, and a small one that wakes still takes its core at once (journal/tiers-of-threads.md).
 
+use std::cell::Cell;
 use std::future::poll_fn;
+use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -27,7 +26,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::runtime::Handle;
 use trefoil_model::{Error, ErrorKind, Result};
 use trefoil_resources::Priority;
-use trefoil_router::{Account, Class, Load, Queue, RequestId, Starvation, Turn};
+use trefoil_router::{Account, Class, Load, Queue, RequestId, Starvation, Tier, Turn};
 use trefoil_sql::failure::contain;
 
 use crate::meter::Meter;
@@ -37,9 +36,17 @@ use crate::pools::{self, spawn_detached};
 pub(crate) const TURN: Duration = Duration::from_micros(500);
 /// A scan gets a thread for each so much of its price.
 const PRICE_PER_LANE: Duration = Duration::from_millis(4);
-/// Large requests keep so many threads, and one for each so many cores. Those are their claim to cores that other
-/// programs want too, and an offer may be taken although other cores are idle.
-const FEWEST_FOR_LARGE: (usize, usize) = (4, 3);
+/// A tier that is left under one core in so many gets fair turns on the threads of smaller ones, on up to that many at once.
+const FAIR_PART: usize = 4;
+const PRIORITIES: [Priority; 3] = [Priority::Scans, Priority::LargeScans, Priority::Lowest];
+/// For so long a thread of each tier stays with a task that yields. One of a low priority may lose its core while it has
+/// the queue locked, so it should seldom have. Its priority lets the others in meanwhile.
+const STAYS: [Duration; 3] = [Duration::ZERO, Duration::from_millis(1), Duration::from_millis(4)];
+
+thread_local! {
+    /// The task that has just yielded this thread.
+    static YIELDED: Cell<Option<Runnable>> = const { Cell::new(None) };
+}
 
 pub(crate) struct Scheduler {
     cores: usize,
@@ -58,38 +65,60 @@ struct State {
     /// The tasks of requests that have ended. A thread drops them, since whoever wakes one may hold a lock that it needs.
     unwanted: Vec<Task>,
     threads: Threads,
-    /// The last one is the first to be woken, since its caches are the warmest.
-    asleep: Vec<Thread>,
-    started: usize,
+    /// In each tier. The last one is the first to be woken, since its caches are the warmest.
+    asleep: [Vec<Thread>; 3],
+    started: [usize; 3],
     starvation: Starvation,
     is_stopping: bool,
 }
 
-/// Decides how many threads work.
+/// Decides how many threads work, in each tier.
+#[derive(Default)]
 struct Threads {
     cores: usize,
-    /// Those that have a turn of a small request, and of a large one.
-    busy: [usize; 2],
+    /// Those that have a turn of their own tier, and those that have a fair turn of a larger one.
+    busy: [usize; 3],
+    lent: [usize; 3],
     /// Those that have been woken, and have yet to look at the queue.
-    coming: usize,
-    most_for_large: usize,
+    coming: [usize; 3],
 }
 
 impl Threads {
-    /// How many more could begin a turn, if so many tasks of small and of large requests are ready.
-    fn wanted(&self, [small, large]: [usize; 2]) -> usize {
-        let small = small.min(self.cores.saturating_sub(self.busy[0]));
-        let left = self.cores.saturating_sub(self.busy[0] + small).min(self.most_for_large);
-        small + large.min(left.saturating_sub(self.busy[1]))
+    fn fair_part(&self) -> usize {
+        self.cores.div_ceil(FAIR_PART)
     }
 
-    fn note_offer(&mut self, was_taken: bool) {
-        let most = match was_taken {
-            true => self.most_for_large.min(self.busy[1]) - 1,
-            false => self.most_for_large + 1,
-        };
-        let fewest = FEWEST_FOR_LARGE.0.max(self.cores / FEWEST_FOR_LARGE.1);
-        self.most_for_large = most.max(fewest).min(self.cores);
+    /// How many a tier can need at once.
+    fn most(&self, tier: Tier) -> usize {
+        self.cores + if tier == Tier::Huge { 0 } else { self.fair_part() }
+    }
+
+    /// The cores that each tier is left by the smaller ones, if so many tasks are ready.
+    fn room(&self, ready: [usize; 3]) -> [usize; 3] {
+        let mut left = self.cores;
+        std::array::from_fn(|at| {
+            let later = left.saturating_sub(self.busy[at] + ready[at]);
+            std::mem::replace(&mut left, later)
+        })
+    }
+
+    /// How many more could begin a turn.
+    fn wanted(&self, ready: [usize; 3]) -> [usize; 3] {
+        let room = self.room(ready);
+        std::array::from_fn(|at| ready[at].min(room[at].saturating_sub(self.busy[at])))
+    }
+
+    /// The tiers from which a thread of this one may take a turn now, if any.
+    fn may_take(&self, own: Tier, ready: [usize; 3]) -> Option<RangeInclusive<Tier>> {
+        let is_crowded_out = self.room(ready)[Tier::Huge as usize] < self.fair_part();
+        let may_lend = is_crowded_out && self.lent[own as usize] < self.fair_part();
+        (self.wanted(ready)[own as usize] > 0)
+            .then_some(own..=if may_lend { Tier::Huge } else { own })
+    }
+
+    /// The count of the threads of one tier that have turns of another.
+    fn count(&mut self, own: Tier, of_turn: Tier) -> &mut usize {
+        &mut (if of_turn == own { &mut self.busy } else { &mut self.lent })[own as usize]
     }
 }
 
@@ -105,7 +134,7 @@ impl Scheduler {
     /// A scheduler that starts its threads as it needs them.
     pub fn new(cores: usize) -> Arc<Self> {
         let (unwanted, asleep, started, starvation, is_stopping) = Default::default();
-        let threads = Threads { cores, busy: [0; 2], coming: 0, most_for_large: cores };
+        let threads = Threads { cores, ..Threads::default() };
         let queue = Queue::new(cores);
         let state = State { queue, unwanted, threads, asleep, started, starvation, is_stopping };
         Arc::new(Self { cores, state: Mutex::new(state), tasks: Arc::default() })
@@ -113,15 +142,17 @@ impl Scheduler {
 
     /// Starts all its threads now. They can have no higher priority than the thread that starts them.
     pub fn start(self: &Arc<Self>) {
-        self.wake(self.state.lock(), usize::MAX);
+        self.wake(self.state.lock(), [usize::MAX; 3]);
     }
 
     /// Has its threads end, and drops the tasks that they leave.
     pub fn stop(&self) {
         let mut state = self.state.lock();
         state.is_stopping = true;
-        state.asleep.iter().for_each(Thread::unpark);
-        let left = Vec::from_iter(std::iter::from_fn(|| state.queue.pop(true, Instant::now())));
+        state.asleep.iter().flatten().for_each(Thread::unpark);
+        let left = Vec::from_iter(std::iter::from_fn(|| {
+            state.queue.pop(Tier::Small..=Tier::Huge, Instant::now())
+        }));
         let left = (left, std::mem::take(&mut state.unwanted));
         drop(state);
         drop(left);
@@ -154,92 +185,119 @@ impl Scheduler {
         self.is_saturated(Class::Panel) && self.state.lock().queue.is_moving(Instant::now())
     }
 
-    /// A task that `has_yielded` needs no thread woken, since its own is about to look at the queue.
-    fn push(self: &Arc<Self>, id: RequestId, task: Task, has_yielded: bool) {
+    fn push(self: &Arc<Self>, id: RequestId, task: Task) {
         let mut state = self.state.lock();
         if state.is_stopping {
             return drop((state, task));
         }
-        let unwanted = state.queue.push(id, task, Instant::now());
-        state.unwanted.extend(unwanted);
-        let missing = if has_yielded { 0 } else { state.missing() };
+        state.push(id, task);
+        self.wake_missing(state);
+    }
+
+    fn wake_missing(self: &Arc<Self>, state: MutexGuard<'_, State>) {
+        let missing = state.missing();
         self.wake(state, missing);
     }
 
-    fn wake(self: &Arc<Self>, mut state: MutexGuard<'_, State>, count: usize) {
+    fn wake(self: &Arc<Self>, mut state: MutexGuard<'_, State>, counts: [usize; 3]) {
         let State { asleep, started, threads, .. } = &mut *state;
-        let woken = asleep.split_off(asleep.len().saturating_sub(count));
-        let new = (count - woken.len()).min(2 * self.cores - *started);
-        *started += new;
-        threads.coming += woken.len() + new;
+        let (mut woken, mut new) = (Vec::new(), Vec::new());
+        for (at, tier) in Tier::ALL.into_iter().enumerate() {
+            let staying = asleep[at].len().saturating_sub(counts[at]);
+            let old = asleep[at].len() - staying;
+            let more = (counts[at] - old).min(threads.most(tier) - started[at]);
+            woken.extend(asleep[at].drain(staying..));
+            new.extend(std::iter::repeat_n(tier, more));
+            started[at] += more;
+            threads.coming[at] += old + more;
+        }
         // A thread that is woken may take this one's core.
         drop(state);
         woken.iter().for_each(Thread::unpark);
-        for _ in 0..new {
+        for tier in new {
             let thread = std::thread::Builder::new().name("scan".into());
             let (thread, scheduler) =
                 (thread.stack_size(trefoil_cluster::STACK_BYTES), self.clone());
-            spawn_detached(thread, move || scheduler.work()).expect("threads can be started");
+            spawn_detached(thread, move || scheduler.work(tier)).expect("threads can be started");
         }
     }
 
-    fn work(self: Arc<Self>) {
-        Priority::Scans.take();
+    fn work(self: Arc<Self>, tier: Tier) {
+        PRIORITIES[tier as usize].take();
         let mut state = self.state.lock();
-        state.threads.coming -= 1;
+        state.threads.coming[tier as usize] -= 1;
         while !state.is_stopping {
             if let Some(task) = state.unwanted.pop() {
                 MutexGuard::unlocked(&mut state, || drop(task));
                 continue;
             }
-            let may_work = state.threads.wanted(state.queue.ready()) > 0;
-            let has_room = state.threads.busy[1] < state.threads.most_for_large;
-            match may_work.then(|| state.queue.pop(has_room, Instant::now())).flatten() {
-                Some(turn) => state = self.take(turn, state),
-                None => Self::sleep(&mut state),
+            let tiers = state.threads.may_take(tier, state.queue.ready());
+            state = match tiers.and_then(|tiers| state.queue.pop(tiers, Instant::now())) {
+                Some(turn) => self.take(tier, turn, state),
+                None => self.sleep(tier, state),
+            };
+        }
+    }
+
+    fn sleep<'a>(
+        self: &'a Arc<Self>,
+        tier: Tier,
+        mut state: MutexGuard<'a, State>,
+    ) -> MutexGuard<'a, State> {
+        let (me, at) = (std::thread::current(), tier as usize);
+        state.asleep[at].push(me.clone());
+        // Its last task may have grown into the next tier, or have left that a core.
+        self.wake_missing(state);
+        loop {
+            std::thread::park();
+            let mut state = self.state.lock();
+            if state.is_stopping || state.asleep[at].iter().all(|it| it.id() != me.id()) {
+                state.threads.coming[at] = state.threads.coming[at].saturating_sub(1);
+                return state;
             }
         }
     }
 
-    fn sleep(state: &mut MutexGuard<'_, State>) {
-        let me = std::thread::current();
-        state.asleep.push(me.clone());
-        while !state.is_stopping && state.asleep.iter().any(|it| it.id() == me.id()) {
-            MutexGuard::unlocked(state, std::thread::park);
-        }
-        state.threads.coming = state.threads.coming.saturating_sub(1);
-    }
-
     fn take<'a>(
         self: &'a Arc<Self>,
-        Turn { request, task, class, is_large }: Turn<Task>,
+        own: Tier,
+        Turn { request, task: Task { runnable, meter }, class, tier }: Turn<Task>,
         mut state: MutexGuard<'a, State>,
     ) -> MutexGuard<'a, State> {
-        state.threads.busy[usize::from(is_large)] += 1;
-        let missing = state.missing();
-        self.wake(state, missing);
+        *state.threads.count(own, tier) += 1;
+        self.wake_missing(state);
 
         pools::set_class(class);
-        task.runnable.run();
-        let (mut state, now) = (self.state.lock(), Instant::now());
-        state.queue.end_turn(request, task.meter.total(), now);
-        state.threads.busy[usize::from(is_large)] -= 1;
-        let ready @ [small, _] = state.queue.ready();
-        if is_large && small == 0 && state.threads.wanted(ready) > 0 {
-            state.threads.busy[1] += 1;
-            MutexGuard::unlocked(&mut state, std::thread::yield_now);
-            state.threads.note_offer(now.elapsed() > TURN / 2);
-            state.threads.busy[1] -= 1;
+        let (until, mut next) = (Instant::now() + STAYS[own as usize], Some(runnable));
+        while let Some(runnable) = next.take() {
+            runnable.run();
+            next = YIELDED.take();
+            if Instant::now() >= until {
+                break;
+            }
+        }
+        let mut state = self.state.lock();
+        state.queue.end_turn(request, meter.total(), Instant::now());
+        *state.threads.count(own, tier) -= 1;
+        let next = next.map(|runnable| Task { runnable, meter });
+        match state.is_stopping {
+            true => MutexGuard::unlocked(&mut state, || drop(next)),
+            false => next.into_iter().for_each(|task| state.push(request, task)),
         }
         state
     }
 }
 
 impl State {
-    /// How many threads should be woken.
-    fn missing(&self) -> usize {
-        let wanted = self.threads.wanted(self.queue.ready()).max(self.unwanted.len().min(1));
-        wanted.saturating_sub(self.threads.coming)
+    fn push(&mut self, id: RequestId, task: Task) {
+        self.unwanted.extend(self.queue.push(id, task, Instant::now()));
+    }
+
+    /// How many threads of each tier should be woken.
+    fn missing(&self) -> [usize; 3] {
+        let mut wanted = self.threads.wanted(self.queue.ready());
+        wanted[0] = wanted[0].max(self.unwanted.len().min(1));
+        std::array::from_fn(|at| wanted[at].saturating_sub(self.threads.coming[at]))
     }
 }
 
@@ -280,9 +338,8 @@ impl Request {
     /// Among how many threads to divide a `piece` of the `whole` of its work, so that it ends no later than the rest.
     pub fn threads_for_piece(&self, piece: Duration, whole: Duration) -> usize {
         let worth @ 2.. = self.threads_for(piece) else { return 1 };
-        let likely = 2 * self.scheduler.state.lock().threads.most_for_large;
         let share = piece.div_duration_f64(whole.max(piece).max(self.meter.total()));
-        ((share * likely.min(self.scheduler.cores) as f64).round() as usize).clamp(1, worth)
+        ((share * self.scheduler.cores as f64).round() as usize).clamp(1, worth)
     }
 
     /// Starts a task, which runs until it ends or the future is dropped. Its timers, and any tasks that it spawns
@@ -300,7 +357,11 @@ impl Request {
             own.measure(|| work.as_mut().poll(context))
         });
         let schedule = move |runnable, info: async_task::ScheduleInfo| {
-            scheduler.push(id, Task { runnable, meter: meter.clone() }, info.woken_while_running);
+            match info.woken_while_running {
+                // This is the thread that ran it, on its way out of `Runnable::run`.
+                true => YIELDED.set(Some(runnable)),
+                false => scheduler.push(id, Task { runnable, meter: meter.clone() }),
+            }
         };
         let (runnable, task) = async_task::spawn(work, async_task::WithInfo(schedule));
         runnable.schedule();
@@ -349,16 +410,15 @@ impl Request {
     /// Leaves the queue. Says for how long it has wanted a thread there and had none, and whether it was large.
     pub fn finish(&self) -> (Duration, bool) {
         let (mut state, now) = (self.scheduler.state.lock(), Instant::now());
-        let Some((waited, is_large, tasks)) = state.queue.leave(self.id, now) else {
+        let Some((waited, tier, tasks)) = state.queue.leave(self.id, now) else {
             return Default::default();
         };
         if self.class == Class::Panel {
             state.starvation.note(self.meter.total(), self.meter.took() + waited, now);
         }
         state.unwanted.extend(tasks);
-        let missing = state.missing();
-        self.scheduler.wake(state, missing);
-        (waited, is_large)
+        self.scheduler.wake_missing(state);
+        (waited, tier > Tier::Small)
     }
 }
 

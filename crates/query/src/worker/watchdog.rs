@@ -280,7 +280,7 @@ impl Watched {
         progress.looked = Instant::now();
         let threads = std::fs::read_dir(format!("/proc/{}/task", self.pid)).into_iter().flatten();
         let threads = threads.filter_map(|thread| Stat::read(thread.ok()?.path()));
-        let niceness = trefoil_resources::Priority::Lowest.niceness();
+        let niceness = trefoil_resources::Priority::Analysts.niceness();
         let prompt: Vec<_> =
             threads.filter(|it| it.id != self.pid && it.niceness < niceness).collect();
         let cpu = prompt.iter().map(|thread| thread.cpu).sum::<Duration>();

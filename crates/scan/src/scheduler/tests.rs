@@ -22,11 +22,11 @@ async fn a_small_request_finds_a_thread_while_large_ones_hold_theirs() {
         let (release, released) = mpsc::channel::<()>();
         (release, request.spawn(async move { Ok(released.recv().is_ok()) }))
     });
-    until(|| scheduler.state.lock().threads.busy == [0, 1]).await;
+    until(|| scheduler.state.lock().threads.busy == [0, 0, 1]).await;
 
     let name = async { Ok(std::thread::current().name().map(str::to_owned)) };
     assert_eq!(request(&scheduler, MS).spawn(name).await.unwrap().unwrap(), "scan");
-    assert_eq!(scheduler.state.lock().queue.ready(), [0, 2]);
+    assert_eq!(scheduler.state.lock().queue.ready(), [0, 0, 2]);
     drop((held, large));
     until(|| scheduler.tasks() == 0).await;
     scheduler.stop();
@@ -52,30 +52,34 @@ async fn work_that_outruns_its_price_becomes_large_and_ends_when_it_is_dropped()
 #[tokio::test]
 async fn work_that_outruns_its_price_gives_way_to_cheaper_work_but_for_its_fair_turns() {
     const TURNS: usize = 30;
-    let (scheduler, order) = (Scheduler::new(1), Arc::<Mutex<Vec<&str>>>::default());
+    let (scheduler, order) =
+        (Scheduler::new(1), Arc::<Mutex<Vec<(std::thread::ThreadId, &str)>>>::default());
     let take_turns = |name, turns| {
         let order = order.clone();
         async move {
             for _ in 0..turns {
-                order.lock().push(name);
+                order.lock().push((std::thread::current().id(), name));
                 tokio::task::yield_now().await;
             }
             Ok(())
         }
     };
-    // With one thread, the order of the turns is the queue's alone.
-    scheduler.state.lock().started = 1;
+    // With one thread for small requests, the order of its turns is the queue's alone.
+    scheduler.state.lock().started[0] = 1;
     let liar = request(&scheduler, MS);
     let _endless = liar.spawn(take_turns("liar", usize::MAX));
-    until(|| liar.meter.total() > 200 * MS).await;
+    until(|| liar.meter.total() > 70 * MS).await;
     request(&scheduler, 4 * MS).spawn(take_turns("honest", TURNS)).await.unwrap();
     scheduler.stop();
 
-    let order = order.lock();
+    let all = order.lock();
+    let thread = all.iter().find(|it| it.1 == "honest").unwrap().0;
+    let order = Vec::from_iter(all.iter().filter(|it| it.0 == thread).map(|it| it.1));
     let from = order.iter().position(|&it| it == "honest").unwrap();
     let to = order.iter().rposition(|&it| it == "honest").unwrap();
     let passed_by = order[from..to].iter().filter(|&&it| it == "liar").count();
-    assert!((TURNS / 3 - 1..=TURNS / 3).contains(&passed_by), "{passed_by}");
+    assert_eq!(order[from..=to].len() - passed_by, TURNS);
+    assert!(passed_by <= TURNS / 3, "{passed_by}");
 }
 
 #[tokio::test]
@@ -103,27 +107,48 @@ async fn a_request_that_would_wait_for_minutes_is_refused_at_once() {
 }
 
 #[test]
-fn large_requests_get_the_threads_that_small_ones_leave() {
-    for (case, busy, ready, most_for_large, wanted) in [
-        ("an idle node", [0, 0], [0, 20], 8, 8),
-        ("beside small ones", [2, 0], [1, 20], 8, 6),
-        ("small ones come later", [0, 8], [20, 20], 8, 8),
-        ("small ones fill the cores", [8, 0], [20, 20], 8, 0),
-        ("other nodes want the cores", [0, 3], [0, 20], 4, 1),
+fn each_tier_gets_the_cores_that_smaller_ones_leave() {
+    for (case, busy, ready, wanted) in [
+        ("an idle node", [0, 0, 0], [0, 0, 20], [0, 0, 8]),
+        ("beside smaller ones", [2, 1, 0], [1, 1, 20], [1, 1, 3]),
+        ("smaller ones come later", [0, 0, 8], [2, 20, 20], [2, 6, 0]),
+        ("small ones come last", [0, 8, 8], [20, 20, 20], [8, 0, 0]),
+        ("small ones fill the cores", [8, 0, 0], [20, 20, 20], [0, 0, 0]),
     ] {
-        let threads = Threads { cores: 8, busy, coming: 0, most_for_large };
+        let threads = Threads { cores: 8, busy, ..Threads::default() };
         assert_eq!(threads.wanted(ready), wanted, "{case}");
     }
 }
 
 #[test]
-fn large_requests_leave_the_cores_that_others_take_and_come_back() {
-    let mut threads = Threads { cores: 8, busy: [0, 6], coming: 0, most_for_large: 8 };
-    let most = [true, true, true, false, false, false, false, false].map(|was_taken| {
-        threads.note_offer(was_taken);
-        threads.most_for_large
-    });
-    assert_eq!(most, [5, 4, 4, 5, 6, 7, 8, 8]);
+fn a_few_threads_give_fair_turns_to_larger_tiers_only_while_those_are_crowded_out() {
+    for (case, small, lent, last) in [
+        ("room for all", 4, 0, Tier::Small),
+        ("crowded", 7, 1, Tier::Huge),
+        ("enough", 7, 2, Tier::Small),
+    ] {
+        let threads = Threads { cores: 8, lent: [lent, 0, 0], ..Threads::default() };
+        assert_eq!(
+            threads.may_take(Tier::Small, [small, 0, 9]),
+            Some(Tier::Small..=last),
+            "{case}"
+        );
+    }
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn a_request_runs_at_the_priority_of_its_size() {
+    let scheduler = Scheduler::new(4);
+    scheduler.start();
+    for (ms, priority) in [1, 20, 500].into_iter().zip(PRIORITIES) {
+        let niceness = async {
+            let stat = std::fs::read_to_string("/proc/thread-self/stat")?;
+            Ok(stat.split(' ').nth(18).unwrap().parse::<i32>().unwrap())
+        };
+        assert_eq!(request(&scheduler, ms * MS).spawn(niceness).await, Ok(priority.niceness()));
+    }
+    scheduler.stop();
 }
 
 #[tokio::test]
