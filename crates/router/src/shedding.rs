@@ -4,10 +4,10 @@
 //! be refused. But dashboards share small pools of connections, and each panel that is under way holds one.
 //! Once the dear ones hold them all, the cheap ones wait in the client, where no scheduling can help them.
 //!
-//! So a node watches its *dear* queries: those that make up the dearer half of its work. To refuse any other would not
-//! help. It has *places* for as many of them as keep its processors busy, and is *overloaded* once it has had
-//! more than that for a while. There is then one rule: **the places go to the cheapest, with an equal share for each
-//! user, and the rest are refused,** whether they have just come or were waiting.
+//! So a node has *places* for about half as many queries as such pools hold, and is *overloaded* once it has had more than
+//! that for a while on busy processors. There is then one rule: **the places go to the cheapest, with an equal share for each
+//! user, and the dear ones among the rest are refused,** whether they have just come or were waiting. The *dear* queries are
+//! those that make up the dearer half of its work. To refuse any other would not help.
 //!
 //! A price can be wrong, and a query can be *stuck*. A node keeps only a few of those for its dashboards, overloaded or not.
 //!
@@ -15,15 +15,19 @@
 //! are, on the number of threads, or on what else the machine runs.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use trefoil_model::UserId;
 
-/// There are places for the dear queries that are answered in this time, and at least so many.
-const PLACES: (Duration, usize) = (Duration::from_millis(60), 12);
+/// A node cannot see its clients' pools. One of 100 connections usually carries up to 300 panels a second, and so is full at a
+/// mean wait of 333 ms. So there are places for the queries that are answered in about half that, within these bounds...
+const PLACES: (Duration, RangeInclusive<usize>) = (Duration::from_millis(150), 12..=36);
+/// ...since a burst brings no more connections. But there are always places for those that are answered in this time.
+const SHORT_WAIT: Duration = Duration::from_millis(40);
 /// A query that is waiting loses its place only if there are so many times too many, since a refusal is best given at once.
-const SLACK: f64 = 1.5;
-/// A node is overloaded after so long with twice as many dear queries as places, and sooner or later in proportion.
+const SLACK: f64 = 1.4;
+/// A node is overloaded after so long with twice as many queries as places, and sooner or later in proportion.
 const BURST: Duration = Duration::from_secs(2);
 /// Rates are of about this long.
 const RECENT: Duration = Duration::from_secs(1);
@@ -108,7 +112,7 @@ pub struct Shedder {
     stall: Option<Instant>,
     last_impatient: Option<Instant>,
     is_busy: bool,
-    /// For how long it has had too many dear queries, weighted by how many. At a [`BURST`] it is overloaded.
+    /// For how long it has had too many queries, weighted by how many. At a [`BURST`] it is overloaded.
     arrears: Duration,
 }
 
@@ -157,7 +161,7 @@ impl Shedder {
             return;
         }
         *abandoned += 1.0;
-        if *abandoned > (PLACES.1 as f64).max(answered.iter().sum::<f64>() / 4.0) {
+        if *abandoned > (*PLACES.1.start() as f64).max(answered.iter().sum::<f64>() / 4.0) {
             self.last_impatient = Some(now);
         }
     }
@@ -175,8 +179,7 @@ impl Shedder {
         let silent_from = oldest.max(self.last_answer);
         let silence = now.saturating_duration_since(silent_from);
         // Those that were refused count as if they had stayed, or refusing would end the overload.
-        let (dear, places) = self.dear();
-        let excess = (dear.len() as f64 + self.recent.refused) / places as f64;
+        let excess = (self.queries.len() as f64 + self.recent.refused) / self.places() as f64;
         self.stall = self.stall.filter(|_| excess > 1.0);
         let is_excused = self.stall.is_none_or(|began| self.last_answer <= began);
         if !is_busy && silence > RECENT && self.arrears < BURST && is_excused {
@@ -212,18 +215,23 @@ impl Shedder {
         !is_refused
     }
 
-    /// The dear queries, and the number of places for them.
-    fn dear(&self) -> (Vec<Claim>, usize) {
-        let answered = &self.recent.answered;
-        let work = (0..).zip(answered).map(|(cost, count)| count * Magnitude(cost).work());
-        let mut left = work.clone().sum::<f64>() / 2.0;
-        let cheap = work.take_while(|work| (left -= work, left > 0.0).1).count();
+    /// How many queries it has lately answered in so long.
+    fn answered_in(&self, time: Duration) -> usize {
+        (self.recent.answered.iter().sum::<f64>() * time.div_duration_f64(RECENT)) as usize
+    }
 
-        let dear = self.queries.iter().filter(|(_, (it, _))| usize::from(it.cost.0) >= cheap);
-        let places = answered[cheap..].iter().sum::<f64>() * PLACES.0.div_duration_f64(RECENT);
+    fn places(&self) -> usize {
         let is_patient = self.last_impatient.is_none_or(|last| self.now - last > PATIENT.1);
-        let fewest = if is_patient { PATIENT.0 } else { PLACES.1 };
-        (dear.map(|(&id, (it, _))| (it.user, it.cost, id)).collect(), fewest.max(places as usize))
+        let usual = self.answered_in(PLACES.0).clamp(*PLACES.1.start(), *PLACES.1.end());
+        self.answered_in(SHORT_WAIT).max(if is_patient { PATIENT.0 } else { usual })
+    }
+
+    /// The least cost of a dear query.
+    fn dear(&self) -> Magnitude {
+        let work =
+            (0..).zip(self.recent.answered).map(|(cost, count)| count * Magnitude(cost).work());
+        let mut left = work.clone().sum::<f64>() / 2.0;
+        Magnitude(work.take_while(|work| (left -= work, left > 0.0).1).count() as u8)
     }
 
     /// Those that are to be refused, if there are so many `times` the places.
@@ -231,8 +239,11 @@ impl Shedder {
         if self.arrears < BURST || !self.is_busy {
             return Vec::new();
         }
-        let (dear, places) = self.dear();
-        beyond((places as f64 * times) as usize, dear)
+        let claims = self.queries.iter().map(|(&id, (it, _))| (it.user, it.cost, id));
+        let (mut refused, dear) =
+            (beyond((self.places() as f64 * times) as usize, claims.collect()), self.dear());
+        refused.retain(|id| self.queries[id].0.cost >= dear);
+        refused
     }
 
     /// The oldest stay, since they have the most work to lose.
@@ -240,9 +251,8 @@ impl Shedder {
         let is_stuck = |came| self.now - came > STUCK && self.answered_up_to - came > STUCK / 2;
         let stuck = self.queries.iter().take_while(|(_, (_, came))| is_stuck(*came));
         let stuck = stuck.filter(|(_, (it, _))| it.is_dashboards);
-        let kept = self.recent.answered.iter().sum::<f64>() * PLACES.0.div_duration_f64(RECENT);
         let claims = stuck.map(|(&id, (it, _))| (it.user, Magnitude::default(), id));
-        beyond(self.fewest_stuck.max(kept as usize), claims.collect())
+        beyond(self.fewest_stuck.max(self.answered_in(SHORT_WAIT)), claims.collect())
     }
 
     fn advance(&mut self, now: Instant) {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::*;
-use crate::{Account, Class, Queue, RequestId, Turn};
+use crate::{Account, Class, Queue, RequestId, Tier, Turn};
 
 const THREADS: usize = 4;
 const POOL: usize = 64;
@@ -81,7 +81,10 @@ fn run_with_stalls(
             }
         }
         for _ in (0..THREADS).filter(|_| !is_stalled(ms)) {
-            let Some(Turn { request, task: id, .. }) = queue.pop(true, now) else { break };
+            let Some(Turn { request, task: id, .. }) = queue.pop(Tier::Small..=Tier::Huge, now)
+            else {
+                break;
+            };
             let (at, _, done) = open.get_mut(&id).unwrap();
             *done += 1;
             queue.end_turn(request, MS * *done, now);
@@ -217,6 +220,24 @@ fn the_dear_panels_of_a_lost_replica_never_keep_cheap_ones_waiting() {
     let queries = run(&[(query(4), 10, ALWAYS), (query(200), 25, 1_000..11_000)], 0..0);
     assert_eq!(share(&queries, 4, ALWAYS, true, 100), 1.0);
     assert!(useful(&queries, 1_000..11_000) > 0.95);
+}
+
+#[test]
+fn a_backlog_that_leaves_half_of_the_pool_free_is_answered_in_full() {
+    let every = |period, times: Range<u32>, work| {
+        times.step_by(period).map(move |ms| (query(work), 1, ms..ms + 1))
+    };
+    let dear = every(1, 3_000..3_026, 200).chain(every(63, 3_000..15_000, 200));
+    let queries = run(&Vec::from_iter(dear.chain([(query(3), 4, ALWAYS)])), 0..0);
+    assert!(are_all_answered(&queries));
+    assert_eq!(share(&queries, 3, ALWAYS, true, 100), 1.0);
+}
+
+#[test]
+fn cheap_panels_that_wait_for_something_else_leave_fewer_places_to_dear_ones() {
+    let slow = Query { delay: 120, ..query(1) };
+    let queries = run(&[(slow, 3, ALWAYS), (query(2), 10, ALWAYS), (query(200), 20, ALWAYS)], 0..0);
+    assert_eq!(share(&queries, 2, LATER, true, 10), 1.0);
 }
 
 #[test]
