@@ -212,8 +212,11 @@ impl Rewriter<'_> {
         let plot_bytes = self.options.segment_bytes / PLOT_SHARE;
         let is_gathering =
             rows.saturating_mul(inputs.row_bytes as u64) > self.options.segment_bytes as u64;
-        let plot_bytes =
-            if is_foreign || is_gathering { plot_bytes * FOREIGN_PLOTS } else { plot_bytes };
+        let plot_bytes = if is_foreign || is_gathering {
+            plot_bytes * std::env::var("FP").map_or(FOREIGN_PLOTS, |it| it.parse().unwrap())
+        } else {
+            plot_bytes
+        };
         // Columns may have been added since the inputs were written.
         let row_bytes = inputs.row_bytes.max(blank.fixed_bytes(1));
         let least_rows = (LEAST_PLOT_BLOCKS * block_rows).min(LEAST_PLOT_BYTES / row_bytes);
@@ -228,6 +231,11 @@ impl Rewriter<'_> {
                 row_bytes as f64
             } else {
                 inputs.coded_bytes()
+            },
+            staged_bytes: if paging.is_some() && is_foreign && std::env::var("SB").is_ok() {
+                size_of::<u64>() * types.len()
+            } else {
+                0
             },
             runs: Runs::new(blank),
         };
@@ -307,6 +315,8 @@ struct Plots<'a> {
     most_bytes: usize,
     /// What a row is expected to take, going by the last plot.
     row_bytes: f64,
+    /// What it takes besides, once it has been decoded for the writer.
+    staged_bytes: usize,
     runs: Runs,
 }
 
@@ -316,7 +326,8 @@ impl Plots<'_> {
         let (halves, rows) = (self.halve(&plot), self.expected_rows(&plot));
         let periods = plot.time.last.abs_diff(plot.time.first) / self.grain as u64 + 1;
         let runs = (plot.ranks.len() as f64 * periods as f64).min(rows);
-        let planned = runs * Plan::bytes_of_a_run(self.runs.rows.values.len()) as f64;
+        let planned = runs * Plan::bytes_of_a_run(self.runs.rows.values.len()) as f64
+            + rows * self.staged_bytes as f64;
         if halves.is_none() || rows * self.row_bytes + planned <= self.plot_bytes as f64 {
             let fits = self.read(&plot, halves.is_none().then_some(&mut *writer))?;
             if rows >= 1.0 {

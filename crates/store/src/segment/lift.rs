@@ -3,16 +3,18 @@
 //! A run is left to be read as rows if it is replaced or marked. So are all
 //! those of a block that has nulls, text or hardly any runs to speak of.
 
+use std::ops::Range;
+
 use foldhash::HashMap;
 use trefoil_kernels::rice::Unpacker;
 use trefoil_kernels::scale::ladder;
 use trefoil_kernels::varint::Cursor;
-use trefoil_model::{ColumnType, Result};
+use trefoil_model::{ColumnType, Result, TimeRange};
 
 use super::column::Pick;
-use super::keys::{Keys, Place};
+use super::keys::{Keys, Place, for_each_kept};
 use super::read::Wanted;
-use super::runs::{Clock, Integers, Runs, Scaled};
+use super::runs::{Clock, Integers, Runs, Scaled, within};
 use super::{Index, Reader, Segment, malformed};
 use crate::predicate::Predicate;
 use crate::replacements::{Absorber, WithReplacements};
@@ -52,7 +54,7 @@ impl WithReplacements<Segment> {
                 lifter.choose(keys, |series| {
                     predicate.wants(series) && !replacements.has(series) && !is_deleted(series)
                 });
-                lifter.lift(&self.data, &mut reader, out)?;
+                lifter.lift(&self.data, &mut reader, predicate.time, out)?;
             }
             let start = out.rows.len();
             reader.decode_rows(index, (predicate, STORED), &lifter.is_lifted, &mut out.rows)?;
@@ -73,13 +75,23 @@ fn are_all_numbers(like: &RowSet, values: usize) -> bool {
     like.values.len() == values && like.values.iter().all(|cells| cells.ty != ColumnType::Text)
 }
 
+/// The times at some positions of a vector of `len` times.
+#[derive(Clone)]
+struct Excerpt {
+    clock: Clock,
+    positions: Range<usize>,
+    len: usize,
+}
+
 #[derive(Default)]
 struct Lifter {
     /// For each run of the block at hand, or else empty.
     is_lifted: Vec<bool>,
-    /// Those of the block's vectors, and by their numbers those of the segment's.
-    clocks: Vec<Option<Clock>>,
-    paged: HashMap<u32, Clock>,
+    /// The rows that are taken of those.
+    picks: Vec<Pick>,
+    /// Those of the block's vectors, and by their numbers and the time that is wanted those of the segment's.
+    excerpts: Vec<Option<Excerpt>>,
+    paged: HashMap<(u32, TimeRange), Excerpt>,
     scales: Vec<i64>,
     cells: Vec<u64>,
 }
@@ -91,10 +103,20 @@ impl Lifter {
     }
 
     /// Adds the chosen runs, or chooses none after all.
-    fn lift(&mut self, segment: &Segment, reader: &mut Reader, out: &mut Runs) -> Result<()> {
+    fn lift(
+        &mut self,
+        segment: &Segment,
+        reader: &mut Reader,
+        time: TimeRange,
+        out: &mut Runs,
+    ) -> Result<()> {
+        // A packed run stays coded, and so whole. Pages are decoded, which for each plot of a layout of short runs would
+        // be many times the work.
+        let time = if reader.has_pages() { time } else { TimeRange::default() };
+        self.pick(segment, reader, time, out)?;
         let (index, path) = (&*segment.index, &segment.file.path);
         let (first, blank) = (out.columns.len(), Scaled { scale: 0, integers: Integers::Plain(0) });
-        let count = self.is_lifted.iter().filter(|&&is_lifted| is_lifted).count();
+        let count = self.picks.len();
         out.columns.resize(first + count * index.values, blank);
         for value in (0..index.values).filter(|_| count > 0) {
             let is_plain = if reader.has_pages() {
@@ -111,21 +133,44 @@ impl Lifter {
             }
         }
 
-        self.clocks.clear();
-        self.clocks.resize(reader.keys().vectors.len(), None);
-        for at in (0..self.is_lifted.len()).filter(|&at| self.is_lifted[at]) {
-            let vector = reader.keys().runs[at].vector as usize;
-            let clock = match self.clocks[vector] {
-                Some(clock) => clock,
-                None => *self.clocks[vector].insert(clock_of(
+        for Pick { run, rows } in &self.picks {
+            let (keys, run) = (reader.keys(), &reader.keys().runs[*run]);
+            let excerpt =
+                self.excerpts[run.vector as usize].clone().expect("it was picked by that");
+            out.push_keys((keys, run), rows.clone(), (excerpt.clock, excerpt.positions));
+        }
+        Ok(())
+    }
+
+    /// Finds the rows that the chosen runs have in some time.
+    fn pick(
+        &mut self,
+        segment: &Segment,
+        reader: &mut Reader,
+        time: TimeRange,
+        out: &mut Runs,
+    ) -> Result<()> {
+        self.picks.clear();
+        self.excerpts.clear();
+        self.excerpts.resize(reader.keys().vectors.len(), None);
+        for run in (0..self.is_lifted.len()).filter(|&at| self.is_lifted[at]) {
+            let vector = reader.keys().runs[run].vector as usize;
+            let Excerpt { positions, len, .. } = match &mut self.excerpts[vector] {
+                Some(known) => known,
+                unknown => unknown.insert(excerpt_of(
                     segment,
                     reader,
-                    vector,
+                    (vector, time),
                     &mut self.paged,
                     out,
                 )?),
             };
-            out.push_keys((reader.keys(), &reader.keys().runs[at]), clock);
+            let (keys, mut rows) = (reader.keys(), 0..0);
+            for_each_kept(keys.gaps_of(&keys.runs[run]), *len, |kept| {
+                let before = |end: usize| end.min(kept.end).saturating_sub(kept.start);
+                rows = rows.start + before(positions.start)..rows.end + before(positions.end);
+            });
+            self.picks.extend((!rows.is_empty()).then_some(Pick { run, rows }));
         }
         Ok(())
     }
@@ -165,12 +210,11 @@ impl Lifter {
         (mut place, value): (usize, usize),
         out: &mut Runs,
     ) -> Result<bool> {
-        let lifted = reader.keys().runs.iter().enumerate().filter(|it| self.is_lifted[it.0]);
-        let picks = Vec::from_iter(lifted.map(|(run, it)| Pick { run, rows: 0..it.len as usize }));
+        let picks = &self.picks;
         let mut cells = out.rows.values[value].emptied();
         cells.bits = std::mem::take(&mut self.cells);
         cells.clear();
-        reader.decode_picks(index, &picks, &mut cells)?;
+        reader.decode_picks(index, picks, &mut cells)?;
         let (ty, mut rest) = (cells.ty, &cells.bits[..]);
         let is_plain =
             !cells.has_nulls() && !rest.iter().fold(false, |any, &it| any | is_odd(ty, it));
@@ -184,30 +228,31 @@ impl Lifter {
     }
 }
 
-/// The clock for one of the vectors of the block at hand.
-fn clock_of(
+/// What one of the vectors of the block at hand has of some time.
+fn excerpt_of(
     segment: &Segment,
     reader: &mut Reader,
-    vector: usize,
-    paged: &mut HashMap<u32, Clock>,
+    (vector, time): (usize, TimeRange),
+    paged: &mut HashMap<(u32, TimeRange), Excerpt>,
     out: &mut Runs,
-) -> Result<Clock> {
+) -> Result<Excerpt> {
     let (keys, path) = (reader.keys(), &segment.file.path);
     let len = keys.vectors[vector].len as usize;
+    let mut add = |times: &[i64], stamps: &[i64]| {
+        let positions = within(&times[..len], time);
+        let clock = out.add_clock(&times[positions.clone()], &stamps[positions.clone()]);
+        Excerpt { clock, positions, len }
+    };
     let number = match keys.vectors[vector].place {
-        Place::Inline(start) => {
-            return Ok(out.add_clock(&keys.times[start..][..len], &keys.stamps[start..][..len]));
-        }
+        Place::Inline(start) => return Ok(add(&keys.times[start..], &keys.stamps[start..])),
         Place::Paged(number) | Place::Regular { number, .. } => number,
     };
-    if let Some(clock) = paged.get(&number) {
-        return Some(*clock)
-            .filter(|&clock| out.clock(clock)[0].len() == len)
-            .ok_or_else(|| malformed(path));
+    if let Some(known) = paged.get(&(number, time)) {
+        return Some(known.clone()).filter(|it| it.len == len).ok_or_else(|| malformed(path));
     }
     let (page, at) = reader.stamped_page_with(&segment.index, number)?;
     let start = page.start_of(at, len).ok_or_else(|| malformed(path))?;
-    let clock = out.add_clock(&page.times[start..][..len], &page.stamps[start..][..len]);
-    paged.insert(number, clock);
-    Ok(clock)
+    let excerpt = add(&page.times[start..], &page.stamps[start..]);
+    paged.insert((number, time), excerpt.clone());
+    Ok(excerpt)
 }

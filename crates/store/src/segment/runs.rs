@@ -151,17 +151,33 @@ impl Runs {
         assert_eq!(self.columns.len(), self.pieces.len() * self.rows.values.len());
     }
 
-    /// Adds a run of a block as a piece, and leaves its columns to the caller.
+    /// Adds some `rows` of a block's run as a piece, and leaves its columns to the caller. They are those that the run
+    /// has at some positions of its vector, whose `times` are the clock's.
     #[inline]
-    pub(super) fn push_keys(&mut self, (keys, run): (&Keys, &Run), clock: Clock) {
+    pub(super) fn push_keys(
+        &mut self,
+        (keys, run): (&Keys, &Run),
+        rows: Range<usize>,
+        (clock, times): (Clock, Range<usize>),
+    ) {
         let (first_gap, first_stamp) = (self.gaps.len() as u32, self.restamped.len() as u32);
-        self.gaps.extend_from_slice(keys.gaps_of(run));
-        let own = keys.restamped[keys.restamped.partition_point(|it| it.0 < run.row)..].iter();
-        let own = own.map(|&(row, stamp)| (row.wrapping_sub(run.row), stamp));
-        self.restamped.extend(own.take_while(|it| it.0 < run.len));
+        let inside = |at: u32| at.clamp(times.start as u32, times.end as u32);
+        let (mut at, mut next) = (0, times.start as u32);
+        for gap in keys.gaps_of(run) {
+            let [start, end] = [at + gap.kept, at + gap.kept + gap.skipped].map(inside);
+            at += gap.kept + gap.skipped;
+            if start < end {
+                self.gaps.push(Gap { kept: start - next, skipped: end - start });
+                next = end;
+            }
+        }
+        let (first, len) = (run.row + rows.start as u32, rows.len() as u32);
+        let own = keys.restamped[keys.restamped.partition_point(|it| it.0 < first)..].iter();
+        let own = own.map(|&(row, stamp)| (row.wrapping_sub(first), stamp));
+        self.restamped.extend(own.take_while(|it| it.0 < len));
         let (gaps, restamped) =
             (first_gap..self.gaps.len() as u32, first_stamp..self.restamped.len() as u32);
-        self.pieces.push(Piece { series: run.series, len: run.len, clock, gaps, restamped });
+        self.pieces.push(Piece { series: run.series, len, clock, gaps, restamped });
     }
 
     /// Appends a piece's times and stamps.
