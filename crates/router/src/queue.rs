@@ -459,7 +459,7 @@ mod tests {
             id
         });
         assert_eq!(queue.ready(), [1, 0, 1]);
-        assert_eq!(queue.pop(true, now + MS).unwrap().request, panel);
+        assert_eq!(queue.pop(ANY, now + MS).unwrap().request, panel);
         queue.end_turn(panel, 3_000 * MS, now + 9 * MS);
         queue.push(panel, (), now + 9 * MS);
         assert_eq!(queue.ready(), [0, 0, 2]);
