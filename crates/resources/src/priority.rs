@@ -25,9 +25,11 @@ pub enum Priority {
     LargeScans = 9,
     /// Merges, checks and backups.
     Background = 10,
+    /// The scheduler's threads for huge scans.
+    HugeScans = 14,
     /// What analysts' queries do above the replicas. They get a twentieth of a core that queries want.
     Analysts = 16,
-    /// Huge scans, and sorting copies. They get half as much: little, but their work does end.
+    /// Sorting copies. It gets a third of what a huge scan does: little, but its work does end.
     Lowest = 19,
 }
 

@@ -38,7 +38,7 @@ pub(crate) const TURN: Duration = Duration::from_micros(500);
 const PRICE_PER_LANE: Duration = Duration::from_millis(4);
 /// A tier that is left under one core in so many gets fair turns on the threads of smaller ones, on up to that many at once.
 const FAIR_PART: usize = 4;
-const PRIORITIES: [Priority; 3] = [Priority::Scans, Priority::LargeScans, Priority::Lowest];
+const PRIORITIES: [Priority; 3] = [Priority::Scans, Priority::LargeScans, Priority::HugeScans];
 /// For so long a thread of each tier stays with a task that yields. One of a low priority may lose its core while it has
 /// the queue locked, so it should seldom have. Its priority lets the others in meanwhile.
 const STAYS: [Duration; 3] = [Duration::ZERO, Duration::from_millis(1), Duration::from_millis(4)];
