@@ -41,6 +41,8 @@ const CENSUS_SHARE: usize = 16;
 /// A plot of another order's rows has some in most of their blocks, and one of a gathered segment needs
 /// most of its time vectors. So there must be fewer plots.
 const FOREIGN_PLOTS: usize = 8;
+/// Rows of pages are held decoded. Larger plots of those lose more to page faults and to the cache than they save.
+const FOREIGN_PLOTS_OF_PAGES: usize = 3;
 /// About how many times its bytes in a file a run takes in memory.
 const CODED_GROWTH: f64 = 3.0;
 
@@ -214,10 +216,12 @@ impl Rewriter<'_> {
         let plot_bytes = self.options.segment_bytes / PLOT_SHARE;
         let is_gathering =
             rows.saturating_mul(inputs.row_bytes as u64) > self.options.segment_bytes as u64;
-        let plot_bytes = if is_foreign || is_gathering {
-            plot_bytes * std::env::var("FP").map_or(FOREIGN_PLOTS, |it| it.parse().unwrap())
-        } else {
-            plot_bytes
+        let has_pages =
+            paging.is_some() || inputs.segments.iter().any(|it| it.data.index.paged_rows > 0);
+        let plot_bytes = match (is_foreign, is_gathering) {
+            (true, false) if has_pages => plot_bytes * FOREIGN_PLOTS_OF_PAGES,
+            (false, false) => plot_bytes,
+            _ => plot_bytes * FOREIGN_PLOTS,
         };
         // Columns may have been added since the inputs were written.
         let row_bytes = inputs.row_bytes.max(blank.fixed_bytes(1));
@@ -234,7 +238,7 @@ impl Rewriter<'_> {
             } else {
                 inputs.coded_bytes()
             },
-            staged_bytes: if paging.is_some() && is_foreign && std::env::var("SB").is_ok() {
+            staged_bytes: if paging.is_some() && is_foreign {
                 size_of::<u64>() * types.len()
             } else {
                 0
