@@ -25,6 +25,8 @@ use trefoil_model::UserId;
 const PLACES: (Duration, RangeInclusive<usize>) = (Duration::from_millis(150), 12..=36);
 /// ...since a burst brings no more connections. But there are always places for those that are answered in this time.
 const SHORT_WAIT: Duration = Duration::from_millis(40);
+/// An overloaded node gives out only those for this time, so that the panels which it admits are not late.
+const ON_TIME: Duration = Duration::from_millis(80);
 /// A query that is waiting loses its place only if there are so many times too many, since a refusal is best given at once.
 const SLACK: f64 = 1.4;
 /// A node is overloaded after so long with twice as many queries as places, and sooner or later in proportion.
@@ -179,7 +181,8 @@ impl Shedder {
         let silent_from = oldest.max(self.last_answer);
         let silence = now.saturating_duration_since(silent_from);
         // Those that were refused count as if they had stayed, or refusing would end the overload.
-        let excess = (self.queries.len() as f64 + self.recent.refused) / self.places() as f64;
+        let excess =
+            (self.queries.len() as f64 + self.recent.refused) / self.places(PLACES.0) as f64;
         self.stall = self.stall.filter(|_| excess > 1.0);
         let is_excused = self.stall.is_none_or(|began| self.last_answer <= began);
         if !is_busy && silence > RECENT && self.arrears < BURST && is_excused {
@@ -220,9 +223,9 @@ impl Shedder {
         (self.recent.answered.iter().sum::<f64>() * time.div_duration_f64(RECENT)) as usize
     }
 
-    fn places(&self) -> usize {
+    fn places(&self, wait: Duration) -> usize {
         let is_patient = self.last_impatient.is_none_or(|last| self.now - last > PATIENT.1);
-        let usual = self.answered_in(PLACES.0).clamp(*PLACES.1.start(), *PLACES.1.end());
+        let usual = self.answered_in(wait).clamp(*PLACES.1.start(), *PLACES.1.end());
         self.answered_in(SHORT_WAIT).max(if is_patient { PATIENT.0 } else { usual })
     }
 
@@ -241,7 +244,7 @@ impl Shedder {
         }
         let claims = self.queries.iter().map(|(&id, (it, _))| (it.user, it.cost, id));
         let (mut refused, dear) =
-            (beyond((self.places() as f64 * times) as usize, claims.collect()), self.dear());
+            (beyond((self.places(ON_TIME) as f64 * times) as usize, claims.collect()), self.dear());
         refused.retain(|id| self.queries[id].0.cost >= dear);
         refused
     }
