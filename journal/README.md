@@ -134,6 +134,7 @@ Why things are as they are, with what was tried and what failed.
 ### Repair and operation
 
 - [Rebuilding](rebuilding.md)
+- [Who stands in for a lost node](partners.md)
 - [A replica that comes back late](returning-replicas.md)
 - [When can the next node go?](losing-a-node.md)
 - [Failed fsyncs, stuck replicas and forgetful founders](bad-disks.md)
@@ -162,7 +163,8 @@ Why things are as they are, with what was tried and what failed.
 - [Where the time goes](where-the-time-goes.md)
 - [A heap in huge pages](huge-pages.md)
 - [Who gets the cores](who-gets-the-cores.md) (partly superseded by [one scheduler](one-scheduler.md))
-- [One scheduler](one-scheduler.md)
+- [One scheduler](one-scheduler.md) (partly superseded by [tiers](tiers-of-threads.md))
+- [Tiers of threads, and places for all queries](tiers-of-threads.md)
 
 ### Scale and zones
 
