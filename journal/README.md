@@ -25,6 +25,7 @@ Why things are as they are, with what was tried and what failed.
 - [Series in runs](runs.md)
 - [A source's batch as a frame](frames.md)
 - [Writing each row once](writing-once.md)
+- [A log's entry as a matrix](sheets.md)
 - [Merging](merging.md)
 - [Merging, checking and rebuilding by coded runs](merging-by-runs.md)
 - [Gathering an hour into one file](gathering.md)
@@ -62,6 +63,8 @@ Why things are as they are, with what was tried and what failed.
 - [What a refresh reads and keeps on a replica](plates.md) (superseded by [pages](pages.md))
 - [Pages: storing what the vector kernels want](pages.md)
 - [What a first sight costs, and why it is not less](first-sights.md)
+- [Reading the memtable as files are read](long-strips.md)
+- [The bytes of a row, and the reads of a past day](past-days.md)
 - [What is pushed down, and what tiles keep](what-tiles-keep.md)
 - [Who should keep a panel's states](who-keeps-the-states.md)
 - [What replicas send at a refresh](what-replicas-send.md)
@@ -90,6 +93,7 @@ Why things are as they are, with what was tried and what failed.
 - [Joins and windows on the replicas](local-plans.md)
 - [Aggregates below joins](aggregates-below-joins.md)
 - [A benchmark of joined panels](joined-panels.md)
+- [Joins at the fleet's size](joins-at-the-fleets-size.md)
 - [Ordinary tables, views and updates, on the store as it is](ordinary-tables.md)
 - [Real transactions, as a connection sees them](real-transactions.md)
 - [Committing a transaction in the catalog](commit-protocol.md)
@@ -114,6 +118,10 @@ Why things are as they are, with what was tried and what failed.
 - [Imports that guess nothing, and migrating](imports-that-guess-nothing.md)
 - [Passwords, roles, TLS and the audit log](security.md)
 - [Where grants and row policies are enforced](rights.md)
+- [Teams and owners](teams.md)
+- [Adding a tag to a live table](added-tags.md)
+- [Prometheus' and OpenTelemetry's samples](metrics-in-one-table.md)
+- [Changes that rewrite rows, and hypertables](rewriting-in-a-transaction.md)
 
 ### Logs and snapshots
 

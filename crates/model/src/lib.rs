@@ -35,11 +35,13 @@ mod transaction;
 mod untrusted;
 mod user;
 
+pub use columns::{KnownColumns, place_of_tag};
 pub use content::Content;
 pub use conventions::{Conventions, DateOrder, Namespace, SearchPath};
 pub use cost::Cost;
 pub use declaration::{
-    Declaration, Declared, SqlType, TEMPORARY, TableKind, View, ViewSource, full_name, stored_name,
+    Declaration, Declared, EMPTY_TEXT, SqlType, TEMPORARY, TableKind, View, ViewSource, full_name,
+    stored_name,
 };
 pub use deletion::{Deletion, Fit};
 pub use duplicates::OnDuplicate;
@@ -64,12 +66,15 @@ pub use profile::{Cardinalities, Profile, Stretch};
 pub use report::{
     Audit, Estimate, ReplicaAudit, ReplicaReport, ReplicaState, ReplicaStats, Task, TaskProgress,
 };
-pub use rights::{Grantee, Holder, Policy, Privilege, Rights, RightsEdit, Scope};
+pub use rights::{
+    Grantee, Holder, Policy, Privilege, Rights, RightsEdit, SchemaEdit, SchemaRights, Scope,
+    WHOLE_DATABASE,
+};
 pub use rows::{
-    Assignment, Collisions, DISTINCT_TAG_BYTES, EncodedRows, Expectation, Gathered, Keys,
+    Assignment, Burst, Collisions, DISTINCT_TAG_BYTES, EncodedRows, Expectation, Gathered, Keys,
     MAX_ENCODED_BYTES, MAX_KEPT_TEXT_BYTES, MAX_PART_BYTES, MAX_TAG_BYTES, Nulls, OnConflict,
-    PART_BYTES, Parts, Rounded, Rows, Saved, Tag, TagColumn, decode_sharing, is_all_null,
-    row_too_large, too_large_for_the_log,
+    PART_BYTES, Parts, Piece, Rounded, Rows, Saved, Sheets, Tag, TagColumn, TagRef, decode_sharing,
+    is_all_null, row_too_large, too_large_for_the_log,
 };
 pub use sender::Sender;
 pub use sharding::{ShardKey, ShardMap};

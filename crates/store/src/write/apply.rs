@@ -65,7 +65,7 @@ pub struct Applier {
     pub writers: Writers,
     /// How many chunks at the start of the memtable are being flushed, and must stay as they are.
     pub frozen: usize,
-    seating: Seating,
+    pub(super) seating: Seating,
 }
 
 /// What a write does to a replica.
@@ -113,7 +113,14 @@ impl Applier {
         self.seating = Seating::default();
     }
 
-    /// Makes ready for a write to a replica that was dormant, and so has only packed chunks in its memtable.
+    /// Gives a version a later definition of its table.
+    pub fn widen(&mut self, version: &mut Version, table: Table) {
+        if version.widen(table) && !version.dictionary.is_empty() {
+            self.wake(version);
+        }
+    }
+
+    /// Makes ready for a write, knowing nothing but the version, as when a replica was dormant.
     pub fn wake(&mut self, version: &Version) {
         // The last time of each series is not saved. Any later time is as safe, and costs only
         // some lookups until the series has passed it. But one clock may be an hour ahead, so a
@@ -128,7 +135,7 @@ impl Applier {
                 of_all = of_all.max(last);
             }
         }
-        for chunk in version.packed() {
+        for chunk in &version.memtable {
             let raise = |last: &mut i64| *last = chunk.time.last.max(*last);
             for_each_series(&[chunk], chunk.time, |ids| last_times[ids].iter_mut().for_each(raise));
         }
@@ -168,24 +175,30 @@ impl Applier {
             sent = others.get_or_init(|| sent.select(rest.collect()));
         }
 
-        let (rest, is_counted) = (OnceCell::new(), sent.on_conflict == OnConflict::Nothing);
-        let framed = self.frame_bursts(version, sent, write.stamp);
-        let is_all_framed = framed.as_ref().is_some_and(|it| it.1.is_empty());
-        if let Some((frames, others)) = framed {
+        let rest = self.frame_bursts(version, sent, write.stamp).map(|(frames, others)| {
             change.add(frames);
-            if !is_all_framed {
-                sent = rest.get_or_init(|| sent.select(others));
-            }
+            sent.select(others)
+        });
+        let rest = Step { rows: rest.as_ref().unwrap_or(sent), ..write };
+        self.resolve_rest(version, rest, is_whole, block_rows, change)
+    }
+
+    /// Completes a change that has a write's frames, given the `rest` of its rows.
+    pub(super) fn resolve_rest(
+        &mut self,
+        version: &Version,
+        rest: Step,
+        is_whole: bool,
+        block_rows: usize,
+        mut change: Change,
+    ) -> Result<Change> {
+        if (change.chunks.is_empty() || !rest.rows.is_empty())
+            && let Some(instead) =
+                self.resolve_rows(version, rest, is_whole, block_rows, &mut change)?
+        {
+            return Ok(instead);
         }
-        if !is_all_framed {
-            let part = Step { rows: sent, ..write };
-            if let Some(instead) =
-                self.resolve_rows(version, part, is_whole, block_rows, &mut change)?
-            {
-                return Ok(instead);
-            }
-        }
-        if is_counted {
+        if rest.rows.on_conflict == OnConflict::Nothing {
             change.verdict = Some(Verdict::Applied { added: change.added.0 });
         }
         self.join_small(version, &mut change, block_rows)?;
@@ -205,7 +218,8 @@ impl Applier {
             rule,
             OnConflict::Replace | OnConflict::Update(_) | OnConflict::Nothing | OnConflict::Fail
         );
-        if !adds || may_keep_text(&version.table, sent) {
+        let lacks_tags = sent.keys.tags.len() < version.table.tags.len();
+        if !adds || lacks_tags || may_keep_text(&version.table, sent) {
             return None;
         }
         let last_wins = sent.values.iter().enumerate().all(|(value, array)| {
@@ -364,7 +378,7 @@ impl Applier {
 }
 
 impl Change {
-    fn add(&mut self, chunks: Vec<Chunk>) {
+    pub(super) fn add(&mut self, chunks: Vec<Chunk>) {
         for chunk in chunks {
             self.touches.add(&chunk);
             self.added.0 += chunk.len() as u64;
@@ -549,7 +563,8 @@ pub fn check_order(last: Stamp, stamp: Stamp) -> Result<()> {
 }
 
 fn check_shape(table: &Table, rows: &Rows) -> Result<()> {
-    let tags_fit = rows.keys.tags.len() == table.tags.len() && rows.keys.is_sound();
+    let tags = table.tags.len() - table.added_tags..=table.tags.len();
+    let tags_fit = tags.contains(&rows.keys.tags.len()) && rows.keys.is_sound();
     let values_fit = rows.values.len() <= table.values.len()
         && rows.values.iter().zip(&table.values).all(|(array, &column)| {
             array.len() == rows.len() && *array.data_type() == table.columns[column].ty.arrow()
