@@ -41,6 +41,8 @@ const CENSUS_SHARE: usize = 16;
 /// A plot of another order's rows has some in most of their blocks, and one of a gathered segment needs
 /// most of its time vectors. So there must be fewer plots.
 const FOREIGN_PLOTS: usize = 8;
+/// Rows of pages are held decoded. Larger plots of those lose more to page faults and to the cache than they save.
+const FOREIGN_PLOTS_OF_PAGES: usize = 3;
 /// About how many times its bytes in a file a run takes in memory.
 const CODED_GROWTH: f64 = 3.0;
 
@@ -214,8 +216,13 @@ impl Rewriter<'_> {
         let plot_bytes = self.options.segment_bytes / PLOT_SHARE;
         let is_gathering =
             rows.saturating_mul(inputs.row_bytes as u64) > self.options.segment_bytes as u64;
-        let plot_bytes =
-            if is_foreign || is_gathering { plot_bytes * FOREIGN_PLOTS } else { plot_bytes };
+        let has_pages =
+            paging.is_some() || inputs.segments.iter().any(|it| it.data.index.paged_rows > 0);
+        let plot_bytes = match (is_foreign, is_gathering) {
+            (true, false) if has_pages => plot_bytes * FOREIGN_PLOTS_OF_PAGES,
+            (false, false) => plot_bytes,
+            _ => plot_bytes * FOREIGN_PLOTS,
+        };
         // Columns may have been added since the inputs were written.
         let row_bytes = inputs.row_bytes.max(blank.fixed_bytes(1));
         let least_rows = (LEAST_PLOT_BLOCKS * block_rows).min(LEAST_PLOT_BYTES / row_bytes);
@@ -230,6 +237,11 @@ impl Rewriter<'_> {
                 row_bytes as f64
             } else {
                 inputs.coded_bytes()
+            },
+            staged_bytes: if paging.is_some() && is_foreign {
+                size_of::<u64>() * types.len()
+            } else {
+                0
             },
             runs: Runs::new(blank),
         };
@@ -309,6 +321,8 @@ struct Plots<'a> {
     most_bytes: usize,
     /// What a row is expected to take, going by the last plot.
     row_bytes: f64,
+    /// What it takes besides, once it has been decoded for the writer.
+    staged_bytes: usize,
     runs: Runs,
 }
 
@@ -318,7 +332,8 @@ impl Plots<'_> {
         let (halves, rows) = (self.halve(&plot), self.expected_rows(&plot));
         let periods = plot.time.last.abs_diff(plot.time.first) / self.grain as u64 + 1;
         let runs = (plot.ranks.len() as f64 * periods as f64).min(rows);
-        let planned = runs * Plan::bytes_of_a_run(self.runs.rows.values.len()) as f64;
+        let planned = runs * Plan::bytes_of_a_run(self.runs.rows.values.len()) as f64
+            + rows * self.staged_bytes as f64;
         if halves.is_none() || rows * self.row_bytes + planned <= self.plot_bytes as f64 {
             let fits = self.read(&plot, halves.is_none().then_some(&mut *writer))?;
             if rows >= 1.0 {
