@@ -10,6 +10,8 @@ use multiversion::multiversion;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::tally::tally_roughly;
+
 const POWERS: [f64; 5] = [1e0, 1e1, 1e2, 1e3, 1e4];
 /// Adding 1.5 * 2^52 rounds a double to an integer, and leaves that in its low bits.
 const ROUNDER: f64 = 6_755_399_441_055_744.0;
@@ -17,6 +19,9 @@ const MAX_WHOLE: f64 = 5e8;
 /// Codes are counted in an array if they span no more than this, in all and for each.
 const MAX_SPAN: usize = 1 << 17;
 const MAX_SPARSENESS: usize = 64;
+/// The same for an array of bits.
+const MAX_SET_SPAN: usize = 1 << 24;
+const MAX_SET_SPARSENESS: usize = 512;
 /// That array is searched so many counts at a time.
 const STRIDE: usize = 64;
 /// Codes that are further apart are sorted by their digits, unless they are so few.
@@ -61,25 +66,27 @@ impl Decimals {
                     values.iter().find(|&&it| !code_of(it, POWERS[places]).1)?,
                 );
             };
-            Some(Self::count((places as u8, total), &codes[..values.len()], ends))
+            let mut all = Self::count((places as u8, total), &codes[..values.len()], ends);
+            all.tidy();
+            Some(all)
         })
     }
 
     /// The same for the codes of decimals that have so many places. A code is twice the digits, plus one if rounding to a
-    /// float has changed the decimal.
+    /// float has changed the decimal. They may not be [tidy](Self::tidy).
     pub fn of_codes(places: u8, codes: &[i32]) -> Option<Self> {
         (places <= Self::MAX_PLACES && !codes.is_empty()).then_some(())?;
         Some(Self::count((places, codes.len().try_into().ok()?), codes, ends_of(codes)))
     }
 
     fn count((places, total): (u8, u32), codes: &[i32], ends: [i32; 2]) -> Self {
-        let codes = count_densely(codes.iter().map(|&code| (code, 1)), ends).unwrap_or_else(|| {
-            let mut all = Vec::from_iter(codes.iter().map(|&code| (code, 1)));
-            sort(&mut all, ends);
-            add_up_equals(&mut all);
-            all
-        });
-        Self { places, total, tidy: codes.len(), codes }
+        if let Some(codes) = count_densely(codes.iter().map(|&code| (code, 1)), ends) {
+            return Self { places, total, tidy: codes.len(), codes };
+        }
+        // Their taker may have no need of an order, or may sort several batches at once.
+        let mut codes = tally_roughly(codes);
+        codes.shrink_to(2 * codes.len());
+        Self { places, total, tidy: 0, codes }
     }
 
     /// How many it lists. Unless it is tidy, some may be the same.
@@ -139,7 +146,7 @@ impl Decimals {
     }
 
     /// Puts all in order, and lists each once.
-    pub(crate) fn tidy(&mut self) {
+    pub fn tidy(&mut self) {
         if self.untidy() == 0 {
             return;
         }
@@ -158,6 +165,38 @@ impl Decimals {
             add_up_equals(&mut self.codes);
         }
         self.tidy = self.codes.len();
+    }
+
+    /// The same, and counts each as one.
+    pub(crate) fn tidy_as_set(&mut self) {
+        let ends = |[least, most]: [i32; 2], it: &(i32, u32)| [least.min(it.0), most.max(it.0)];
+        let [least, most] = self.codes.iter().fold([i32::MAX, i32::MIN], ends);
+        let span = most.abs_diff(least) as usize + 1;
+        if self.untidy() > 0 && span <= MAX_SET_SPAN.min(MAX_SET_SPARSENESS * self.len()) {
+            let mut words = vec![0u64; span.div_ceil(64)];
+            for at in self.codes.drain(..).map(|it| it.0.abs_diff(least) as usize) {
+                words[at / 64] |= 1 << (at % 64);
+            }
+            for (mut word, first) in words.into_iter().zip((0..).step_by(64)) {
+                self.codes.extend((0..word.count_ones()).map(move |_| {
+                    let at = first + word.trailing_zeros();
+                    word &= word - 1;
+                    (least.wrapping_add_unsigned(at), 1)
+                }));
+            }
+            self.tidy = self.len();
+        }
+        self.tidy();
+        self.codes.iter_mut().for_each(|it| it.1 = 1);
+        self.codes.shrink_to(2 * self.tidy);
+        self.total = self.tidy as u32;
+    }
+
+    /// Whether it is sure that no two of its codes, which are tidy, stand for one double. Two decimals may round to one float.
+    pub(crate) fn are_different(&self) -> bool {
+        let mut codes = vec![0; self.len()];
+        to_codes(&self.values(), POWERS[usize::from(self.places)], &mut codes).is_some()
+            && codes.iter().eq(self.codes.iter().map(|it| &it.0))
     }
 
     /// Takes out up to `count` of those that pass a test, and says how many more there should have been.
@@ -369,5 +408,27 @@ impl<'de> Deserialize<'de> for Decimals {
         }
         let total = total.try_into().map_err(|_| malformed())?;
         Ok(Self { places, total, tidy: codes.len(), codes })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn codes_are_counted_however_far_apart_they_lie(
+            codes in prop::collection::vec(-300..300, 1..3000),
+            spacing in prop::sample::select(&[1, 7, 100_000][..]),
+        ) {
+            let mut codes = Vec::from_iter(codes.into_iter().map(|code| code * spacing));
+            let mut counted = Decimals::of_codes(1, &codes).unwrap();
+            counted.tidy();
+            codes.sort_unstable();
+            let expected = codes.chunk_by(|a, b| a == b).map(|same| (same[0], same.len() as u32));
+            prop_assert_eq!(counted.codes, Vec::from_iter(expected));
+        }
     }
 }
