@@ -207,12 +207,18 @@ impl Changes {
 }
 
 impl View {
-    /// Some values of the table's first tag, outside which it has the same rows at two stamps. There are none if that is not known,
+    /// Some values of the tag in a `column`, outside which it has the same rows at two stamps. There are none if that is not known,
     /// or they would be of more than the `most` series. It must have every write up to both stamps.
-    pub fn touched_keys(&self, stamps: [Stamp; 2], most: usize) -> Result<Option<Vec<Tag>>> {
+    pub fn touched_keys(
+        &self,
+        column: usize,
+        stamps: [Stamp; 2],
+        most: usize,
+    ) -> Result<Option<Vec<Tag>>> {
         let stamps = stamps.map(|it| it.min(self.0.applied.stamp));
         let touches = self.0.changes.between(stamps, TimeRange::default(), None);
-        let Some(touches) = touches.filter(|_| !self.0.table.tags.is_empty()) else {
+        let tag = self.0.table.tags.iter().position(|&it| it == column);
+        let Some((touches, tag)) = touches.zip(tag) else {
             return Ok(None);
         };
         let version = self.0.awake()?;
@@ -223,7 +229,7 @@ impl View {
         if touches.iter().map(|it| ids(it).len()).sum::<usize>() > most {
             return Ok(None);
         }
-        let mut keys = Vec::from_iter(touches.iter().flat_map(ids).map(|id| series.value(id, 0)));
+        let mut keys = Vec::from_iter(touches.iter().flat_map(ids).map(|id| series.value(id, tag)));
         keys.sort_unstable();
         keys.dedup();
         Ok(Some(keys.into_iter().cloned().collect()))

@@ -42,7 +42,7 @@ enum Call {
     /// To a query's gateway. It ends, without a reply, once the work is no longer wanted.
     Watch(CancellationId),
     Advice(advice::Request),
-    Touched((PartitionId, Threshold), [Stamp; 2]),
+    Touched((PartitionId, Threshold), usize, [Stamp; 2]),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -96,9 +96,10 @@ pub(super) async fn touched(
     cluster: &dyn Cluster,
     node: NodeId,
     replica: (PartitionId, Threshold),
+    column: usize,
     stamps: [Stamp; 2],
 ) -> Option<Vec<Tag>> {
-    match call(cluster, node, &Call::Touched(replica, stamps)).try_next().await {
+    match call(cluster, node, &Call::Touched(replica, column, stamps)).try_next().await {
         Ok(Some(Reply::Touched(keys))) => keys,
         _ => None,
     }
@@ -208,8 +209,9 @@ impl Dispatcher {
             Call::List(partitions, stamp) => {
                 stream::iter([Reply::Listings(scanner.list(&partitions, stamp).await)]).boxed()
             }
-            Call::Touched(replica, stamps) => {
-                stream::iter([Reply::Touched(scanner.touched(replica, stamps).await)]).boxed()
+            Call::Touched(replica, column, stamps) => {
+                stream::iter([Reply::Touched(scanner.touched(replica, column, stamps).await)])
+                    .boxed()
             }
             Call::Probe(replicas) => scanner.reached(replicas).map(Reply::Reached).boxed(),
             Call::Read(read) => {

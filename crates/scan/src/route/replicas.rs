@@ -205,8 +205,13 @@ impl Replicas for Dispatcher {
         })
     }
 
-    fn touched(self: Arc<Self>, route: &Route, since: Stamp) -> BoxFuture<'_, Option<Vec<Tag>>> {
-        Box::pin(async move { self.find_touched(route, since).await })
+    fn touched(
+        self: Arc<Self>,
+        route: &Route,
+        column: usize,
+        since: Stamp,
+    ) -> BoxFuture<'_, Option<Vec<Tag>>> {
+        Box::pin(async move { self.find_touched(route, column, since).await })
     }
 
     fn fetch(

@@ -161,9 +161,14 @@ pub trait Replicas: fmt::Debug + Send + Sync {
         best: Option<Best>,
     ) -> BoxFuture<'a, Result<Option<Groups>>>;
 
-    /// Some values of the table's first tag, outside which a route's partitions have the same rows as at an earlier stamp.
+    /// Some values of the tag in a column, outside which a route's partitions have the same rows as at an earlier stamp.
     /// There are none if that is not known, or they would be many.
-    fn touched(self: Arc<Self>, _route: &Route, _since: Stamp) -> BoxFuture<'_, Option<Vec<Tag>>> {
+    fn touched(
+        self: Arc<Self>,
+        _route: &Route,
+        _column: usize,
+        _since: Stamp,
+    ) -> BoxFuture<'_, Option<Vec<Tag>>> {
         Box::pin(std::future::ready(None))
     }
 

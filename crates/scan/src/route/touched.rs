@@ -19,7 +19,12 @@ const MAX_KEYS: usize = 1 << 14;
 
 impl Dispatcher {
     /// See [`Replicas::touched`](super::Replicas::touched).
-    pub(super) async fn find_touched(&self, route: &Route, since: Stamp) -> Option<Vec<Tag>> {
+    pub(super) async fn find_touched(
+        &self,
+        route: &Route,
+        column: usize,
+        since: Stamp,
+    ) -> Option<Vec<Tag>> {
         self.cluster.catalog().check_barrier(since).ok()?;
         let stamps = [since, route.stamp];
         let ask = async |target: &Target| {
@@ -27,8 +32,10 @@ impl Dispatcher {
             for node in target.replicas.iter().map(|it| it.node) {
                 let reply = async {
                     match node == self.cluster.node() {
-                        true => self.scanner.clone().touched(replica, stamps).await,
-                        false => calls::touched(&*self.cluster, node, replica, stamps).await,
+                        true => self.scanner.clone().touched(replica, column, stamps).await,
+                        false => {
+                            calls::touched(&*self.cluster, node, replica, column, stamps).await
+                        }
                     }
                 };
                 if let Ok(Some(keys)) = tokio::time::timeout(PATIENCE, reply).await {
@@ -47,11 +54,12 @@ impl Scanner {
     pub(super) async fn touched(
         self: Arc<Self>,
         (partition, threshold): (PartitionId, Threshold),
+        column: usize,
         stamps: [Stamp; 2],
     ) -> Option<Vec<Tag>> {
         let view = self.cluster.view(partition, Some(threshold)).await.ok()?;
         // A forced recovery takes rows away without a write.
         self.cluster.catalog().check_barrier(stamps[0]).ok()?;
-        self.pools().run(async move { view.touched_keys(stamps, MAX_KEYS) }).await.ok()?
+        self.pools().run(async move { view.touched_keys(column, stamps, MAX_KEYS) }).await.ok()?
     }
 }

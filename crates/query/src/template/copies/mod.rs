@@ -181,7 +181,7 @@ impl Wanted<'_> {
         let is_known = earlier.columns().iter().all(|&it| it < self.schema.fields().len());
         let tag = route.entry.table.tags.first().filter(|&&it| is_known && earlier.has(&[it]));
         let Some(&tag) = tag else { return Ok(None) };
-        let Some(keys) = route.replicas.clone().touched(route, earlier.read_at).await else {
+        let Some(keys) = route.replicas.clone().touched(route, tag, earlier.read_at).await else {
             return Ok(None);
         };
         if keys.is_empty() {
