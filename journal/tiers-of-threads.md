@@ -66,6 +66,10 @@ This is `burst` on a slice of three nodes, with 9,000 turbines, two pools, and 3
 **The bar is still missed.** An overload is noticed after 2 s, by when the pools are full. To notice it sooner would refuse panels after each election. With one pool of 100 over six nodes it is never noticed: the twelve places are most of a node's share.
 On such a slice, with the old shedder, nothing was refused and the median panel waited 4.7 s.
 
+**So is the bar at three times the capacity.** The same slice went from 360 to 1,800 panels a second, with a guessed capacity of 600 (seed 8106). Goodput was 0.72 of that, and 37% of the turbines' panels and 46% of the sites' were refused, much as before.
+A cached panel was answered in 9 ms in the node. But four in five dashboards are new there, and a new panel waited 81 ms to be planned and 60 more for its scan. Four fifths of the refusals came before planning, when a turbine's panel looks like any other.
+Only cheaper planning, or a price before it, can mend that.
+
 Two faults in the handling of stalls went too. Stalls that recurred each gave their backlog more time, so that nothing was ever shed. And the model told the shedder when a stall was, where a real node with a hung disk has a full queue and looked busy.
 
 ## The distance to the roofline
