@@ -107,13 +107,14 @@ def test_other_formats_are_refused(node, path):
 
 def test_samples_need_the_rights_that_lines_need(shared_secure_cluster):
     reader = new_user(shared_secure_cluster, "reader")
-    shared_secure_cluster.sql("CREATE TABLE prometheus (time timestamptz, metric text, value float8, PRIMARY KEY (time, metric))")
+    shared_secure_cluster.sql("CREATE TABLE IF NOT EXISTS prometheus (time timestamptz, metric text, value float8, PRIMARY KEY (time, metric))")
     headers = {"Authorization": f"Token {reader.name}:{reader.password}".encode(), "Content-Type": PROTOBUF}
     with refused("42501"):
         reader.http("/api/v1/write", series("up", 1), headers)
 
 
 def test_influxdb_3s_path_guesses_the_precision_and_names_bad_lines(node):
+    node.sql("DROP TABLE IF EXISTS third")
     path = "/api/v3/write_lp?db=any"
     lines = [f"third,unit={unit} v=1 1700000000{'000' * n}" for n, unit in enumerate(["s", "ms", "us", "ns"])]
     assert send(node, *lines, path=path)[0] == 204

@@ -38,7 +38,7 @@ def test_a_query_is_cancelled_from_another_node_by_an_admin_or_its_own_user(secu
 
 def test_an_idle_transaction_is_found_by_its_name_and_ended(secure):
     user = new_user(secure, "writer")
-    secure.sql("CREATE TABLE held (id int PRIMARY KEY, n int); INSERT INTO held VALUES (1, 0)")
+    secure.sql("DROP TABLE IF EXISTS held; CREATE TABLE held (id int PRIMARY KEY, n int); INSERT INTO held VALUES (1, 0)")
     with user.postgres(application_name="etl") as db:
         db.execute("SET application_name = 'nightly'; BEGIN; UPDATE held SET n = 1")
         ended = secure.sql(
@@ -67,7 +67,7 @@ def test_no_member_lifts_the_time_limit_of_its_team(secure, protocol):
 
 def test_the_members_of_a_team_share_its_running_queries(secure):
     ada, bob, stranger = (new_user(secure, "reader") for _ in range(3))
-    secure.sql(f"CREATE ROLE few; GRANT few TO {ada.name}, {bob.name}; ALTER ROLE few SET trefoil.max_running_queries = 1")
+    secure.sql(f"DROP ROLE IF EXISTS few; CREATE ROLE few; GRANT few TO {ada.name}, {bob.name}; ALTER ROLE few SET trefoil.max_running_queries = 1")
     with ThreadPoolExecutor(1) as pool:
         running = pool.submit(ada.run, "postgres", ENDLESS)
         [pid] = pids_running(secure, ada)
