@@ -72,6 +72,12 @@ Only cheaper planning, or a price before it, can mend that.
 
 Two faults in the handling of stalls went too. Stalls that recurred each gave their backlog more time, so that nothing was ever shed. And the model told the shedder when a stall was, where a real node with a hung disk has a full queue and looked busy.
 
+## On the whole fleet
+
+This is c3b6fcaa, and then these changes together with others to the store and to writes. One run each, not in turns.
+In `burst` the turbines' p50 went from 1,514 to 66 ms, but 24% of all panels were missed where 18% had been, and over 1% of the turbines'.
+A loss with `PIN=5` was **worse**: 5.7% missed against 3.2%, and a turbine's p99 was 341 ms against 89. That run alone had 0.8 to 2.2 cores stolen, so it must be repeated. The shedder may be at fault too: it now leaves an overloaded node about 19 places for all its queries.
+
 ## The distance to the roofline
 
 A panel of 100 ms of work could take 7 ms on the 14 cores that the whole fleet leaves idle, and those of 20 to 200 ms take 35 on average. We did not trace where the rest goes. By reading, a request plans two partitions on one thread before it widens,
