@@ -48,7 +48,8 @@ def test_a_backup_under_load_outlives_its_sender_and_fills_a_cluster_of_another_
     source.sql(readings.create(shards=2))
     readings.copy(source, readings.grid(range(-DAY, -DAY + 5)))
     source.sql("ALTER TABLE readings SET (shards = 4)")
-    add_noise(source, 5000)
+    # It must still be running after a CHECKPOINT on a busy host.
+    add_noise(source, 20_000)
     source.sql("CREATE USER ada PASSWORD 'lovelace' IN ROLE reader")
     with Load(source.nodes[:1]) as load:
         load.advance()

@@ -23,6 +23,11 @@ def pids_running(cluster, user, count=1):
     return wait_until(found, "the queries to run")
 
 
+def until_none_runs(cluster, user):
+    running = "SELECT count(*) FROM pg_stat_activity WHERE usename = %s AND query = %s"
+    wait_until(lambda: cluster.sql(running, [user.name, ENDLESS]) == [(0,)], "the query has ended")
+
+
 @pytest.mark.parametrize("protocol", PROTOCOLS)
 def test_a_query_is_cancelled_from_another_node_by_an_admin_or_its_own_user(secure, protocol):
     user, other = new_user(secure, "reader"), new_user(secure, "reader")
@@ -34,6 +39,7 @@ def test_a_query_is_cancelled_from_another_node_by_an_admin_or_its_own_user(secu
                 other.run("postgres", cancel)
             assert stop(cancel) == [(True,)]
             assert "cancel" in str(running.exception()).lower()
+        until_none_runs(secure, user)
 
 
 def test_an_idle_transaction_is_found_by_its_name_and_ended(secure):
@@ -76,6 +82,7 @@ def test_the_members_of_a_team_share_its_running_queries(secure):
         assert stranger.run("postgres", "SELECT 1") == [(1,)]
         secure.sql(f"SELECT pg_cancel_backend({pid})")
         assert running.exception().sqlstate == "57014"
+    until_none_runs(secure, ada)
     assert bob.run("postgres", "SELECT 1") == [(1,)]
     with refused("42501"):
         secure.sql("GRANT few TO trefoil")

@@ -2,6 +2,7 @@
 
 import pytest
 
+from harness import wait_until
 from harness.clients import Refused
 from harness.steps.backup import backup, restore
 from harness.steps.users import new_user, refused
@@ -83,8 +84,9 @@ def test_an_owner_does_anything_with_its_own_and_nothing_with_others(t):
     t.run(t.ada, "ALTER TABLE {work}.x OWNER TO {team}")
     assert t.admin("SELECT tableowner FROM pg_tables WHERE schemaname = '{work}'") == [(t.names["team"],)]
     t.run(t.bob, "DROP TABLE {work}.x CASCADE")
-    actions = t.admin("SELECT kind, action FROM system.audit WHERE user_name = '{ada}'")
-    assert {("denied", "DROP TABLE " + t.names["r"]), ("statement", f"COMMENT ON TABLE {t.names['work']}.x IS 'x'")} <= set(actions)
+    actions = "SELECT kind, action FROM system.audit WHERE user_name = '{ada}'"
+    assert ("statement", f"COMMENT ON TABLE {t.names['work']}.x IS 'x'") in t.admin(actions)
+    wait_until(lambda: ("denied", "DROP TABLE " + t.names["r"]) in t.admin(actions), "the refusals have been recorded")
 
 
 def test_a_view_gives_nothing_that_its_owner_has_lost(t):

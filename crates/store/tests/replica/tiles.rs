@@ -137,8 +137,10 @@ fn a_few_silent_series_are_searched_for_by_themselves() {
         let grouping = by(vec![1], None, measures);
         let blocks = hour.blocks(&grouping, TimeRange::default());
         assert!(blocks < 100);
-        // It has made no tiles.
-        assert_eq!(hour.blocks(&grouping, TimeRange::default()), blocks);
+        // It makes no tiles, not even at the second sight, which is when large ones are kept.
+        for _ in 0..2 {
+            assert_eq!(hour.blocks(&grouping, TimeRange::default()), blocks);
+        }
     }
 }
 
@@ -174,7 +176,8 @@ fn old_buckets_are_dropped_once_the_asker_has_known_them_for_a_minute_if_they_ar
             hour.cache.bytes() as f64 / at_first
         };
         assert!(share_after(30) > 0.9);
-        assert_eq!((0.15..0.3).contains(&share_after(40)), are_large);
+        let expected = if are_large { 0.15..0.3 } else { 0.9..f64::MAX };
+        assert!(expected.contains(&share_after(40)));
         assert_eq!(hour.blocks(&chart, filter.time) > 500, are_large);
     }
 }
