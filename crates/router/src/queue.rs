@@ -100,6 +100,8 @@ pub struct Turn<Task> {
     pub class: Class,
     /// Whether the request is large.
     pub is_large: bool,
+    /// Its level.
+    pub level: usize,
 }
 
 struct Request<Task> {
@@ -274,6 +276,7 @@ impl<Task> Queue<Task> {
                 task: request.ready.pop().expect("only those with tasks are in the order"),
                 class: request.account.class,
                 is_large: request.is_large(),
+                level: request.level(),
             }
         })
     }

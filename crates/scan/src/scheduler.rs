@@ -205,14 +205,17 @@ impl Scheduler {
         let me = std::thread::current();
         state.asleep.push(me.clone());
         while !state.is_stopping && state.asleep.iter().any(|it| it.id() == me.id()) {
-            MutexGuard::unlocked(state, std::thread::park);
+            MutexGuard::unlocked(state, || {
+                knob_policy(0);
+                std::thread::park()
+            });
         }
         state.threads.coming = state.threads.coming.saturating_sub(1);
     }
 
     fn take<'a>(
         self: &'a Arc<Self>,
-        Turn { request, task, class, is_large }: Turn<Task>,
+        Turn { request, task, class, is_large, level }: Turn<Task>,
         mut state: MutexGuard<'a, State>,
     ) -> MutexGuard<'a, State> {
         state.threads.busy[usize::from(is_large)] += 1;
@@ -220,12 +223,15 @@ impl Scheduler {
         self.wake(state, missing);
 
         pools::set_class(class);
+        knob_policy(usize::from(is_large) + usize::from(is_large && level >= knob(0, 6)));
         task.runnable.run();
         let (mut state, now) = (self.state.lock(), Instant::now());
         state.queue.end_turn(request, task.meter.total(), now);
         state.threads.busy[usize::from(is_large)] -= 1;
         let ready @ [small, _] = state.queue.ready();
-        if is_large && small == 0 && state.threads.wanted(ready) > 0 {
+        if knob(1, 1) == 0 {
+            state.threads.most_for_large = self.cores;
+        } else if is_large && small == 0 && state.threads.wanted(ready) > 0 {
             state.threads.busy[1] += 1;
             MutexGuard::unlocked(&mut state, std::thread::yield_now);
             state.threads.note_offer(now.elapsed() > TURN / 2);
@@ -269,7 +275,7 @@ impl Request {
     }
 
     fn threads_for(&self, work: Duration) -> usize {
-        (work.div_duration_f64(PRICE_PER_LANE) as usize).clamp(1, self.scheduler.cores)
+        (work.div_duration_f64(Duration::from_micros(knob(8, 4000) as u64)) as usize).clamp(1, self.scheduler.cores)
     }
 
     /// How many threads any request could have.
@@ -365,6 +371,42 @@ impl Request {
 impl Drop for Request {
     fn drop(&mut self) {
         self.finish();
+    }
+}
+
+/// Temporary. KNOBS="0=1,2=0;;1=2" has the settings of each slot of 2.3 s.
+fn knob(n: usize, default: usize) -> usize {
+    static ALL: std::sync::LazyLock<Vec<[Option<usize>; 10]>> = std::sync::LazyLock::new(|| {
+        let slot = |text: &str| {
+            let mut all = [None; 10];
+            for (n, value) in text.split(',').filter_map(|it| it.split_once('=')) {
+                all[n.parse::<usize>().unwrap()] = value.parse().ok();
+            }
+            all
+        };
+        std::env::var("KNOBS").unwrap_or_default().split(';').map(slot).collect()
+    });
+    let slot = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as usize / 2300;
+    ALL[slot % ALL.len()][n].unwrap_or(default)
+}
+
+/// Policy, niceness and slice of large turns in knobs 2 to 4, and of those from the level in knob 0 in 5 to 7.
+#[allow(unsafe_code)]
+fn knob_policy(tier: usize) {
+    thread_local! { static LAST: std::cell::Cell<[usize; 3]> = const { std::cell::Cell::new([0, 6, 1500]) }; }
+    unsafe extern "C" {
+        fn syscall(n: i64, ...) -> i64;
+    }
+    let wanted = match tier {
+        0 => [0, 6, 1500],
+        1 => [knob(2, 0), knob(3, 6), knob(4, 1500)],
+        _ => [knob(5, 0), knob(6, 6), knob(7, 1500)],
+    };
+    if LAST.replace(wanted) != wanted {
+        let attr: [u64; 6] =
+            [48 | (wanted[0] as u64) << 32, 0, wanted[1] as u64, wanted[2] as u64 * 1000, 0, 0];
+        // SAFETY: temporary
+        unsafe { syscall(314, 0, attr.as_ptr(), 0) };
     }
 }
 
