@@ -155,3 +155,39 @@ def test_deletions_that_store_the_same_buckets_at_once_cost_none(db, node):
     with ThreadPoolExecutor() as pool:
         list(pool.map(node.sql, [THIN.replace("T2", f"T{number}") for number in range(1, 5)]))
     assert rows(db, "TABLE r") == [] and rows(db) == before
+
+
+DROP_CHUNKS = "SELECT drop_chunks('r', older_than => interval '3 days')"
+
+
+@pytest.mark.parametrize("deletion", [THIN, "DELETE FROM r WHERE kw > 150", "TRUNCATE r", DROP_CHUNKS])
+def test_buckets_are_not_kept_without_their_transactions_earlier_writes(db, deletion):
+    before = create(db)
+    run(db, POLICY, "BEGIN", "UPDATE r SET kw = kw + 1")
+    assert_refused(db, deletion, "25001")
+    db.execute("ROLLBACK")
+    assert rows(db) == before == rows(db, DAYS)
+
+
+def test_a_transaction_writes_new_rows_and_thins_old_ones_twice(db):
+    create(db)
+    run(db, POLICY, "BEGIN", "INSERT INTO r VALUES (now(), 'T3', 1)")
+    before = rows(db)
+    run(db, THIN, THIN.replace("T2", "T1"), "COMMIT")
+    assert rows(db) == before != rows(db, DAYS)
+
+
+@pytest.mark.parametrize("deletion", [THIN, DROP_CHUNKS])
+def test_no_rows_are_deleted_under_an_aggregate_that_is_not_committed(db, deletion):
+    run(db, READINGS, LATE.replace("T1", "T2"), "BEGIN")
+    run(db, f"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS {DAYS}", POLICY)
+    assert_refused(db, deletion, "25001")
+    db.execute("ROLLBACK")
+
+
+def test_a_block_cannot_refresh_kept_buckets_since_no_rollback_would_undo_that(db):
+    before = create(db)
+    run(db, POLICY, THIN, "BEGIN")
+    assert_refused(db, "CALL refresh_continuous_aggregate('daily', NULL, NULL)", "25001")
+    db.execute("ROLLBACK")
+    assert rows(db) == before

@@ -65,6 +65,13 @@ def test_a_field_that_began_as_an_integer_takes_fractions(node):
     assert (status, error["saved"]) == (422, 1) and 'view "ns" uses' in error["message"]
 
 
+def test_no_integer_is_rounded_into_a_field_that_has_got_a_fraction(node):
+    assert send(node, "counter,k=a n=1i 1")[0] == 204
+    status, error = send(node, f"counter,k=a n={2**53 + 1}i 2", "counter,k=a n=1.5 3", f"counter,k=a n={2**60}i 4")
+    assert (status, error["saved"]) == (422, 2) and "would round this integer" in error["message"]
+    assert node.sql("SELECT n FROM counter ORDER BY time") == [(1,), (1.5,), (2**60,)]
+
+
 def test_collectors_that_start_together_lose_no_field(shared_cluster):
     def collect(number):
         return send(shared_cluster.node(1 + number % 3), f"together,k=x f{number}={number} 60")

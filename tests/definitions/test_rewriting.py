@@ -93,3 +93,11 @@ def test_a_table_has_up_to_1600_columns(node, key):
     node.verify()
     with refused("42P16"):
         node.sql("ALTER TABLE wide ADD one_more real")
+
+
+def test_no_using_reads_a_column_that_its_statement_has_converted(shared_cluster):
+    shared_cluster.sql("DROP TABLE IF EXISTS pair; CREATE TABLE pair (id int PRIMARY KEY, a int, b int); INSERT INTO pair VALUES (1, 10, 20)")
+    with refused("0A000"):
+        shared_cluster.sql("ALTER TABLE pair ALTER a TYPE bigint USING b, ALTER b TYPE bigint USING a")
+    shared_cluster.sql("ALTER TABLE pair ALTER a TYPE bigint USING b, ALTER b TYPE bigint USING abs(b) + 1")
+    assert shared_cluster.sql("TABLE pair") == [(1, 20, 21)]

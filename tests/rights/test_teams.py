@@ -190,3 +190,16 @@ def test_a_backup_carries_teams_owners_and_rights_on_schemas(up, tmp_path):
     backup(first, tmp_path / "backups")
     restore(second, tmp_path / "backups")
     second.sql("SET ROLE ada; UPDATE work.own SET n = 2; CREATE TABLE work.more (n int); DROP TABLE work.own")
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_no_change_of_a_type_undoes_a_confirmed_revoke(t, order):
+    t.admin("GRANT SELECT (price) ON {r} TO {stranger}")
+    waiting, prompt = ["ALTER TABLE {r} ALTER price TYPE real", "REVOKE SELECT (price) ON {r} FROM {stranger}"][::order]
+    with t.cluster.connect() as db:
+        db.execute("BEGIN; " + waiting.format(**t.names))
+        t.admin(prompt)
+        with refused("42P01"):
+            db.execute("COMMIT")
+    t.admin(waiting)
+    t.denies(t.stranger, "SELECT price FROM {r}")

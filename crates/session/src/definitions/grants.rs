@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use trefoil_catalog::{Redefinition, TableEntry};
+use trefoil_catalog::{Expected, Redefinition, TableEntry};
 use trefoil_cluster::{Settings, Snapshot};
 use trefoil_model::{
     Edit, Error, ErrorKind, Grantee, Policy, Privilege, Result, RightsEdit, SchemaEdit, Scope,
@@ -29,6 +29,11 @@ impl Session {
             RightsStatement::Grant { revokes, privileges, on, to } => {
                 let (to, mut changes) = (grantees(to)?, Vec::new());
                 for entry in self.granted(snapshot, on)? {
+                    // A column that is given another type meanwhile would take the right to another position.
+                    if *revokes && privileges.iter().any(|it| !it.1.is_empty()) {
+                        let unchanged = Expected::Definition(entry.table.clone());
+                        changes.insert(0, Redefinition::Expect(entry.id, unchanged));
+                    }
                     let edits = grants(&entry.table, *revokes, privileges, &to)?;
                     changes.extend(edits.map(|it| Redefinition::Edit(entry.id, Edit::Rights(it))));
                 }

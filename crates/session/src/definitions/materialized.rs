@@ -83,6 +83,7 @@ impl Session {
                     .continuous()
                     .is_some_and(|it| !it.holdings.kept_within(time).is_empty())
                 {
+                    Box::pin(self.leave_transaction("a refresh of kept buckets")).await?;
                     self.engine
                         .cluster()
                         .change(Change::Upkeep(Upkeep::Release(entry.id, time)))

@@ -32,6 +32,7 @@ impl Session {
         mut id: TableId,
         alterations: &[Alteration],
     ) -> Result<()> {
+        check_each_reads_old_values(alterations)?;
         for alteration in alterations {
             match alteration {
                 Alteration::AddKey(key) => id = Box::pin(self.add_key(id, key)).await?,
@@ -73,6 +74,9 @@ impl Session {
             return Ok(());
         }
         self.check_may_retype(&table, at, using.is_none() && takes_fractions(&old.ty, ty)).await?;
+        // The column's rights and its default are copied from this definition.
+        let unchanged = Redefinition::Expect(id, Expected::Definition(table.clone()));
+        self.redefine_as_signed(vec![unchanged].into()).await?;
 
         let interim = Declared::new(free_name(&table), ty.clone());
         let add =
@@ -164,6 +168,29 @@ impl Session {
         self.transaction.replacements.note_whole_copy(id, held);
         Box::pin(self.modify(update, Vec::new())).await.map(drop)
     }
+}
+
+/// In PostgreSQL every `USING` sees the old row. Here one would see the columns that earlier steps have converted.
+fn check_each_reads_old_values(alterations: &[Alteration]) -> Result<()> {
+    let mut converted = Vec::<&str>::new();
+    for alteration in alterations {
+        let Alteration::Retype { name, using, .. } = alteration else { continue };
+        let text = using.as_deref().unwrap_or_default();
+        let is_named = |column: &&&str| {
+            let mut words = text.split(|it: char| !it.is_alphanumeric() && !"_$".contains(it));
+            words.any(|it| it.eq_ignore_ascii_case(column))
+                || text.contains(&format!("\"{}\"", column.replace('"', "\"\"")))
+        };
+        if let Some(column) = converted.iter().find(is_named) {
+            let message =
+                format!("USING cannot read \"{column}\", which this statement has converted");
+            return Err(ErrorKind::Unsupported
+                .error(message)
+                .with_hint("Convert that column last, or copy it to another first."));
+        }
+        converted.push(name);
+    }
+    Ok(())
 }
 
 fn takes_fractions(old: &SqlType, new: &SqlType) -> bool {

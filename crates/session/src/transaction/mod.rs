@@ -95,6 +95,14 @@ impl Transaction {
         self.rows.as_ref().is_some_and(|rows| !rows.is_empty())
     }
 
+    /// Covers the times of the rows that it has changed in a table.
+    pub async fn times_written(&self, table: TableId) -> Result<trefoil_model::TimeSet> {
+        let Some(rows) = self.rows.as_ref().filter(|it| !it.is_empty()) else {
+            return Ok(Default::default());
+        };
+        Ok(rows.own_writes().await?.remove(&table).map(|it| it.times).unwrap_or_default())
+    }
+
     /// Whether it changes definitions, rights or users.
     fn changes_catalog(&self) -> bool {
         !self.definitions.is_empty() || !self.users.is_empty()

@@ -32,8 +32,10 @@ impl Session {
         };
         let time = TimeRange { first: first.first, last: last.last };
 
+        let written = self.times_written_before(entry.id);
         for (aggregate, holdings) in aggregates {
-            let keep = self.keeping(aggregate.id, &holdings.live(), time).await?;
+            self.check_is_committed(aggregate)?;
+            let keep = self.keeping(aggregate.id, &holdings.live(), time, &written).await?;
             self.define_unchecked(Vec::from_iter(keep));
         }
         let (name, at) = (sql_name(table), column_name(table, table.time));

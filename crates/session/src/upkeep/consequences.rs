@@ -4,9 +4,9 @@
 //! those of its buckets through a deletion that lie before its policy's `start_offset`.
 
 use datafusion::common::ScalarValue;
-use trefoil_catalog::{Catalog, Redefinition};
+use trefoil_catalog::{Catalog, Redefinition, TableEntry};
 use trefoil_cluster::Settings;
-use trefoil_model::{Continuous, ErrorKind, Result, Stamp, TableId, TimeRange, TimeSet};
+use trefoil_model::{Continuous, Error, ErrorKind, Result, Stamp, TableId, TimeRange, TimeSet};
 use trefoil_sql::statement::Modification;
 
 use super::Filler;
@@ -29,6 +29,16 @@ impl Session {
         let Some(entry) = catalog.tables.get(&table) else { return Ok(Vec::new()) };
         let deletes = statement.assignments.is_empty() && rows > 0;
         let keepers = if deletes { keepers(&catalog, table, read) } else { Vec::new() };
+        if deletes && !self.transaction.definitions.is_empty() {
+            let own = self.fresh_snapshot().await?.catalog;
+            for (aggregate, _) in own.aggregates_of(table) {
+                if aggregate.table.continuous().is_some_and(|it| it.start_offset.is_some())
+                    || keepers.iter().any(|it| it.0 == aggregate.id)
+                {
+                    self.check_is_committed(aggregate)?;
+                }
+            }
+        }
         if keepers.is_empty() && entry.windows_missed_at(read, TimeRange::default()).is_empty() {
             return Ok(Vec::new());
         }
@@ -36,20 +46,54 @@ impl Session {
         let missed = Some(entry.windows_missed_at(read, time)).filter(|it| !it.is_empty());
         let mut changes = Vec::from_iter(missed.map(|it| Redefinition::Outdate(table, it)));
         for (aggregate, buckets) in keepers {
-            changes.extend(self.keeping(aggregate, &buckets, time).await?);
+            // No query of a TRUNCATE has needed to know the transaction's writes.
+            let written = match statement.is_truncate {
+                true => self.transaction.times_written(table).await?,
+                false => self.times_written_before(table),
+            };
+            changes.extend(self.keeping(aggregate, &buckets, time, &written).await?);
         }
         Ok(changes)
     }
 
+    /// Covers the times of a table's rows that the transaction had changed before this statement, which must be one that reads.
+    pub(super) fn times_written_before(&self, table: TableId) -> TimeSet {
+        let own = self.variables.settings.own_writes.get(&table);
+        own.map(|it| it.times.clone()).unwrap_or_default()
+    }
+
+    /// Fails if the transaction has made or changed an aggregate, since buckets are stored and kept by what is committed.
+    pub(super) fn check_is_committed(&self, aggregate: &TableEntry) -> Result<()> {
+        use Redefinition::{Edit, Recompute, Show};
+        let changes_it = |it: &Redefinition| {
+            it.table() == Some(aggregate.id) && matches!(it, Show { .. } | Edit(..) | Recompute(..))
+        };
+        if aggregate.dropped.is_none() && self.transaction.definitions.list().iter().any(changes_it)
+        {
+            return Err(cannot_keep(aggregate, "it"));
+        }
+        Ok(())
+    }
+
     /// The change that has an aggregate keep those of some buckets which a deletion's time meets. It stores them first.
+    /// They would lack whatever the transaction has `written` to them, so that is refused.
     pub(super) async fn keeping(
         &self,
         aggregate: TableId,
         buckets: &TimeSet,
         deleted: TimeRange,
+        written: &TimeSet,
     ) -> Result<Option<Redefinition>> {
         let (cluster, mut tries) = (self.engine.cluster(), 0..STORING_TRIES);
         let (mut kept, mut unstorable) = (TimeSet::default(), TimeSet::default());
+        let mut written = written.clone();
+        for change in self.transaction.definitions.list() {
+            if let Redefinition::Keep(id, earlier) = change
+                && id == aggregate
+            {
+                written = written.without(&earlier);
+            }
+        }
         loop {
             let catalog = cluster.catalog();
             let Some(entry) = catalog.tables.get(&aggregate) else { return Ok(None) };
@@ -58,6 +102,9 @@ impl Session {
             };
             let wanted =
                 holdings.buckets_of(&deleted.into()).intersect(buckets).intersect(&holdings.live());
+            if entry.dropped.is_none() && !wanted.intersect(&written).is_empty() {
+                return Err(cannot_keep(entry, "their rows"));
+            }
             // A bucket that a late row has reached since it was held still has the rows of then.
             kept = kept.iter().chain(wanted.intersect(&holdings.held()).iter()).collect();
             let storable = catalog.retained_buckets(entry, catalog.changed).without(&unstorable);
@@ -97,6 +144,15 @@ impl Session {
         running.finish(None);
         planned.map_or_else(|_| TimeRange::default(), |it| it.0.time)
     }
+}
+
+fn cannot_keep(aggregate: &TableEntry, what: &str) -> Error {
+    let name = &aggregate.table.name;
+    ErrorKind::ActiveTransaction
+        .error(format!(
+            "\"{name}\" cannot keep its buckets in a transaction that has changed {what}"
+        ))
+        .with_hint("COMMIT first, and then delete the rows.")
 }
 
 /// Each aggregate of a table that has live buckets before its `start_offset`, with those buckets.

@@ -215,22 +215,28 @@ fn refusal(outcome: Result<()>) -> Result<Option<Error>> {
 async fn take_fractions(mut session: Session, field: (String, String)) -> Result<()> {
     let (table, column, exact) =
         (quote_name(&field.0), quote_name(&field.1), 1u64 << f64::MANTISSA_DIGITS);
-    let survey = format!(
+    let survey = Query::new(&format!(
         "SELECT count({column}) > {MOST_REWRITTEN}, min({column}) < -{exact} OR max({column}) > {exact} FROM public.{table}"
-    );
-    let settings = session.cleared_settings().into_owned();
-    let found =
-        rows_of(session.engine.run(&Query::new(&survey), Vec::new(), &settings).await?).await?;
+    ));
+    let (engine, settings) = (session.engine.clone(), session.cleared_settings().into_owned());
+    let found = rows_of(engine.run(&survey, Vec::new(), &settings).await?).await?;
     let [is_large, is_long] = [0, 1].map(|at| found[0][at] == true.into());
     if is_large {
         return Err(ErrorKind::TooLarge
             .error(format!("No line changes the type of over {MOST_REWRITTEN} values")));
     }
-    Box::pin(run(
-        &mut session,
-        &retyping(&field, if is_long { "numeric" } else { "double precision" }),
-    ))
-    .await
+    let changed = || ErrorKind::Conflict.error(format!("table {table} was changed meanwhile"));
+    let was_in_message = session.begin_steps();
+    let steps = async {
+        let ty = if is_long { "numeric" } else { "double precision" };
+        Box::pin(run(&mut session, &retyping(&field, ty))).await?;
+        // Writers are held back only now, and one may have saved a long integer since the survey.
+        let found = rows_of(engine.run(&survey, Vec::new(), &settings).await?).await?;
+        if !is_long && found[0][1] == true.into() { Err(changed()) } else { Ok(()) }
+    };
+    let outcome = steps.await;
+    let outcome = Box::pin(session.end_steps(was_in_message, outcome)).await;
+    outcome.map_err(|it| if it.kind == ErrorKind::UndefinedTable { changed() } else { it })
 }
 
 fn retyping((table, column): &(String, String), ty: &str) -> String {

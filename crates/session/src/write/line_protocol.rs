@@ -77,6 +77,12 @@ pub(super) enum Value<'a> {
 }
 
 impl Value<'_> {
+    /// Whether it is an integer that no double equals.
+    pub fn is_rounded_by_doubles(&self) -> bool {
+        matches!(self, Self::Integer(digits) if digits.len() > f64::DIGITS as usize
+            && digits.parse().is_ok_and(|it: i128| it as f64 as i128 != it))
+    }
+
     pub fn as_field(&self) -> Field<'_> {
         match self {
             Self::Text(text) => Field::Text(text.as_bytes()),

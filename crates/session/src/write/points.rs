@@ -552,6 +552,13 @@ impl Target {
             if self.filled[*column] {
                 return Err(in_column(ErrorKind::BadData.error("the line gives it twice"), name));
             }
+            if value.is_rounded_by_doubles()
+                && table.columns[*column].ty == ColumnType::Float64
+                && table.converted(*column).is_none()
+            {
+                let error = ErrorKind::BadData.error("a double precision would round this integer");
+                return Err(in_column(error, name).with_hint("Change its type to numeric."));
+            }
             match Some(at) < same_tags && self.rows.is_key(*column) {
                 true => self.rows.repeat(*column),
                 false => self.rows.push(*column, value.as_field())?,
