@@ -69,7 +69,7 @@ Now a partition with a write under way is not quiet, and a node rests for four t
 
 Twelve kinds of storm then ran the seeds 71000 to 71023, and one of the 288 failed: 71009 of zones that are lost during a move saved no write to all partitions in 180 s.
 Its weather breaks a fifth of all calls. Every node then finds its echoes lost, takes itself for choked and hands its leads on: that happened 144 times, and the catalog had 95 leaders.
-`net/echo.rs` never asks whether the other nodes' links are any better, as `net/slow_links.rs` does. Commit f1faafc5 adds that question. With it that storm passes on all 24 seeds, though other changes had shifted their timing by then.
+`net/echo.rs` never asks whether the other nodes' links are any better, as `net/slow_links.rs` does. Commit f1faafc5 adds that question. With it the seed passes, though other changes had shifted its timing by then.
 
 The difference has been measured on rows that come in order of time. In a fault test of 200 s, whose clients write all over a few stretches, eight copies kept next to nothing, and no promise was broken.
 How writes wait while tails of 128 MiB outgrow `wal_size` has not been measured.

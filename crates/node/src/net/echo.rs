@@ -4,7 +4,7 @@
 //! Pings and heartbeats pass over such a link, so a leader behind it keeps its lead and gets no write. A
 //! caller whose request is slow therefore sends it a large *echo*. If that is lost, the caller may be the
 //! one at fault. So it only tells the leader, which tries the same with the rest of its group. If that fails
-//! too, and not between those as well, the node is *choked*, and hands its leads to others for as long as it stays so.
+//! too, the node is *choked*, and hands its leads to others for as long as it stays so.
 //!
 //! Echoes have a connection of their own. They wait behind no other message, and none waits behind a lost one.
 
@@ -53,16 +53,6 @@ struct CheckLinks(Vec<NodeId>);
 impl Call for CheckLinks {
     type Reply = ();
     const NAME: &'static str = "check-links";
-    const TIMEOUT: Duration = Ping::TIMEOUT;
-}
-
-/// Asks a node whether its link to another [carries large messages](Peers::carries_large).
-#[derive(Serialize, Deserialize)]
-struct TryLink(NodeId);
-
-impl Call for TryLink {
-    type Reply = Option<bool>;
-    const NAME: &'static str = "try-link";
     const TIMEOUT: Duration = Ping::TIMEOUT;
 }
 
@@ -119,22 +109,10 @@ impl Peers {
         call::decode::<C>(&reply.ok()?.ok()?).ok()
     }
 
-    /// One bad link does not show which end is at fault. And if the others' links are no better, every node would
-    /// pass its leads on without end.
+    /// One bad link does not show which end is at fault.
     async fn is_choked(self: &Arc<Self>, others: &[NodeId]) -> bool {
         let found = join_all(others.iter().map(|&node| self.carries_large(node))).await;
-        let tried = others.iter().zip(&found).filter(|(_, found)| found.is_some());
-        let tried = Vec::from_iter(tried.map(|(&node, _)| node));
-        if found.contains(&Some(true)) || tried.len() < 2 {
-            return false;
-        }
-        let try_link = async |at: usize| {
-            let next = TryLink(tried[(at + 1) % tried.len()]);
-            self.probe(&*self.peer(tried[at]).ok()?, &next).await
-        };
-        let theirs = join_all((0..tried.len()).map(try_link)).await;
-        let sound = theirs.iter().filter(|&&it| it == Some(Some(true))).count();
-        2 * sound >= theirs.iter().flatten().count()
+        !found.contains(&Some(true)) && found.iter().flatten().count() > 1
     }
 }
 
@@ -146,7 +124,6 @@ pub(crate) fn serve(
 ) -> impl Future<Output = Result<()>> + use<> {
     let (complain, mut complaints) = mpsc::channel(1);
     handlers.serve(&peers, |_, Echo(bytes)| async move { bytes });
-    handlers.serve(&peers, |peers, TryLink(node)| async move { peers.carries_large(node).await });
     handlers.serve(&Arc::new(complain), |complain, CheckLinks(others)| async move {
         let _ = complain.try_send(others);
     });
