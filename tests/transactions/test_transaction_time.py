@@ -326,3 +326,13 @@ def test_a_transaction_that_reads_the_clock_for_something_else_corrects_its_read
         for _ in range(2):
             one.execute("INSERT INTO t SELECT time, s, v + 1 FROM t WHERE time < now() - interval '1 hour'")
     assert values(one) == [2, 9]
+
+
+@pytest.mark.parametrize("one", ["WITH (shards = 1)"], indirect=True)
+def test_a_second_reading_at_now_is_refused_although_a_tag_was_added_in_between(one, shared_cluster):
+    with one.transaction():
+        one.execute(STATEMENTS[1] % 0)
+        shared_cluster.sql("ALTER TABLE t ADD phase text PRIMARY KEY")
+        with pytest.raises(errors.UniqueViolation), one.transaction():
+            one.execute(STATEMENTS[1] % 1)
+    assert values(one) == [0]

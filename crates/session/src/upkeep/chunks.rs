@@ -32,9 +32,9 @@ impl Session {
         };
         let time = TimeRange { first: first.first, last: last.last };
 
+        self.check_aggregates_are_committed(snapshot, entry.id, |_| true)?;
         let written = self.times_written_before(entry.id);
         for (aggregate, holdings) in aggregates {
-            self.check_is_committed(aggregate)?;
             let keep = self.keeping(aggregate.id, &holdings.live(), time, &written).await?;
             self.define_unchecked(Vec::from_iter(keep));
         }

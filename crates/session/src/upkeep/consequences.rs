@@ -5,7 +5,7 @@
 
 use datafusion::common::ScalarValue;
 use trefoil_catalog::{Catalog, Redefinition, TableEntry};
-use trefoil_cluster::Settings;
+use trefoil_cluster::{Settings, Snapshot};
 use trefoil_model::{Continuous, Error, ErrorKind, Result, Stamp, TableId, TimeRange, TimeSet};
 use trefoil_sql::statement::Modification;
 
@@ -30,14 +30,11 @@ impl Session {
         let deletes = statement.assignments.is_empty() && rows > 0;
         let keepers = if deletes { keepers(&catalog, table, read) } else { Vec::new() };
         if deletes && !self.transaction.definitions.is_empty() {
-            let own = self.fresh_snapshot().await?.catalog;
-            for (aggregate, _) in own.aggregates_of(table) {
-                if aggregate.table.continuous().is_some_and(|it| it.start_offset.is_some())
+            let keeps = |aggregate: &TableEntry| {
+                aggregate.table.continuous().is_some_and(|it| it.start_offset.is_some())
                     || keepers.iter().any(|it| it.0 == aggregate.id)
-                {
-                    self.check_is_committed(aggregate)?;
-                }
-            }
+            };
+            self.check_aggregates_are_committed(&self.fresh_snapshot().await?, table, keeps)?;
         }
         if keepers.is_empty() && entry.windows_missed_at(read, TimeRange::default()).is_empty() {
             return Ok(Vec::new());
@@ -62,17 +59,26 @@ impl Session {
         own.map(|it| it.times.clone()).unwrap_or_default()
     }
 
-    /// Fails if the transaction has made or changed an aggregate, since buckets are stored and kept by what is committed.
-    pub(super) fn check_is_committed(&self, aggregate: &TableEntry) -> Result<()> {
+    /// Fails if the transaction has made or changed an aggregate of a table that `keeps` buckets, since those are stored and
+    /// kept by what is committed. The snapshot is the transaction's own.
+    pub(super) fn check_aggregates_are_committed(
+        &self,
+        Snapshot { catalog, stamp }: &Snapshot,
+        table: TableId,
+        keeps: impl Fn(&TableEntry) -> bool,
+    ) -> Result<()> {
         use Redefinition::{Edit, Recompute, Show};
-        let changes_it = |it: &Redefinition| {
-            it.table() == Some(aggregate.id) && matches!(it, Show { .. } | Edit(..) | Recompute(..))
-        };
-        if aggregate.dropped.is_none() && self.transaction.definitions.list().iter().any(changes_it)
-        {
-            return Err(cannot_keep(aggregate, "it"));
-        }
-        Ok(())
+        let changes = self.transaction.definitions.list();
+        let changes =
+            changes.iter().filter(|it| matches!(it, Show { .. } | Edit(..) | Recompute(..)));
+        let mut changed = changes.filter_map(|it| catalog.tables.get(&it.table()?));
+        let found = changed.find(|entry| {
+            entry.dropped.is_none()
+                && entry.table.continuous().is_some()
+                && catalog.raw_table_of(&entry.table, *stamp).is_some_and(|it| it.id == table)
+                && keeps(entry)
+        });
+        found.map_or(Ok(()), |aggregate| Err(cannot_keep(aggregate, "it")))
     }
 
     /// The change that has an aggregate keep those of some buckets which a deletion's time meets. It stores them first.

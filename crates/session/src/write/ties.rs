@@ -80,12 +80,20 @@ impl Ties {
             let is_dated_tag = |&tag: &usize| matches!(rows.keys.tag(tag, place), Tag::Integer(time) if is_dated(time));
             is_dated(&rows.keys.times[place.0]) || self.time_tags.iter().any(is_dated_tag)
         };
-        let (earlier, mut suspects) = (self.earlier.0.lock(), Vec::new());
+        let (mut earlier, mut suspects) = (self.earlier.0.lock(), Vec::new());
+        // A key has another hash once a tag has been added, so the set also notes how many tags its keys had.
+        let (tags, table) = (rows.keys.tags.len(), self.table);
+        let sign = |tags: usize| foldhash::quality::FixedState::default().hash_one((table, tags));
+        let has_gained_tags = (0..tags).any(|fewer| earlier.contains(&sign(fewer)));
+        earlier.insert(sign(tags));
         for place @ (_, row) in rows.keys.rows().filter(has_dated_key) {
             let (key, values) = (key_hash(rows, place), hash_of_values(rows, row));
             if *self.values.entry(key).or_insert(values) != values {
                 return Err(row);
-            } else if earlier.len() >= MOST_KEYS || earlier.contains(&(key[0] ^ self.table)) {
+            } else if has_gained_tags
+                || earlier.len() >= MOST_KEYS
+                || earlier.contains(&(key[0] ^ self.table))
+            {
                 suspects.push(row);
             }
         }
