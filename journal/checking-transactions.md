@@ -55,3 +55,20 @@ A deletion after a lapsed hold likewise conflicts with any write to its table, a
 ## Not checked here
 
 Predicates are read only in `test_serializable.py`'s fixed cases, since the lists all exist from the start. Cut links and forced recovery are left to the simulation and the fault test.
+
+## An attempt to break them
+
+Someone who had written none of it then tried statements by hand on three real nodes, beginning with the newest features. The first quarter of an hour found these.
+Most lie where a step reads or changes what is *committed* from inside a transaction.
+
+| what | now |
+| --- | --- |
+| A block corrected old rows and then thinned them. The buckets that it kept were stored from committed rows, and lacked its corrections for good. | `25001`. Storing them from the transaction's branch would need buckets that commit with it. |
+| A block added an aggregate or a policy and then deleted rows. No bucket was kept, so rows and statistics both went. | `25001` |
+| `refresh_continuous_aggregate` released kept buckets at once, and `ROLLBACK` did not bring them back. | `25001` in a block, as in TimescaleDB, but only if it meets kept buckets. |
+| A change of type copied a column's rights and default, and so undid a `REVOKE` that committed meanwhile, in either order. | Both expect the table's whole definition. A stricter `Expected::Column` would have changed how old logs replay. |
+| A later `USING` of one `ALTER TABLE` read a column that an earlier one had converted. | `0A000` |
+| A fraction made a field a double, which then rounded long integers of the same request, of later ones, or of a commit after the survey. | Such a line is refused, and the survey is repeated once writers are held. That race has no test. |
+| A second reading at `now()` replaced the first if a tag was added in between. | `23505` |
+
+Five smaller finds are among the [known issues](../docs/known-issues.md).

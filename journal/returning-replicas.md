@@ -73,3 +73,6 @@ Its weather breaks a fifth of all calls. Every node then finds its echoes lost, 
 
 The difference has been measured on rows that come in order of time. In a fault test of 200 s, whose clients write all over a few stretches, eight copies kept next to nothing, and no promise was broken.
 How writes wait while tails of 128 MiB outgrow `wal_size` has not been measured.
+
+That question was later put in (c5741722), and taken out again. `test_writes_go_round_a_leader_whose_connections_keep_being_reset` then failed 59 times of 60, against none of 60 before and none of 30 after.
+Why it keeps the leads from moving there was not traced.
