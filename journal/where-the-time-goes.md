@@ -1,79 +1,113 @@
 # Where the time goes
 
 The main job, with the whole fleet: 4.5 million rows, 1,200 varied panels and 5 studies a second. **This is six processes and the driver on one host, with six minutes of history,**
-so no panel's window is full, nothing is read from disk, and a lost node's cores go to the others. It was a quiet 32-core host: virtual AMD EPYC without AVX-512, 128 GiB and ext4.
+so no panel's window is full, most rows are still packed in memory, and a lost node's cores go to the others. The host had 32 virtual cores of an AMD EPYC without AVX-512, 128 GiB and ext4.
 
 ```sh
-TREFOIL_MEMORY=8GiB scripts/time_spent.py record run --profile wide --panels varied --scenario loss --seed 78501 \
+TREFOIL_MEMORY=8GiB scripts/time_spent.py record run --profile wide --panels varied --scenario loss --seed 79101 \
     --history 6m --warmup 60s --duration 25s --timeout 5s --check-time 4s
 scripts/time_spent.py report run
 ```
 
-The script samples `/proc`, `perf`, the metrics, `system.queries` and `system.replicas`. Release builds of eade15ee and 59645a67 took turns on seeds 78501 to 78503, and at most 0.3 cores were stolen.
-None of the 1,400 to 1,900 panels and about 260 studies checked in each run was wrong, nor were the totals of its 2.4 billion rows or more.
+The script samples `/proc`, `perf`, the metrics, `system.queries` and `system.replicas`. Release builds of c3b6fcaa and 55618dd0 took turns on seeds 79101 to 79103.
+None of the 1,100 to 1,700 panels and 220 to 260 studies checked in each run was wrong, and `trefoil verify` passed after each. *Missed* in a p99 means that over 1% were refused or timed out.
 
-**`trefoil verify` failed after two of the three runs of 59645a67** (seeds 78501 and 78503), and after none of eade15ee. Its message was not kept, so the cause is not known.
-In just those two runs a 45th replica appeared 64 to 66 s after the loss, about when `verify` ran, and a replica with no result or no vote fails it. Digests that differ are not ruled out.
-It did not recur on a slower host, in a build of e001b171 with its assertions: once with the whole fleet on seed 78501, and on three slices. In two of those `verify` ran again and again from soon after the loss.
-It failed only during the rebuild, with "not compared" for the lost node's replicas, and every digest that it compared agreed. That whole fleet, at 600 panels a second after a warm-up of 10 s, had a p99 of 1,604 ms before its loss and 371 during it.
+## Old and new
+
+**The second run of 55618dd0 had 2.2 cores stolen** while steady and 0.9 in the loss. The third of c3b6fcaa had 0.4 and 1.1. No other had over 0.1 in those stages.
+
+| | c3b6fcaa | 55618dd0 |
+| --- | --- | --- |
+| steady: panels' p50, ms | 6.5, 7.5, 7.3 | 5.5, 10.2, 5.8 |
+| p99 | 91, 222, 110 | 53, 152, 50 |
+| a turbine's; a site's | 24, 33, 34; 33, 44, 42 | 18, 62, 17; 23, 60, 24 |
+| a region's; a model's | 182, 475, 243; 103, 409, 111 | 90, 298, 79; 63, 168, 53 |
+| the fleet's | 277, 882, 395 | 112, 413, 111 |
+| writes' | 22, 25, 26 | 19, 43, 18 |
+| panels missed | none | none |
+| the nodes' cores | 18.8, 20.3, 18.2 | 15.3, 20.0, 14.7 |
+| a node lost: panels missed | 625, 516, 1,433 (1.3%, 1.3%, 2.8%) | 5, 528, 150 (0.02%, 1.7%, 0.5%) |
+| a turbine's p99; a site's | 63, 67, 63; 96, 67, 117 | **102, 109, 111; 110, 201, 168** |
+| a region's | missed | 3,281, missed, missed |
+| rebuilt after, s, of which 10 are grace | 38, 33, 42 | 22, 25, 23 |
+| loading, s | 56, 47, 55 | 31, 40, 40 |
+| its CPU, ns a row | 229, 222, 239 | 172, 199, 221 |
+| bytes a row | 2.86, 2.96, 2.88 | 2.93, 2.91, 3.02 |
+| the fullest node's peak, GiB | 6.7, 6.8, 6.8 | 6.8, 6.8, 7.6 |
+
+Every steady target holds in the two undisturbed runs. Two stolen cores were enough to break that. A loss is shorter and refuses less, but **cheap panels wait longer in it,** in all three pairs.
 
 ## The table
 
-This is 59645a67. Three figures are those of the three seeds, and one is their mean, or the first seed's where they are alike.
+This is 55618dd0. Three figures are those of the three seeds. Cores by kind are their mean, and other single figures the first seed's.
 
 | | loading | steady panels | a node lost, until rebuilt |
 | --- | --- | --- | --- |
-| took | 50, 50, 48 s for 1.85 billion rows, at 241, 220, 236 ns of CPU a row | 17.9, 18.2, 20.2 cores; p50 6.2, 6.5, 7.1 ms | 41, 36, 39 s, of which 10 are grace |
-| the limit | 3 s of CPU; 39 s of this disk for the bytes that we write | about 2 cores; 0.25 to 0.44 ms | 13 s |
-| how it was counted | 50 ns a row, which a prototype takes for three replicas' arithmetic, on 32 cores; the disk's busy time | prototypes' prices: ingest 0.2 cores, bare messages 0.5, 16 million series refreshed at 45 ns 0.7, first sights at 0.4 ns a row at most 0.5; studies left out | the grace, and 1.1 billion rows copied and sorted at 34 ns on the 12 idle cores |
-| half, 90% and the last finished, s | replicas and nodes alike: 50/50/51, 50/50/51, 47/47/47 | it has no end; nodes use 2.6 to 3.5 cores each | replicas: 27/39/41, 26/33/37, 27/37/39; the median node: 39, 32, 33 |
-| p50/p99 in ms: a turbine | | 4.6/20, 5.1/22, 5.3/25 | 7/38, 8/51, 7/45 |
-| a site | | 4.9/31, 5.1/29, 5.5/39 | 8/73, 8/72, 8/74 |
-| a region | | 11/129, 12/162, 14/203 | 25 to 28; p99 missed |
-| a model | | 11/72, 12/66, 14/107 | 24 to 28; p99 1,364, missed, missed |
-| the fleet | | 18/189, 19/212, 24/293 | 106 to 225; p99 missed |
-| drop-downs | | 4.4/20, 5.0/19, 5.8/25 | 7/60, 8/131, 8/317 |
-| studies | | 51/550, 44/667, 64/1,246 | 130 to 152; 5, 10, 16 missed |
-| writes | not timed | 6.5/21, 6.8/20, 7.1/22 | 8/31, 9/35, 9/32; the longest 448 |
-| cores computing | 6.3 | 15.7 | 21.1 |
-| sending | 0.8, for 1,440 MB/s | 0.8, for 320 MB/s | 0.8 |
-| in the file system | 0.6, for 660 MB/s | 0.5, for 105 MB/s | 0.8, for 210 MB/s |
-| waking threads, and other kernel work | 0.9 | 2.0 | 2.4 |
-| the driver | 3 | 1 | 1 |
-| idle | 20 | 11.8 | 5.6 |
-| waiting for what | the disk, 79% busy: a log's fsync takes 6 to 7 ms, and the driver has few writes in flight | a core, in bursts: 17 to 23 threads are queued on average beside those idle cores; a log's fsync takes 0.85 ms | a core: some 30 threads are queued |
-| why the last were last | no tail: the driver loads in rounds, and each waits for all sites | more work: the slowest 1% need 134 to 142 ms of CPU at the median, get about one core, and half are first sights | they are `by_region` on one or two nodes, start 19 to 21 s after the loss, and take 14 to 21 s; panels' slowest 1% need 76 ms and wait 1.5 s |
+| took | 31, 40, 40 s for 1.8 billion rows | 15.3, 20.0, 14.7 cores; p50 5.5, 10.2, 5.8 ms | 22, 25, 23 s |
+| the limit | 3 s of CPU; 14 s of this disk for the bytes that we write | about 2 cores; 0.25 to 0.44 ms | 13 s |
+| how it was counted | 50 ns a row, which a prototype takes for three replicas' arithmetic, on 32 cores; the disk's busy time | prototypes' prices: ingest 0.2 cores, bare messages 0.5, 16 million series refreshed at 45 ns 0.7, first sights at 0.4 ns a row at most 0.5; studies left out | the grace, and 1.1 billion rows copied and sorted at 34 ns on 12 idle cores |
+| **the distance** | 3.4 to 4.4 times the CPU | 7 to 10 times the cores | 1.7 to 1.9 times as long |
+| half, 90% and the last finished, s | 31/31/32, 39/39/41, 39/39/39 | it has no end; nodes use 2.4 to 2.7 cores each | replicas: 18/20/22, 19/23/25, 18/22/24, and in the third run one more, made at 32 to 38 s |
+| cores computing | 7.2 | 13.7 | 20.4 |
+| sending | 0.9, for 1,650 MB/s | 0.9, for 260 MB/s | 0.8 |
+| in the file system | 0.5, for 380 MB/s | 0.5, for 68 MB/s | 0.8, for 217 MB/s |
+| waking threads, and other kernel work | 0.9 | 1.9 | 2.3 |
+| the driver | 4 | 1 | 1 |
+| idle | 17 | 15 | 6 |
+| waiting for what | neither cores nor the disk (45% busy): probably the driver, which has few writes in flight | a core, in bursts: 11 scan threads are queued on average | a core: 38 scan threads are queued, while sorting and flushing take 4 cores |
+| why the last were last | no tail: the driver loads in rounds | more work: the slowest 1% need 104 to 112 ms of CPU at the median, and 30 to 55% are first sights | panels' slowest 1% need 89 ms and wait 2.9 s |
 
-The shares are of whole phases. Replicas were looked at every 2 s. The late 45th replica is left out of "the last". Only 32 replicas were lost, but 44 were made anew.
-A cached panel's mean 7.3 ms in the node are 0.7 for its stamp, 0.1 of planning, 0.4 of routing and 6.0 of running. A new one's 26 are 0.7, 4.1, 1.4 and 20.
+A cached panel's mean 6.3 ms in the node are 0.6 for its stamp, 0.1 of planning, 0.3 of routing and 5.1 of running. A new one's 18 are 0.6, 4.3, 1.0 and 12.
+Scan threads take 9.3 cores, query threads 2.3, and the threads of ingest and merging about 3.3. The profile is flat: copying memory 1.2 cores, the allocator 0.8, `FrameReader::read` 0.6, and nothing else of ours over 0.3.
 
-## Beside eade15ee
+| | share of the replicas' CPU | mean ms, cached | at first sight | the same at c3b6fcaa |
+| --- | --- | --- | --- | --- |
+| the fleet, with some scopes named through `fleet_assets` | 51% | 11.5 | 57 | 13.6, 101 |
+| a region | 27% | 18.0 | 69 | 19.7, 85 |
+| a model | 11% | 9.2 | 44 | 10.0, 45 |
+| a site | 10% | 1.6 | 4.5 | 1.8, 8.1 |
+| a turbine | 1% | 0.5 | 1.2 | 0.5, 1.1 |
 
-| | eade15ee | 59645a67 |
+**Refreshes of wide panels are two thirds of the replicas' work, and became only 8 to 15% cheaper.** Percentiles are 7% of the panels and 21% of that work.
+
+## Forty minutes of history
+
+One run of c3b6fcaa, on seed 79001 and an Intel host with AVX-512, with at most 0.3 cores stolen. **It was not repeated on later commits, and shows how much six minutes flatter.** No answer was wrong, and the replicas agreed.
+
+- Steady, for 60 s: 24 cores, p50 8.7 ms, p99 272. A turbine's was 36, a site's 48, a region's 1,014, a model's 400 and the fleet's 1,373. It missed 11 panels of 72,000.
+- A cached panel took 8.7 ms of CPU (median 0.5), and a new one 64 (2.1). The slowest 1% needed 251 ms at the median.
+- A loss refused 2.9% over the 188 s of the rebuild. The lost node's files were deleted just after its loss, to make room. Loading took 285 s, with the disk 91% busy.
+
+## Other loads
+
+Single runs with frame pointers, on the same seeds but **not in turns.** The later program is 87949f1a merged with 96c8884e. No answer was wrong.
+
+| | c3b6fcaa | later |
 | --- | --- | --- |
-| steady: panels' p50, ms | 26, 20, 15 | 6.2, 6.5, 7.1 |
-| p99 | 917, 493, 340 | 64, 74, 108 |
-| a turbine's; a site's | 157, 139, 100; 233, 154, 162 | 20, 22, 25; 31, 29, 39 |
-| a region's | missed, 2,209, 752 | 129, 162, 203 |
-| panels missed, of 30,000 | 196, 50, 1 | 0, 0, 1 |
-| writes' p99 | 62, 53, 52 | 21, 20, 22 |
-| the nodes' cores | 26.9, 26.4, 25.0 | 17.9, 18.2, 20.2 |
-| a node lost: panels missed | 8.6%, 9.9%, 8.1% | 0.6%, 1.1%, 1.6% |
-| a turbine's p99 | 2,596, 2,981, 2,708 | 38, 51, 45 |
-| rebuilt after, s | 52, 43, 38 | 41, 36, 39 |
-| loading, s | 56, 48, 47 | 50, 50, 48 |
-| its CPU, ns a row | 469, 433, 421 | 241, 220, 236 |
-| bytes a row | 2.66, 2.35, 2.55 | 2.95, 2.90, 3.01 |
+| `--panels joined`, seed 79001 | 62% missed: 12 cores printed lists of floats as text | none missed, 21.9 cores, p99 252 ms; the joined kinds 146 to 322, and the fleet's up to 1,288 |
+| `--panels mixed`, 79001 | none missed, 22.9 cores, p99 373; `events` took 24% of the replicas' CPU | not run |
+| `burst`, 79002 | 18% missed; a turbine's p50 1,514 ms, nearly all for a connection; p99 afterwards 1,419 | 24% missed, **over 1% of turbines' too;** their p50 66; afterwards 105 |
+| `shift`, 79002 | 3.4% missed, beside 4.7 idle cores | not run |
+| `loss` with `PIN=5`, 79003 | 3.2% missed; a turbine's p99 89; rebuilt after 41 s | **5.7% missed; 341;** 26 s. From 0.8 to 2.2 cores were stolen |
 
-**The short history may flatter 59645a67.** It [keeps rows packed in memory](writing-once.md) for four to six minutes before it writes their segments, and a run lasts about three. So these runs mostly read
-packed rows, and put off some of the writing. ac9bf817, before that change, read pages from files and took 26 to 28 cores (below). The next run needs a quarter of an hour of load, or more.
-
-A region's p99 still misses its 100 ms, and a loss still sheds dear panels. The nodes use nine times the limit's cores. The profile is flat: `FrameReader::read` 1.1 cores, copying memory 1.1,
-the allocator 0.9, `Roster::list` 0.35, `StripAdder::add` 0.3. Dear panels need more cores each, or less work.
+In a burst about half of the plans are new, and planning one takes 36 ms.
 
 ## Each change
 
-These runs had frame pointers, and no `--scenario loss` unless it says so. A cell has one figure for each seed. *Missed* in a p99 means that over 1% were refused or timed out.
+- **[Placement](partners.md), with small fixes to shedding (0ad498da),** made 32 replicas anew where there had been 44. With `PIN=5` the rebuild ended after 27 s, not 41, and 2.8% were missed, not 3.2%.
+  On shared cores (seed 78503) it was 34 s for 40, and 1.0% for 2.0%. That run's steady stage was worse: 22.1 cores for 19.7. These are single runs, not in turns.
+- **No setting of the scheduler's priorities beat that commit's own** beyond the noise: of seven, which took turns for 170 s, from 0.60 to 1.06% of the panels took over 100 ms, and with its own 0.63%.
+- **No other change was measured by itself on the whole fleet.** Their own entries have smaller measurements. We meant to compare six programs side by side, among them 72c7a752 and one with one codegen unit and thin LTO.
+  Seven builds at once did not end in the 14 minutes that we gave them, so there are no figures. The libraries alone take 6 minutes of 32 cores, and two programs 4 more.
+- Also not measured: profile-guided optimisation, the capacity, `zone`, `restart`, `lag`, `skew` and `hot`.
+
+**`trefoil verify` once failed after two losses at 59645a67,** on seeds 78501 and 78503, and its message was not kept. In just those runs a 45th replica appeared about when it ran, and a replica with no result fails it.
+It has passed after all 12 losses since, three of them on those seeds, so the cause is still not known. No digests were seen to differ. It now asks the replica that has taken a moved one's place (8b664c97).
+
+## Earlier changes
+
+From eade15ee to 59645a67, on seeds 78501 to 78503, the p99 went from 917, 493, 340 ms to 64, 74, 108, and the cores from 26.9, 26.4, 25.0 to 17.9, 18.2, 20.2.
+The runs below had frame pointers, and no `--scenario loss` unless it says so. A cell has one figure for each seed. *Missed* in a p99 means that over 1% were refused or timed out.
 No checked answer was wrong. The host is about nine tenths busy, so three more cores of work double the p99, and a seed or a run moves the figures more than most changes do.
 
 | | panels' p50, ms | p99 | a turbine's p99 | a site's | panels missed | studies missed | cores |
@@ -96,8 +130,6 @@ No checked answer was wrong. The host is about nine tenths busy, so three more c
 - **Pages gained nothing here,** with AVX2 and six minutes of history. `store::aggregate` and `kernels::lanes` fell by 2.3 cores, and `store::segment` and `store::memtable` rose by 3.0. `PagedBlock::read` took 2.7.
   A row took 3.8 to 4.0 bytes, against 2.6 to 2.8. In one run of 8e79844c a node reached 10.3 GiB of its 8; no later run passed 6.8.
 - **Planning in the node and prices from profiles** took a new panel's planning from 20 to 33 ms to 9 to 10, and its routing from 15 to 25 to 2 to 3. The scheduler alone had brought them to 13 to 24 and 7 to 13.
-- **Not measured by themselves on the whole fleet:** those two, the threads for writes, writing each row once, the changes to rebuilding, and aggregates below joins.
-  Nor were one codegen unit, profile-guided optimisation, the capacity, `--panels joined`, or a host with AVX-512.
 
 ## Wrong guesses
 
@@ -105,3 +137,4 @@ No checked answer was wrong. The host is about nine tenths busy, so three more c
 - We took planning for a large cost. At eade15ee it was 0.55 cores, and quotes and routing 0.5. They cost a new panel some 30 ms of waiting.
 - The driver's own figure for the nodes' cores is sometimes five sixths of the truth in the stage before a loss, probably because the lost node is gone when that stage's end is read. All figures here are sums over threads.
 - A warm-up of 45 s is too short: the first 10 s that were measured were often the worst.
+- We put a loss's refusals down to cold caches and uneven nodes. With even nodes they remain, and are worst while the copies are sorted.
