@@ -310,8 +310,9 @@ impl Clients {
                 };
                 self.on(node, read).await?;
                 let was_sought = recency == Recency::Sealed;
-                checker.count_if(is_sealed && !was_sought, "answers from sealed partitions");
-                checker.count_if(is_sealed && was_sought, "answers sought from sealed partitions");
+                checker.count_if(is_sealed, "answers from sealed partitions");
+                checker
+                    .count_if(is_sealed && !was_sought, "unsought answers from sealed partitions");
                 checker.count_if(recency == Recency::Stale, "stale answers");
                 checker.count_if(matches!(recency, Recency::Pinned(_)), "pinned answers");
                 Some(())
