@@ -122,7 +122,9 @@ impl Client {
         let own = cells(0..BUSY_WINDOWS);
         let own: Vec<_> = own.choose_multiple(&mut self.rng, CELLS_IN_LANE).copied().collect();
         for number in (0..STATEMENTS_IN_LANE).step_by(2) {
-            let cells = own.choose_multiple(&mut self.rng, 2).copied().collect();
+            // A write to two partitions shows only at its commit, whose request is small and so keeps its reply.
+            let width = self.rng.random_range(1..=2);
+            let cells = own.choose_multiple(&mut self.rng, width).copied().collect();
             let first = Statement { lane, number, cells, ballast: CORRECTED_ROWS, spoiled: false };
             let has_ended = AtomicBool::new(false);
             let write = async {
