@@ -508,3 +508,9 @@ which is about their own time-out.
 Not covered by any recorded history: a deletion across a forced recovery, or the rewrite that follows one after twenty minutes; `TRUNCATE`; backups to S3, of users, or through a power cut;
 imports and exports; removing a node; upgrades; long replies that are granted in pieces, except as these clients happened to meet them; lasting overload or a tight memory budget; more than five
 nodes, and so a rebuild from many; a cut network between separate machines; and all that the last check left out.
+
+## Lost replies after real transactions
+
+A run ended as vacuous: in 90 s of lost replies, no write was corrected while it waited. Each such write went to two cells, which are mostly in two partitions. That is now a transaction, which shows only at its commit,
+and the commit's request is too small to lose its reply. So only the rare pairs within one partition had the chance. Half of those writes now go to one cell, and the check is unchanged.
+Before, four runs of eight had not had their three chances after 50 s. Afterwards all eight had, in 7 to 20 s.
