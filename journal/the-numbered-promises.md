@@ -19,7 +19,7 @@ Seven promises were changed on purpose. Their results say how, and go by the new
   Most of these are known from their own tests and from reviews. The result says so if the check itself met one.
   The old disks under P1 can also break any promise that rests on saved rows, such as P9, P16, P17, P28, P38 and P39, which are not counted again.
 - **Held in the record**: every node ran as its own process and was made to fail under load, and all that clients sent and got back was checked against the promise.
-- **Held in the fault test**: the same, by [the project's own program](../docs/testing.md#the-fault-test), with new seeds.
+- **Held in the fault test**: the same, by [the project's own program](../tests/faults.md#the-fault-test), with new seeds.
 - **Held in a direct test**: one short test on real processes. It says what it covered.
 - **The cases of its former bugs**: the steps that broke the promise at 860ddf4 were repeated, and no longer do. By itself this is weak evidence.
 
