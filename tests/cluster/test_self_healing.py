@@ -12,6 +12,7 @@ import pytest
 
 from harness import eventually, trefoil, wait_until
 from harness.fsync import Fsyncs
+from harness.known_issues import StillBroken, known_issue
 from harness.relays import Relays
 from harness.steps.self_healing import fill, until_whole, voters_and_others
 
@@ -181,6 +182,25 @@ def test_writes_go_round_a_leader_whose_connections_keep_being_reset(unstarted):
             relays.reset.add(another_leader(cluster, asked).number)
             asked.sql(LARGE_WRITE)
             relays.reset.clear()
+
+
+@known_issue("a node whose echoes are lost does not ask whether its peers' links are any better")
+def test_no_node_gives_up_its_leads_when_all_links_are_equally_bad(unstarted):
+    cluster = unstarted()
+    with Relays(cluster) as relays:
+        fill(cluster, shards=12)
+        until_whole(cluster.node(1))
+        relays.reset.update(node.number for node in cluster.nodes)
+        for node in 10 * cluster.nodes:
+            with contextlib.suppress(psycopg.Error), node.connect(options="-c statement_timeout=2s") as connection:
+                connection.execute(LARGE_WRITE)
+            if blamed := [it.number for it in cluster.nodes if "so it gives up its leads" in it.log()]:
+                break
+        relays.reset.clear()
+        eventually(lambda: node.sql(LARGE_WRITE))
+        assert eventually(lambda: node.value("SELECT count(*) FROM t")) == 3100
+        if blamed:
+            raise StillBroken(f"the nodes {blamed} took their own links for the bad ones")
 
 
 def test_writes_go_round_a_leader_that_cannot_call_out(unstarted):

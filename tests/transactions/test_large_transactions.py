@@ -7,6 +7,7 @@ import pytest
 from psycopg import errors
 
 from harness import container, eventually, listing, wait_until
+from harness.known_issues import StillBroken, known_issue
 from harness.steps.transactions import FILL, KINDS, LOOK, REPLACING, ROWS, outcome, put, rows, waiting
 
 VALUES = [f"v{it}" for it in range(32)]
@@ -147,6 +148,29 @@ def test_a_long_insert_with_too_many_series_at_its_end_saves_nothing(up):
     with pytest.raises(errors.OutOfMemory, match="series"):
         node.sql(f"INSERT INTO t {rows}")
     assert eventually(lambda: node.value("SELECT count(*) FROM t")) == 0
+
+
+@known_issue("a leader does not see the series that other leaders have admitted")
+def test_transactions_on_different_leaders_share_the_room_for_series(up):
+    cluster, tables = up(memory="1GiB"), "abc"
+    for table in tables:
+        cluster.sql(f"CREATE TABLE {table} (time timestamptz, k text, PRIMARY KEY (time, k)) WITH (shards = 1)")
+        cluster.sql(f"INSERT INTO {table} VALUES ('2026-03-01', 'first')")
+
+    def with_two_leaders():
+        led = {it.node: table for table in tables for it in cluster.replicas(table) if it.leader}
+        return len(led) > 1 and list(led.values())[:2]
+
+    # A node has room for 341 MiB of series, and each load has over 200.
+    load = "INSERT INTO {} SELECT '2026-03-01', repeat(md5(n::text), 4) FROM generate_series(1, 450000) n".format
+    first, second = wait_until(with_two_leaders, "two tables have different leaders")
+    with contextlib.closing(cluster.connect()) as one, contextlib.closing(cluster.connect()) as other:
+        one.execute(f"BEGIN; {load(first)}")
+        outcomes = [outcome(other, f"BEGIN; {load(second)}"), outcome(one, "COMMIT"), outcome(other, "COMMIT")]
+    counts = [eventually(lambda: cluster.value(f"SELECT count(*) FROM {it}")) for it in (first, second)]
+    if counts == [450_001, 450_001]:
+        raise StillBroken("both loads were saved")
+    assert sorted(counts) == [1, 450_001], outcomes
 
 
 def test_a_long_insert_from_a_query_is_one_write(one, node):

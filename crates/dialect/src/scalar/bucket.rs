@@ -50,7 +50,7 @@ pub fn map_spans<T: Copy + Default>(
 
 /// `f(width, time, ...)`, where the rest are an origin, an offset and a time zone, each if it is wanted.
 ///
-/// Just three arguments mean what they do in 0.2.0, whose nodes may send them. So the typer adds a null offset to those.
+/// Just three arguments have the rules for zones that stored views and defaults of format 15 keep. The typer adds a null offset to any other such call.
 #[derive(Debug, PartialEq, Eq, Hash)]
 pub struct Bucket {
     name: &'static str,

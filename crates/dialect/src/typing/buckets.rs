@@ -61,7 +61,7 @@ impl Typer<'_> {
         if is_of_dates { self.cast(bucket, Type::Date) } else { Ok(bucket) }
     }
 
-    /// A zone with an origin or an offset, in calls that a replica of 0.2.0 can run.
+    /// A zone with an origin or an offset, by the rules that stored views and defaults of format 15 keep.
     fn old_long_bucket(&self, mut arguments: Vec<Typed>) -> Result<Typed> {
         let (zone, offset) = (arguments.remove(2), arguments.pop_if(|it| it.ty == Type::Interval));
         let in_zone = |time| self.call("timezone", vec![self.copy(&zone)?, time]);
