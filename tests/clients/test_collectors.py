@@ -176,7 +176,7 @@ def test_the_documented_bridge_from_mqtt_loses_no_message_when_it_or_the_node_is
 
     with ports.claim() as port:
         (config := tmp_path / "broker.conf").write_text(f"listener {port} 127.0.0.1\nallow_anonymous true\nlog_type all\n")
-        source = snippet("MQTT").replace("5433", str(cluster.node(1).http_port)).replace(", 1883)", f", {port})")
+        source = snippet("mqtt_bridge.py").replace("5433", str(cluster.node(1).http_port)).replace(", 1883)", f", {port})")
         bridge, log = (sys.executable, "-c", source), tmp_path / "broker.log"
         with log.open("w") as out, running(system.find("usr/sbin/mosquitto"), "-c", config, stderr=out, **of_debian):
             wait_until(lambda: " running" in log.read_text(), "the broker listens")

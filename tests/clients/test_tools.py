@@ -54,19 +54,19 @@ def python(source):
     return programs.run(sys.executable, source)
 
 
-#: For each heading, the name of a file to put its snippet in, and how to run that.
+#: For each heading or example, the name of a file to put its snippet in, and how to run that.
 SNIPPETS = {
     "psql": ("example.sh", lambda source: programs.run("sh", source)),
     "psycopg": ("example.py", python),
-    "psycopg2": ("example.py", python),
-    "asyncpg": ("example.py", python),
+    "with_psycopg2.py": ("example.py", python),
+    "with_asyncpg.py": ("example.py", python),
     "SQLAlchemy and pandas": ("example.py", python),
     "polars": ("example.py", python),
-    "ADBC's PostgreSQL driver": ("example.py", python),
+    "with_adbc.py": ("example.py", python),
     "DuckDB": ("example.py", programs.python_with_duckdb),
-    "ODBC": ("example.py", lambda source: programs.python_with_odbc(source, source.parent)),
-    "JDBC": ("Example.java", programs.java),
-    "Go": ("example.go", programs.go),
+    "with_odbc.py": ("example.py", lambda source: programs.python_with_odbc(source, source.parent)),
+    "Jdbc.java": ("Example.java", programs.java),
+    "pgx.go": ("example.go", programs.go),
 }
 
 
@@ -84,7 +84,7 @@ def test_the_documented_snippet_prints_what_it_does_with_postgres(on_both, tmp_p
 #: The same for the other protocols. Each writes 1612.5 for a sensor, and most print it.
 OTHER_SNIPPETS = {
     "ADBC by Flight SQL": ("example.py", python, "adbc"),
-    "JDBC by Flight SQL": ("Example.java", lambda source: programs.java(source, **programs.FLIGHT_JDBC), "flight"),
+    "FlightJdbc.java": ("Example.java", lambda source: programs.java(source, **programs.FLIGHT_JDBC), "flight"),
     "InfluxDB's client": ("example.py", python, "influx"),
     "SQL by HTTP": ("example.sh", lambda source: programs.run("sh", "-e", source), "http"),
 }
