@@ -1,10 +1,11 @@
 """As in TimescaleDB, buckets before a policy's `start_offset` outlast the deletion of their raw rows."""
 
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import trefoil
+from harness import trefoil, wait_until
 from harness.steps.final_buckets import (
     DAYS,
     LATE,
@@ -191,3 +192,68 @@ def test_a_block_cannot_refresh_kept_buckets_since_no_rollback_would_undo_that(d
     assert_refused(db, "CALL refresh_continuous_aggregate('daily', NULL, NULL)", "25001")
     db.execute("ROLLBACK")
     assert rows(db) == before
+
+
+@pytest.mark.parametrize("begin", ["BEGIN", "BEGIN ISOLATION LEVEL REPEATABLE READ"])
+@pytest.mark.parametrize("deletion", [THIN, "DELETE FROM r WHERE kw > 100", "TRUNCATE r", DROP_CHUNKS])
+def test_a_late_row_that_is_saved_before_a_deletions_commit_stays_in_its_bucket(db, node, begin, deletion):
+    before = create(db)
+    run(db, POLICY, begin, deletion)
+    node.sql(LATE)
+    shown = sorted(node.sql("TABLE daily"))
+    if deletion.startswith("TRUNCATE"):
+        assert_refused(db, "COMMIT", "40001")
+    else:
+        db.execute("COMMIT")
+        assert shown != rows(db, DAYS)
+    assert rows(db) == shown != before
+
+
+def test_a_late_row_stays_in_its_bucket_when_the_thinned_windows_expire(db, node):
+    create(db)
+    run(db, POLICY, "BEGIN", THIN)
+    node.sql(LATE)
+    shown = sorted(node.sql("TABLE daily"))
+    db.execute("COMMIT")
+    expire(db)
+    assert rows(db) == shown
+
+
+def test_a_deletion_is_refused_if_a_late_row_keeps_its_bucket_from_being_stored(db, node):
+    run(db, READINGS, LATE.replace("T1", "T2"))
+    db.execute(f"CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS {DAYS.replace('sum(kw)', 'sum(1 / kw)')}")
+    run(db, POLICY, "BEGIN", THIN)
+    node.sql("INSERT INTO r SELECT time, 'T1', 0 FROM r")
+    assert_refused(db, "COMMIT", "40001")
+    assert rows(db, "SELECT count(*) FROM r") == [(2,)]
+
+
+def test_a_lone_deletion_among_steady_late_rows_keeps_all_that_came_before_it(db, node):
+    create(db)
+    db.execute(POLICY)
+    count = "SELECT sum(n) FROM daily WHERE turbine = 'T3'"
+    stop, shown = threading.Event(), [0]
+
+    def write_late_rows():
+        with node.connect() as writer:
+            while not stop.is_set():
+                writer.execute(LATE.replace("T1", "T3"))
+                shown.append(rows(writer, count)[0][0])
+
+    with ThreadPoolExecutor() as pool:
+        writing = pool.submit(write_late_rows)
+        try:
+            wait_until(lambda: len(shown) > 3, "late rows are coming")
+            db.execute(THIN)
+        finally:
+            stop.set()
+        writing.result()
+    assert shown == sorted(shown) and rows(db, count) == [(shown[-1],)]
+
+
+@pytest.mark.parametrize("storing", ["REFRESH MATERIALIZED VIEW daily", THIN])
+def test_a_block_that_has_corrected_kept_buckets_stores_others(db, storing):
+    create(db)
+    run(db, POLICY, "DELETE FROM r WHERE time < now() - interval '8 days'", LATE, "SET statement_timeout = '30 s'", "BEGIN")
+    run(db, "UPDATE daily SET total = -1 WHERE day < now() - interval '8 days'", storing, "COMMIT")
+    assert rows(db, "SELECT DISTINCT total FROM daily WHERE day < now() - interval '8 days'") == [(-1,)]

@@ -194,6 +194,7 @@ impl Catalog {
             self.transactions.revision = Some(revision);
             return Ok(());
         }
+        self.check_kept_buckets(change)?;
         let is_of_17 = self.replays_before(18) && !self.replays_before(17);
         let before = (is_of_17 && change.may_name()).then(|| self.tables.clone());
         self.make(stamp, change)?;

@@ -47,7 +47,9 @@ mod users;
 mod watermarks;
 mod windows;
 
-pub use aggregates::{Footprint, Recomputation, Upkeep, bucket_is_final};
+pub use aggregates::{
+    Footprint, Recomputation, Upkeep, bucket_is_final, kept_buckets_were_written,
+};
 pub use assignment::{WEIGHED_KEYS, Weight, assign_keys};
 pub use audit::{AuditLog, Event, EventKind};
 pub use balance::balance;

@@ -50,6 +50,7 @@ pub enum Redefinition {
     /// Outdates the expired windows of a table that an `UPDATE` or a `DELETE` has [missed](TableEntry::windows_missed_at).
     Outdate(TableId, Vec<PartitionId>),
     /// Has a continuous aggregate [keep](trefoil_model::Holdings::keep) these buckets through a deletion of their raw rows.
+    /// It fails if one of them is [stale](Catalog::stale_buckets).
     Keep(TableId, TimeSet),
     /// Has a continuous aggregate compute buckets again.
     Recompute(TableId, Box<Recomputation>),

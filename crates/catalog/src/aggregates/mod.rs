@@ -18,7 +18,7 @@ use trefoil_model::{
 };
 
 pub use self::recompute::Recomputation;
-use crate::{Catalog, TableEntry};
+use crate::{Catalog, Change, Redefinition, TableEntry};
 
 /// An hour, in microseconds.
 const OVERDUE: i64 = 3_600_000_000;
@@ -186,6 +186,28 @@ impl Catalog {
         })
     }
 
+    /// Those of some buckets of an aggregate whose stored rows may lack a write to the raw rows.
+    pub fn stale_buckets(&self, aggregate: TableId, buckets: &TimeSet) -> TimeSet {
+        let aggregate = self.tables.get(&aggregate).and_then(|it| it.table.continuous());
+        let stale = aggregate.map(|it| it.holdings.live().without(&it.holdings.held()));
+        stale.unwrap_or_default().intersect(buckets)
+    }
+
+    /// Fails if a change would [keep](Redefinition::Keep) stale buckets. This comes before any part of the change, since
+    /// the deletion that is committed with it reopens them all.
+    pub(crate) fn check_kept_buckets(&self, change: &Change) -> Result<()> {
+        let keeps_stale = |it: &Redefinition| match it {
+            Redefinition::Keep(id, buckets) => !self.stale_buckets(*id, buckets).is_empty(),
+            _ => false,
+        };
+        let is_refused =
+            |it: &Change| matches!(it, Change::Redefine(all) if all.iter().any(keeps_stale));
+        match change.leaves().into_iter().any(is_refused) {
+            true => Err(kept_buckets_were_written()),
+            false => Ok(()),
+        }
+    }
+
     /// Fails if a step may not be taken.
     pub(crate) fn check_upkeep(&self, step: &Upkeep) -> Result<()> {
         let Upkeep::Expect(id, job, time) = *step else { return Ok(()) };
@@ -243,6 +265,13 @@ impl Catalog {
 fn buckets_have_changed() -> Error {
     let error = ErrorKind::Conflict.error("the aggregate's buckets have changed meanwhile");
     error.with_hint("Run the statement again.")
+}
+
+/// What a commit is told that would keep [stale](Catalog::stale_buckets) buckets. It can be sent again once they are stored.
+pub fn kept_buckets_were_written() -> Error {
+    ErrorKind::Conflict
+        .error("buckets that an aggregate must keep are being written meanwhile")
+        .with_hint("Run the transaction again once those writes have ended.")
 }
 
 /// What a write is told that has a row of one of an aggregate's final buckets.

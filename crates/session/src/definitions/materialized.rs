@@ -19,7 +19,7 @@ use trefoil_sql::statement::{Alteration, Materialization, NewMaterializedView, N
 
 use super::Uncommitted;
 use super::create::{columns_of, schema_of};
-use crate::upkeep::{Filler, rows_of, sql_name};
+use crate::upkeep::{rows_of, sql_name};
 use crate::{Outcome, Session, answer_of};
 
 /// By default, a window of a continuous aggregate has so many buckets: 30 days of ten minutes.
@@ -90,7 +90,7 @@ impl Session {
                         .await?;
                     self.variables.settings.recency.note_write();
                 }
-                Filler::new(&self.engine, &self.loads, entry.id).fill_now(time).await?;
+                self.store_buckets(entry.id, time).await?;
             }
             Materialization::Recompute { from, query } => {
                 let (entry, row) = (aggregate(self)?, self.row_of(from, parameters).await?);
@@ -251,8 +251,7 @@ impl Session {
                     ErrorKind::Unsupported.error("a continuous aggregate cannot be emptied")
                 );
             }
-            let filler = Filler::new(&self.engine, &self.loads, old.id);
-            return filler.fill_now(TimeRange::default()).await;
+            return self.store_buckets(old.id, TimeRange::default()).await;
         }
         let mut copy = Table::clone(&old.table);
         let materialized = Arc::make_mut(&mut copy.declaration).materialized.iter_mut();

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use trefoil_catalog::{Change, EventKind, Redefinition, UserChange};
+use trefoil_catalog::{Change, EventKind, Redefinition, UserChange, kept_buckets_were_written};
 use trefoil_cluster::{Commit, Snapshot};
 use trefoil_model::{Client, ErrorKind, Result, Stamp, TableId};
 use trefoil_sql::modes::Isolation;
@@ -122,18 +122,17 @@ impl Session {
             !users.is_empty() || list.iter().any(|it| matches!(it, Redefinition::Edit(..)));
         let unwritten = self.transaction.replacements.of(&list, &cluster.catalog());
         let (change, client) = as_one_change(list, users, self.client.clone());
-        let (has_rows, serializable) =
-            (self.transaction.has_rows(), self.serializable_reads().await?);
-        let has_read = serializable.as_ref().is_some_and(|(_, tables)| !tables.is_empty());
-        match change {
-            None if !has_rows => return Ok(()),
-            Some(change) if !has_rows && !has_read && unwritten.is_empty() => {
-                self.in_doubt_during(cluster.change(change)).await?;
-            }
-            change => {
-                let outcome = self.rows()?.commit(Commit { change, unwritten, serializable }).await;
-                self.variables.settings.recency.note_write();
-                outcome?;
+        let commit = Commit { change, unwritten, serializable: self.serializable_reads().await? };
+        if commit.change.is_none() && !self.transaction.has_rows() {
+            return Ok(());
+        }
+        for tries in 0.. {
+            match self.send_commit(commit.clone()).await {
+                Err(error) if error == kept_buckets_were_written() => {
+                    Box::pin(self.store_stale(&definitions.list(), tries)).await?;
+                }
+                Err(error) => return Err(error),
+                Ok(()) => break,
             }
         }
         definitions.keep();
@@ -148,6 +147,22 @@ impl Session {
             .await?;
         }
         Ok(())
+    }
+
+    /// A refusal leaves the transaction's rows as they were.
+    async fn send_commit(&mut self, commit: Commit) -> Result<()> {
+        let has_read = commit.serializable.as_ref().is_some_and(|(_, tables)| !tables.is_empty());
+        let needs_rows = self.transaction.has_rows() || has_read || !commit.unwritten.is_empty();
+        match commit {
+            Commit { change: Some(change), .. } if !needs_rows => {
+                self.in_doubt_during(self.engine.cluster().change(change)).await
+            }
+            commit => {
+                let outcome = self.rows()?.commit(commit).await;
+                self.variables.settings.recency.note_write();
+                outcome
+            }
+        }
     }
 
     /// In `SERIALIZABLE`, the transaction's snapshot and the tables that it has read.

@@ -4,21 +4,22 @@
 //! those of its buckets through a deletion that lie before its policy's `start_offset`.
 
 use datafusion::common::ScalarValue;
-use trefoil_catalog::{Catalog, Redefinition, TableEntry};
+use trefoil_catalog::{Catalog, Redefinition, TableEntry, kept_buckets_were_written};
 use trefoil_cluster::{Settings, Snapshot};
 use trefoil_model::{Continuous, Error, ErrorKind, Result, Stamp, TableId, TimeRange, TimeSet};
 use trefoil_sql::statement::Modification;
 
-use super::Filler;
 use crate::Session;
 
-/// How often a deletion tries to store the buckets that must be kept.
+/// How often a deletion, or its commit, tries to store the buckets that must be kept.
 const STORING_TRIES: usize = 5;
+/// Before the try with this number, counted from 0, it holds back the writers of the raw table.
+const TRY_THAT_HOLDS: usize = 1;
 
 impl Session {
     /// The changes that must be committed with a statement, which has `read` its table at a stamp and found so many `rows`.
     pub(crate) async fn consequences_of(
-        &self,
+        &mut self,
         statement: &Modification,
         parameters: &[ScalarValue],
         table: TableId,
@@ -84,13 +85,13 @@ impl Session {
     /// The change that has an aggregate keep those of some buckets which a deletion's time meets. It stores them first.
     /// They would lack whatever the transaction has `written` to them, so that is refused.
     pub(super) async fn keeping(
-        &self,
+        &mut self,
         aggregate: TableId,
         buckets: &TimeSet,
         deleted: TimeRange,
         written: &TimeSet,
     ) -> Result<Option<Redefinition>> {
-        let (cluster, mut tries) = (self.engine.cluster(), 0..STORING_TRIES);
+        let (cluster, mut tries) = (self.engine.cluster().clone(), 0);
         let (mut kept, mut unstorable) = (TimeSet::default(), TimeSet::default());
         let mut written = written.clone();
         for change in self.transaction.definitions.list() {
@@ -111,30 +112,58 @@ impl Session {
             if entry.dropped.is_none() && !wanted.intersect(&written).is_empty() {
                 return Err(cannot_keep(entry, "their rows"));
             }
-            // A bucket that a late row has reached since it was held still has the rows of then.
+            // The commit stores a bucket again if a late row has reached it since it was held.
             kept = kept.iter().chain(wanted.intersect(&holdings.held()).iter()).collect();
             let storable = catalog.retained_buckets(entry, catalog.changed).without(&unstorable);
             let left = wanted.without(&kept).intersect(&storable);
             if left.is_empty() || entry.dropped.is_some() {
                 return Ok((!kept.is_empty()).then_some(Redefinition::Keep(aggregate, kept)));
-            } else if tries.next().is_none() {
-                let name = &entry.table.name;
-                return Err(ErrorKind::Conflict
-                    .error(format!("buckets that \"{name}\" must keep are being written meanwhile"))
-                    .with_hint("Run the statement again once those writes have ended."));
             }
-            for time in left.iter() {
-                match Box::pin(Filler::new(&self.engine, &self.loads, aggregate).fill_now(time))
-                    .await
-                {
-                    // The deletion may be of the very rows that fail the aggregate's query.
-                    Err(error) if error.kind.sqlstate().starts_with("22") => {
-                        unstorable = unstorable.iter().chain([time]).collect();
-                    }
-                    outcome => outcome?,
-                }
+            let failed = self.store_to_keep(aggregate, &left, tries).await?;
+            // The deletion may be of the very rows that fail the aggregate's query.
+            unstorable = unstorable.iter().chain(failed.iter()).collect();
+            tries += 1;
+        }
+    }
+
+    /// Stores again the buckets that some changes keep and that late rows have reached, so that they can be committed.
+    pub(crate) async fn store_stale(
+        &mut self,
+        changes: &[Redefinition],
+        tries: usize,
+    ) -> Result<()> {
+        let catalog = self.engine.cluster().snapshot(None).await?.catalog;
+        for change in changes {
+            if let Redefinition::Keep(aggregate, buckets) = change {
+                let stale = catalog.stale_buckets(*aggregate, buckets);
+                self.store_to_keep(*aggregate, &stale, tries).await?;
             }
         }
+        Ok(())
+    }
+
+    /// Tries to store some buckets, after so many earlier `tries`. Returns those whose rows fail the aggregate's query.
+    async fn store_to_keep(
+        &mut self,
+        aggregate: TableId,
+        buckets: &TimeSet,
+        tries: usize,
+    ) -> Result<TimeSet> {
+        if tries == STORING_TRIES {
+            return Err(kept_buckets_were_written());
+        } else if tries == TRY_THAT_HOLDS {
+            let catalog = self.engine.cluster().catalog();
+            let raw = catalog.tables.get(&aggregate).and_then(|it| it.table.continuous()?.source);
+            self.hold_tables(Vec::from_iter(raw)).await;
+        }
+        let mut failed = Vec::new();
+        for time in buckets.iter() {
+            match Box::pin(self.store_buckets(aggregate, time)).await {
+                Err(error) if error.kind.sqlstate().starts_with("22") => failed.push(time),
+                outcome => outcome?,
+            }
+        }
+        Ok(failed.into_iter().collect())
     }
 
     /// The times outside which a statement's condition holds for no row. All of time is always right.

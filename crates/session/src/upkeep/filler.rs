@@ -22,8 +22,8 @@ use trefoil_scalar::quote_name;
 use trefoil_sql::Query;
 use trefoil_sql::failure::from_datafusion;
 
-use crate::Budget;
 use crate::write::store_buckets;
+use crate::{Budget, Session};
 
 /// A job takes more of the raw table's windows than the last, if that was quicker than this.
 const QUICK_JOB: Duration = Duration::from_secs(1);
@@ -42,7 +42,7 @@ const MANY_PIECES: i64 = 16;
 type Values<'a> = Option<(GroupKey, [&'a ScalarValue; 2])>;
 
 /// Works on one aggregate.
-pub(crate) struct Filler {
+pub(super) struct Filler {
     engine: Arc<Engine>,
     loads: Budget,
     id: TableId,
@@ -61,16 +61,26 @@ struct Look {
     raw: Arc<TableEntry>,
 }
 
+impl Session {
+    /// Stores an aggregate's buckets of some time that have ended, but for those that others write or store meanwhile.
+    pub(crate) async fn store_buckets(&self, aggregate: TableId, time: TimeRange) -> Result<()> {
+        let filler = Filler::new(&self.engine, &self.loads, aggregate);
+        // Statements take turns, or they could take each other's buckets for ever. No answer rests on the lock.
+        let turn = filler.begin()?;
+        // It would wait for ever for the locks of this transaction's own corrections.
+        if self.transaction.times_written(aggregate).await?.is_empty() {
+            let _ = turn.lock_table(aggregate).await;
+        }
+        filler.fill_now(time).await
+    }
+}
+
 impl Filler {
     pub fn new(engine: &Arc<Engine>, loads: &Budget, id: TableId) -> Self {
         Self { engine: engine.clone(), loads: loads.clone(), id }
     }
 
-    /// Stores the buckets of some time that have ended, but for those that others write or store meanwhile.
-    pub async fn fill_now(&self, time: TimeRange) -> Result<()> {
-        // Statements take turns, or they could take each other's buckets for ever. No answer rests on the lock.
-        let turn = self.begin()?;
-        let _ = turn.lock_table(self.id).await;
+    async fn fill_now(&self, time: TimeRange) -> Result<()> {
         // Those that another job has are left to the last, by when it has probably finished.
         for takes_over in [false, true] {
             let wanted = |aggregate: &Table, snapshot: &Snapshot| {

@@ -18,7 +18,8 @@ use trefoil_model::{Table, TimeRange, TimeSet};
 use trefoil_query::Engine;
 use trefoil_sql::failure::contain;
 
-pub(crate) use self::filler::{Filler, rows_of, sql_name};
+use self::filler::Filler;
+pub(crate) use self::filler::{rows_of, sql_name};
 use crate::Budget;
 
 const ROUND: Duration = Duration::from_secs(2);
