@@ -336,3 +336,27 @@ def test_a_second_reading_at_now_is_refused_although_a_tag_was_added_in_between(
         with pytest.raises(errors.UniqueViolation), one.transaction():
             one.execute(STATEMENTS[1] % 1)
     assert values(one) == [0]
+
+
+# Each leaves the reading 0 of the series 'a' at {time}, in a table that has had it at an old time.
+FIRST_READINGS = {
+    "moved in time": "UPDATE t SET time = {time}",
+    "moved to the series": "DELETE FROM t; INSERT INTO t VALUES ({time}, 'b', 0); UPDATE t SET s = 'a'",
+    "upserted": "DELETE FROM t; INSERT INTO t VALUES ({time}, 'a', 0) ON CONFLICT (time, s) DO UPDATE SET v = excluded.v",
+    "inserted unless there": "DELETE FROM t; INSERT INTO t SELECT {time}, 'a', 0 ON CONFLICT DO NOTHING",
+    "copied for a key": """DROP TABLE t; CREATE TABLE t (time timestamptz, s text, v int); INSERT INTO t VALUES ({time}, 'a', 0);
+        ALTER TABLE t ADD PRIMARY KEY (time, s); ALTER TABLE t SET (on_duplicate = 'replace')""",
+}
+
+
+@pytest.mark.parametrize("one", ["WITH (shards = 1)"], indirect=True)
+@pytest.mark.parametrize("time", ["now()", "date_trunc('second', now())"])
+@pytest.mark.parametrize("way", FIRST_READINGS)
+def test_a_reading_at_now_is_not_replaced_however_it_has_got_there(one, way, time):
+    one.execute("INSERT INTO t VALUES ('2026-03-01Z', 'a', 0)")
+    with one.transaction():
+        one.execute(FIRST_READINGS[way].format(time=time))
+        with pytest.raises(errors.UniqueViolation), one.transaction():
+            one.execute(f"INSERT INTO t VALUES ({time}, 'a', 1)")
+        one.execute(f"INSERT INTO t VALUES ({time}, 'a', 0), ({time}, 'c', 2)")
+    assert values(one) == [0, 2]

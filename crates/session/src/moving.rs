@@ -58,7 +58,7 @@ impl Session {
         let load =
             self.load_in_transaction_at(snapshot.clone(), &statement.table, Privilege::Update)?;
         let (query, target) = successors(statement, load.table())?;
-        let load = load.of_moved_rows()?;
+        let load = self.noting_ties(load.of_moved_rows()?);
         let steps = [&statement.as_deletion(), statement];
         let deleted =
             self.try_to_modify_rows(steps, parameters.into(), settings, Some(snapshot)).await?;

@@ -15,11 +15,18 @@ use crate::{Access, Session};
 impl Session {
     /// Begins a write of new rows in the transaction.
     pub(crate) async fn load(&mut self, target: &Target) -> Result<Load> {
-        let mut load = self.load_in_transaction(&target.table, Privilege::Insert).await?;
+        let load = self.load_in_transaction(&target.table, Privilege::Insert).await?;
         self.note_target(
             load.id,
             matches!(target.conflict, Some(Conflict { assignments: None, .. })),
         );
+        let mut load = self.noting_ties(load);
+        load.ties.iter_mut().for_each(|it| it.refuses = true);
+        self.with_defaults(load).await
+    }
+
+    /// Has a load note its keys that the clock dates, so that no later reading of the transaction replaces those rows.
+    pub(crate) fn noting_ties(&self, mut load: Load) -> Load {
         if load.table.declaration.kind == TableKind::Readings && !load.table.has_no_key() {
             let now = self.variables.settings.now(&load.snapshot);
             let ties = Ties::new(
@@ -30,7 +37,7 @@ impl Session {
             );
             load.ties.insert(ties).note_time(load.snapshot.now());
         }
-        self.with_defaults(load).await
+        load
     }
 
     pub(crate) async fn load_in_transaction(
@@ -87,7 +94,7 @@ impl Session {
     ) -> Result<Load> {
         let snapshot = self.engine.cluster().snapshot_to_write().await?;
         let changes = [self.variables.settings.uncommitted.clone(), shown].concat();
-        let load = Load::begin(self, snapshot, table, changes)?;
+        let load = self.noting_ties(Load::begin(self, snapshot, table, changes)?);
         // Its error need not count its rows.
         self.progress.lock().unfinished = None;
         Ok(Load { progress: Arc::default(), destination: Destination::Unseen, ..load })

@@ -91,7 +91,8 @@ impl Load {
         (query, parameters): (&Query, &[ScalarValue]),
     ) -> Result<Vec<usize>> {
         let is_last = matches!(self.destination, Destination::Transaction { commits: true, .. });
-        if is_last && self.ties.is_none() || !self.may_read_clock(&query.text) {
+        let is_checked = self.ties.as_ref().is_some_and(|it| it.refuses);
+        if is_last && !is_checked || !self.may_read_clock(&query.text) {
             return Ok(Vec::new());
         }
         let types = Vec::from_iter(parameters.iter().map(|it| Some(it.data_type())));

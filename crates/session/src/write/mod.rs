@@ -148,7 +148,7 @@ pub(super) struct Load {
     duplicates: duplicates::Duplicates,
     /// Whose points its rows count as, if it copies points and changes their keys.
     copied_bucket: Option<Option<trefoil_model::ShardKey>>,
-    /// Its rows that the clock has dated, if they would replace one another.
+    /// Its rows that the clock has dated, if a later reading could replace them.
     ties: Option<ties::Ties>,
     computed_times: ComputedTimes,
     memory: Reservation,
@@ -327,7 +327,7 @@ impl Load {
         if let Some(clause) = &target.conflict {
             self.on_conflict = conflict::rule(&self.table, clause)?;
             self.duplicates.rule = OnDuplicate::Replace;
-            self.ties = None;
+            self.ties.iter_mut().for_each(|it| it.refuses = false);
         }
         Ok(())
     }

@@ -4,6 +4,8 @@
 //! Those clocks stand still, so the second reading would silently replace the first. Within a batch, the values are
 //! compared here. A row whose key an earlier batch has had is marked like a [rounded](trefoil_model::Rounded) one,
 //! so the transaction judges it by what that key holds after any deletions and rollbacks.
+//!
+//! Every write that gives a reading its key leaves that key here, also one whose own rows are not checked.
 
 use std::hash::{BuildHasher, Hash, Hasher};
 use std::sync::Arc;
@@ -27,6 +29,8 @@ pub(crate) struct DatedKeys(Arc<Mutex<HashSet<u64>>>);
 
 /// One load's rows that are dated by those clocks.
 pub(super) struct Ties {
+    /// If not, it only notes their keys. That is for a load with a rule of its own for duplicates.
+    pub refuses: bool,
     now: i64,
     /// The microseconds within their seconds of the times that the clocks have shown to its statements.
     fractions: Vec<i64>,
@@ -44,7 +48,16 @@ pub(super) struct Ties {
 impl Ties {
     pub fn new(earlier: DatedKeys, table: TableId, time_tags: Vec<usize>, now: i64) -> Self {
         let (fractions, values, marked) = Default::default();
-        let mut ties = Self { now, fractions, time_tags, earlier, table: table.0, values, marked };
+        let mut ties = Self {
+            refuses: false,
+            now,
+            fractions,
+            time_tags,
+            earlier,
+            table: table.0,
+            values,
+            marked,
+        };
         ties.note_time(now);
         ties
     }
@@ -88,7 +101,10 @@ impl Ties {
         earlier.insert(sign(tags));
         for place @ (_, row) in rows.keys.rows().filter(has_dated_key) {
             let (key, values) = (key_hash(rows, place), hash_of_values(rows, row));
-            if *self.values.entry(key).or_insert(values) != values {
+            let first_values = *self.values.entry(key).or_insert(values);
+            if !self.refuses {
+                continue;
+            } else if first_values != values {
                 return Err(row);
             } else if has_gained_tags
                 || earlier.len() >= MOST_KEYS
@@ -169,6 +185,10 @@ mod tests {
         Rows::new(keys, vec![Arc::new(Float64Array::from_iter_values(all.iter().map(|it| it.2)))])
     }
 
+    fn refusing(earlier: &DatedKeys, table: u64) -> Ties {
+        Ties { refuses: true, ..Ties::new(earlier.clone(), TableId(table), Vec::new(), NOW) }
+    }
+
     #[test]
     fn a_batch_may_give_a_key_two_values_except_at_the_clocks_time() {
         for (all, outcome) in [
@@ -179,7 +199,7 @@ mod tests {
             ([(NOW - 456, 0, 1.0), (NOW - 456, 0, 2.0)], Err(1)),
             ([(100 * SECOND, 0, 1.0), (100 * SECOND, 0, 2.0)], Ok(())),
         ] {
-            let mut ties = Ties::new(DatedKeys::default(), TableId(1), Vec::new(), NOW);
+            let mut ties = refusing(&DatedKeys::default(), 1);
             assert_eq!(
                 ties.check(&mut rows(&all), 0, &ComputedTimes::default()),
                 outcome,
@@ -192,7 +212,7 @@ mod tests {
     fn a_key_that_an_earlier_statement_has_dated_in_the_same_table_is_marked() {
         let earlier = DatedKeys::default();
         let write = |table, mut rows: Rows| {
-            let mut ties = Ties::new(earlier.clone(), TableId(table), Vec::new(), NOW);
+            let mut ties = refusing(&earlier, table);
             ties.check(&mut rows, 10, &ComputedTimes::default()).unwrap();
             (ties.end_batch(), rows.rounded.numbers)
         };
