@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import trefoil
+from harness import trefoil, wait_until
 from harness.steps.backup import backup, restore
 from harness.steps.users import refused
 
@@ -105,3 +105,45 @@ def test_what_would_not_have_its_effect_is_refused(shared_cluster, sqlstate, scr
     with refused(sqlstate):
         shared_cluster.sql(script)
     assert shared_cluster.sql("SELECT * FROM system.tables") == []
+
+
+NEW_KEYS = ["CREATE UNIQUE INDEX ON r (time, turbine)", "ALTER TABLE r ADD PRIMARY KEY (time, turbine)", "SELECT create_hypertable('r', 'seen')"]
+
+
+def expire_two_of_three_rows(node):
+    node.sql(f"CREATE TABLE r ({COLUMNS}, seen timestamptz); SELECT create_hypertable('r', by_range('time', INTERVAL '1 day'))")
+    node.sql("INSERT INTO r SELECT at, 'T1', 1, at FROM generate_series(now() - interval '20 days', now(), interval '10 days') at")
+    node.sql("SELECT add_retention_policy('r', INTERVAL '3 days')")
+    wait_until(lambda: node.value("SELECT count(*) FROM r") == 1, "two windows have expired")
+
+
+@pytest.mark.parametrize("new_key", NEW_KEYS)
+def test_a_new_key_leaves_no_expired_window_behind(node, new_key):
+    expire_two_of_three_rows(node)
+    with refused("55000"):
+        node.sql(new_key)
+    node.sql("RESTORE WINDOWS OF r")
+    node.sql(new_key)
+    wait_until(lambda: node.value("SELECT count(*) FROM r") == 1, "the copied windows have expired")
+    node.sql("ALTER TABLE r RESET (retention)")
+    assert node.value("SELECT count(*) FROM r") == 3
+
+
+def test_outdated_windows_must_be_purged_before_a_new_key(node):
+    expire_two_of_three_rows(node)
+    node.sql("UPDATE r SET kw = 2")
+    with refused("55000"):
+        node.sql(NEW_KEYS[0])
+    node.sql("PURGE TRASH OF r")
+    node.sql(NEW_KEYS[0])
+    assert node.sql("SELECT kw FROM r") == [(2,)]
+
+
+def test_a_key_is_not_given_at_a_snapshot_that_lacks_windows_which_have_since_been_restored(node):
+    expire_two_of_three_rows(node)
+    with node.connect() as db:
+        db.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE r")
+        node.sql("RESTORE WINDOWS OF r")
+        with refused("40001"):
+            db.execute(f"{NEW_KEYS[0]}; COMMIT")
+    assert node.value("SELECT count(*) FROM r") == 3

@@ -118,6 +118,25 @@ impl TableEntry {
         })
     }
 
+    /// Fails if a copy of its rows at `stamp` would lack expired windows. They would go with it when the copy replaces it.
+    pub fn check_copy_is_whole(&self, stamp: Stamp) -> Result<()> {
+        if self.trash.oldest_expiry().is_none_or(|oldest| stamp < oldest) {
+            return self.check_still_expired(&self.windows_missed_at(stamp, TimeRange::default()));
+        }
+        let name = &self.table.name;
+        let hint = match self.trash.outdated.is_empty() {
+            true => format!(
+                "Run RESTORE WINDOWS OF {name} first, or give them up: PURGE TRASH OF {name}."
+            ),
+            false => format!(
+                "Run RESTORE WINDOWS OF {name} AS other if you want them, and then PURGE TRASH OF {name}."
+            ),
+        };
+        Err(ErrorKind::NotPopulated
+            .error(format!("\"{name}\" has expired windows in the trash, which could not return to it afterwards"))
+            .with_hint(hint))
+    }
+
     /// Fails if it has outdated windows, which `RESTORE WINDOWS` cannot bring back.
     pub(crate) fn check_none_is_outdated(&self) -> Result<()> {
         if self.trash.outdated.is_empty() {

@@ -1,12 +1,13 @@
 //! Gives a key or a time to a table that was made without: `ADD PRIMARY KEY`, a unique index, and `create_hypertable`.
 //!
 //! Rows are stored by their keys, so they are copied to a new table, which takes the old one's name at the commit.
+//! No statement reaches the trash, so a table that has expired windows there is refused.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use trefoil_catalog::{Expected, Redefinition, TableEntry};
+use trefoil_catalog::{Expected, Redefinition, TableEntry, table_was_dropped};
 use trefoil_cluster::Snapshot;
 use trefoil_model::{
     Declared, Edit, ErrorKind, Result, Rights, Table, TableChanges, TableDefinition, TableId,
@@ -96,8 +97,14 @@ impl Session {
         self.prepare_snapshot(true, true).await?;
         let held = self.held_stamp();
         self.transaction.replacements.note_whole_copy(old.id, held);
+        // A window that expires after the copy's snapshot is in the copy.
+        let fresh = self.fresh_snapshot().await?;
+        let entry = fresh.catalog.tables.get(&old.id).ok_or_else(table_was_dropped)?;
+        entry.check_copy_is_whole(held.unwrap_or(fresh.stamp))?;
+        let mut settings =
+            self.at_held_snapshot(Cow::Borrowed(&self.variables.settings)).into_owned();
+        settings.snapshot.get_or_insert(fresh.id());
         let created = self.create_unseen(&new).await?;
-        let settings = self.at_held_snapshot(Cow::Borrowed(&self.variables.settings)).into_owned();
         let query = Query::new(&format!("SELECT * FROM {}", sql_name(&old.table)));
         self.fill_unseen(TableName::new(schema, name), &created, (&query, Vec::new(), &settings))
             .await?;
