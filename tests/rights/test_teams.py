@@ -199,7 +199,25 @@ def test_no_change_of_a_type_undoes_a_confirmed_revoke(t, order):
     with t.cluster.connect() as db:
         db.execute("BEGIN; " + waiting.format(**t.names))
         t.admin(prompt)
-        with refused("42P01"):
+        with refused("42P01" if order == 1 else "42703"):
             db.execute("COMMIT")
     t.admin(waiting)
     t.denies(t.stranger, "SELECT price FROM {r}")
+
+
+@pytest.mark.parametrize("other", ["ALTER TABLE {r} ADD more int", "GRANT SELECT (kw) ON {r} TO {stranger}", "ALTER TABLE {r} ALTER kw TYPE real"])
+def test_a_columns_revoke_commits_beside_other_changes_of_its_table(t, other):
+    t.admin("GRANT SELECT (price) ON {r} TO {stranger}")
+    with t.cluster.connect() as db:
+        db.execute("BEGIN; REVOKE SELECT (price) ON {r} FROM {stranger}".format(**t.names))
+        t.admin(other)
+        db.execute("COMMIT")
+    t.denies(t.stranger, "SELECT price FROM {r}")
+
+
+def test_a_columns_grant_is_not_lost_to_a_change_of_its_type(t):
+    with t.cluster.connect() as db:
+        db.execute("BEGIN; GRANT SELECT (price) ON {r} TO {stranger}".format(**t.names))
+        t.admin("ALTER TABLE {r} ALTER price TYPE real")
+        with refused("42703"):
+            db.execute("COMMIT")

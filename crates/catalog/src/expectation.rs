@@ -19,6 +19,8 @@ pub enum Expected {
     Text(String),
     /// It has this name, these columns, this retention and these rights, which have been copied to its successor.
     Definition(std::sync::Arc<trefoil_model::Table>),
+    /// The column at this position, which had this name, has been neither dropped nor replaced.
+    Declared(usize, String),
 }
 
 impl Catalog {
@@ -50,6 +52,7 @@ impl Catalog {
             (Expected::Column(at, name), Some(table)) => {
                 (table.declared_at(*at).is_none_or(|it| it.name == *name), name)
             }
+            (Expected::Declared(at, name), Some(table)) => (table.declared_at(*at).is_some(), name),
             (Expected::Text(text), Some(table)) => {
                 (table.view().is_some_and(|it| it.text == *text), &table.name)
             }
@@ -63,7 +66,7 @@ impl Catalog {
         };
         // With these kinds, a statement that is no part of a transaction is decided again.
         let kind = match expected {
-            Expected::Column(..) => ErrorKind::UndefinedColumn,
+            Expected::Column(..) | Expected::Declared(..) => ErrorKind::UndefinedColumn,
             _ => ErrorKind::UndefinedTable,
         };
         let message = format!("\"{name}\" was renamed, replaced or refreshed meanwhile");

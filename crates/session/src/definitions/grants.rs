@@ -30,9 +30,10 @@ impl Session {
                 let (to, mut changes) = (grantees(to)?, Vec::new());
                 for entry in self.granted(snapshot, on)? {
                     // A column that is given another type meanwhile would take the right to another position.
-                    if *revokes && privileges.iter().any(|it| !it.1.is_empty()) {
-                        let unchanged = Expected::Definition(entry.table.clone());
-                        changes.insert(0, Redefinition::Expect(entry.id, unchanged));
+                    for name in privileges.iter().flat_map(|it| &it.1) {
+                        let column =
+                            Expected::Declared(entry.table.declared_named(name)?, name.clone());
+                        changes.push(Redefinition::Expect(entry.id, column));
                     }
                     let edits = grants(&entry.table, *revokes, privileges, &to)?;
                     changes.extend(edits.map(|it| Redefinition::Edit(entry.id, Edit::Rights(it))));
