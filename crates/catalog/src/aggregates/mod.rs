@@ -53,6 +53,20 @@ pub struct Footprint {
     pub deletes: bool,
 }
 
+impl Change {
+    /// The buckets that it has aggregates [keep](Redefinition::Keep).
+    pub(crate) fn kept_buckets(&self) -> impl Iterator<Item = (TableId, &TimeSet)> {
+        let definitions = self.leaves().into_iter().flat_map(|leaf| match leaf {
+            Self::Redefine(all) => &all[..],
+            _ => &[],
+        });
+        definitions.filter_map(|definition| match definition {
+            Redefinition::Keep(aggregate, buckets) => Some((*aggregate, buckets)),
+            _ => None,
+        })
+    }
+}
+
 impl Catalog {
     /// A continuous aggregate's raw table, if a snapshot at `stamp` sees that.
     pub fn raw_table_of(&self, aggregate: &Table, stamp: Stamp) -> Option<&Arc<TableEntry>> {
@@ -196,13 +210,7 @@ impl Catalog {
     /// Fails if a change would [keep](Redefinition::Keep) stale buckets. This comes before any part of the change, since
     /// the deletion that is committed with it reopens them all.
     pub(crate) fn check_kept_buckets(&self, change: &Change) -> Result<()> {
-        let keeps_stale = |it: &Redefinition| match it {
-            Redefinition::Keep(id, buckets) => !self.stale_buckets(*id, buckets).is_empty(),
-            _ => false,
-        };
-        let is_refused =
-            |it: &Change| matches!(it, Change::Redefine(all) if all.iter().any(keeps_stale));
-        match change.leaves().into_iter().any(is_refused) {
+        match change.kept_buckets().any(|(id, kept)| !self.stale_buckets(id, kept).is_empty()) {
             true => Err(kept_buckets_were_written()),
             false => Ok(()),
         }

@@ -9,7 +9,8 @@ use trefoil_model::{
 
 use super::ended_by_barrier;
 use crate::{
-    Catalog, Footprint, PartitionKey, Phase, Transition, table_was_dropped, window_has_expired,
+    Catalog, Change, Footprint, PartitionKey, Phase, Transition, table_was_dropped,
+    window_has_expired,
 };
 
 /// A transaction's changes of rows, all of which a majority of each partition holds durably.
@@ -79,6 +80,17 @@ impl TablePremise {
 }
 
 impl CommitRecord {
+    /// Lets its rows change the buckets that are [kept](crate::Redefinition::Keep) by the `change` that is committed with it.
+    /// Those are still live when its footprints are tested. If one is stored again first, the rows' guards fail.
+    pub fn pass_buckets_kept_by(&mut self, change: &Change) {
+        for (aggregate, buckets) in change.kept_buckets() {
+            let shares = self.shares.iter_mut().filter(|it| it.partition.table() == aggregate);
+            for footprint in shares.flat_map(|it| &mut it.footprints) {
+                footprint.times = footprint.times.without(buckets);
+            }
+        }
+    }
+
     /// How many consecutive stamps the commit takes: one for each part of its largest share.
     pub fn stamps(&self) -> u32 {
         self.shares.iter().map(|share| share.parts.len() as u32).fold(1, u32::max)
