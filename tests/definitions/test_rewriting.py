@@ -101,3 +101,21 @@ def test_no_using_reads_a_column_that_its_statement_has_converted(shared_cluster
         shared_cluster.sql("ALTER TABLE pair ALTER a TYPE bigint USING b, ALTER b TYPE bigint USING a")
     shared_cluster.sql("ALTER TABLE pair ALTER a TYPE bigint USING b, ALTER b TYPE bigint USING abs(b) + 1")
     assert shared_cluster.sql("TABLE pair") == [(1, 20, 21)]
+
+
+DATES = "DROP TABLE IF EXISTS pair; CREATE TABLE pair (id int PRIMARY KEY, date text, b text); INSERT INTO pair VALUES (1, '2026-03-01', '2026-04-01')"
+CONVERT_BOTH = "ALTER TABLE pair ALTER date TYPE date USING date::date, ALTER b TYPE date USING "
+
+
+@pytest.mark.parametrize("using", ["b::date", "CAST(b AS date)", "date '2026-04-01'", "replace(b, 'date', '')::date"])
+def test_a_using_may_have_a_converted_columns_name_as_another_word(shared_cluster, using):
+    shared_cluster.sql(DATES)
+    shared_cluster.sql(CONVERT_BOTH + using)
+    assert shared_cluster.sql("SELECT b - date FROM pair") == [(31,)]
+
+
+@pytest.mark.parametrize("using", ["date::date", 'pair."date" + 1', "(SELECT min(p.date) FROM pair p)"])
+def test_no_using_reads_such_a_column_in_any_spelling(shared_cluster, using):
+    shared_cluster.sql(DATES)
+    with refused("0A000"):
+        shared_cluster.sql(CONVERT_BOTH + using)

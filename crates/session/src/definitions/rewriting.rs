@@ -5,15 +5,17 @@
 use std::time::Instant;
 
 use trefoil_catalog::{Expected, Redefinition, TableEntry, table_was_dropped};
-use trefoil_cluster::{holder, require_on};
+use trefoil_cluster::{Settings, holder, require_on};
 use trefoil_model::{
     ColumnEdit, ColumnType, Declared, Edit, ErrorKind, Privilege, Result, RightsEdit, SqlType,
     Table, TableId,
 };
 use trefoil_scalar::quote_name;
+use trefoil_sql::Query;
 use trefoil_sql::statement::{Alteration, Command, Statement};
 
 use crate::Session;
+use crate::replacements::behind;
 use crate::upkeep::sql_name;
 
 /// Whether it needs more than a change of the definition.
@@ -32,12 +34,16 @@ impl Session {
         mut id: TableId,
         alterations: &[Alteration],
     ) -> Result<()> {
-        check_each_reads_old_values(alterations)?;
+        let mut converted = Vec::new();
         for alteration in alterations {
             match alteration {
                 Alteration::AddKey(key) => id = Box::pin(self.add_key(id, key)).await?,
                 Alteration::Retype { name, ty, using } => {
-                    self.retype(id, name, ty, using.as_deref()).await?
+                    if let Some(using) = using.as_ref().filter(|_| !converted.is_empty()) {
+                        self.check_reads_old_values(id, using, &converted).await?;
+                    }
+                    self.retype(id, name, ty, using.as_deref()).await?;
+                    converted.push(name.as_str());
                 }
                 other => {
                     let changes = self.alter(id, std::slice::from_ref(other)).await?;
@@ -52,6 +58,30 @@ impl Session {
             }
         }
         Ok(())
+    }
+
+    /// In PostgreSQL every `USING` sees the old row. Here one would see the columns that earlier steps have `converted`.
+    async fn check_reads_old_values(
+        &self,
+        id: TableId,
+        using: &str,
+        converted: &[&str],
+    ) -> Result<()> {
+        let table = self.entry(id).await?.table.clone();
+        let query = Query::new(&format!("SELECT ({using}\n) FROM {}", sql_name(&table)));
+        let settings = Settings { plan_cache: false, ..self.variables.settings.clone() };
+        let sources = self.engine.prepare(&query, &[], &settings).await?.sources;
+        let read = behind(&sources, &self.fresh_snapshot().await?);
+        let is_read = |name: &&&str| {
+            table.declared_named(name).is_ok_and(|at| read.contains(&(id, Some(at))))
+        };
+        converted.iter().find(is_read).map_or(Ok(()), |column| {
+            Err(ErrorKind::Unsupported
+                .error(format!(
+                    "USING cannot read \"{column}\", which this statement has converted"
+                ))
+                .with_hint("Convert that column last, or copy it to another first."))
+        })
     }
 
     /// A table as the transaction sees it now.
@@ -168,29 +198,6 @@ impl Session {
         self.transaction.replacements.note_whole_copy(id, held);
         Box::pin(self.modify(update, Vec::new())).await.map(drop)
     }
-}
-
-/// In PostgreSQL every `USING` sees the old row. Here one would see the columns that earlier steps have converted.
-fn check_each_reads_old_values(alterations: &[Alteration]) -> Result<()> {
-    let mut converted = Vec::<&str>::new();
-    for alteration in alterations {
-        let Alteration::Retype { name, using, .. } = alteration else { continue };
-        let text = using.as_deref().unwrap_or_default();
-        let is_named = |column: &&&str| {
-            let mut words = text.split(|it: char| !it.is_alphanumeric() && !"_$".contains(it));
-            words.any(|it| it.eq_ignore_ascii_case(column))
-                || text.contains(&format!("\"{}\"", column.replace('"', "\"\"")))
-        };
-        if let Some(column) = converted.iter().find(is_named) {
-            let message =
-                format!("USING cannot read \"{column}\", which this statement has converted");
-            return Err(ErrorKind::Unsupported
-                .error(message)
-                .with_hint("Convert that column last, or copy it to another first."));
-        }
-        converted.push(name);
-    }
-    Ok(())
 }
 
 fn takes_fractions(old: &SqlType, new: &SqlType) -> bool {
