@@ -1,11 +1,13 @@
 """A TimescaleDB schema loads as it is, and its tables keep every row that TimescaleDB would."""
 
+import json
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from harness import trefoil, wait_until
 from harness.steps.backup import backup, restore
+from harness.steps.migrate import migrate
 from harness.steps.users import refused
 
 COLUMNS = "time timestamptz NOT NULL, turbine text, kw float8"
@@ -147,3 +149,25 @@ def test_a_key_is_not_given_at_a_snapshot_that_lacks_windows_which_have_since_be
         with refused("40001"):
             db.execute(f"{NEW_KEYS[0]}; COMMIT")
     assert node.value("SELECT count(*) FROM r") == 3
+
+
+def test_an_import_replaces_no_row_of_a_hypertable_without_a_key(node, tmp_path):
+    node.sql(WITHOUT_KEY[0])
+    (file := tmp_path / "r.csv").write_text("time,turbine,kw\n" + "2026-03-01 00:00:00Z,T3,1\n" * 5)
+    report = json.loads(trefoil("import", "--url", node.url, "--json", "r", file).stdout)
+    assert (report["rows"], report["replaced"], node.value("SELECT count(*) FROM r")) == (5, 0, 5)
+
+
+def test_an_import_takes_no_second_turbine_for_the_second_pass_of_a_repeated_hour(node, tmp_path):
+    node.sql(WITHOUT_KEY[0])
+    (file := tmp_path / "r.csv").write_text("time,turbine,kw\n2025-10-26 02:30:00,T1,1\n2025-10-26 02:30:00,T2,2\n")
+    options = ["--time-zone", "Europe/Berlin", "--repeated-hour", "in-order"]
+    done = trefoil("import", "--url", node.url, *options, "r", file, check=False)
+    assert "its time is ambiguous" in done.stderr and node.value("SELECT count(*) FROM r") == 0
+
+
+def test_migrate_gives_a_hypertable_without_a_key_none(up):
+    source, target = up(1), up(1)
+    source.sql(f"{WITHOUT_KEY[0]}; {ROWS}")
+    assert "move this one with a backup" in migrate(source, target, check=False).stderr
+    assert target.sql("SELECT * FROM system.tables") == []

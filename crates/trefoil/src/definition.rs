@@ -18,7 +18,7 @@ pub struct Definition {
     pub types: Vec<ColumnType>,
     /// The type of each such column.
     pub declared: Vec<Option<Type>>,
-    /// Empty if the key has none.
+    /// Empty if it has none. A hypertable has one even without a key.
     pub time: String,
     pub tags: Vec<String>,
     pub options: Listed,
@@ -41,6 +41,7 @@ pub struct Listed {
     #[serde(default)]
     adapts_windows: bool,
     on_duplicate: Option<String>,
+    has_key: Option<bool>,
 }
 
 impl Definition {
@@ -86,11 +87,11 @@ impl Definition {
     }
 
     pub fn has_key(&self) -> bool {
-        !self.time.is_empty() || !self.tags.is_empty()
+        self.options.has_key.unwrap_or(!self.time.is_empty() || !self.tags.is_empty())
     }
 
     pub fn is_key(&self, column: &String) -> bool {
-        *column == self.time || self.tags.contains(column)
+        self.has_key() && (*column == self.time || self.tags.contains(column))
     }
 
     /// What a plain write does to a stored reading. A release that does not say replaces it.

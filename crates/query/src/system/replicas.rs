@@ -293,4 +293,5 @@ pub(super) fn table_columns(columns: &mut Columns<'_, TableRow>) {
             && declaration.materialized.is_none();
         has_rule.then(|| declaration.on_duplicate.name().to_owned())
     });
+    columns.boolean("has_key", |row| Some(!row.entry.table.key().is_empty()));
 }

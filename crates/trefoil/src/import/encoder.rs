@@ -123,7 +123,8 @@ impl Encoder {
         );
         let unpivoted_writers = Vec::from_iter(unpivoted.iter().map(Typed::writers));
 
-        let time = self.sent.first().filter(|&&at| self.table.columns[at] == self.table.time);
+        let is_time = |&&at: &&usize| self.table.columns[at] == self.table.time;
+        let time = self.sent.first().filter(is_time).filter(|_| self.table.has_key());
         let times = match typed.first().filter(|_| time.is_some()) {
             Some(Some((Typed::Times(times, _), pick))) => Some((times, *pick)),
             _ => None,

@@ -35,7 +35,7 @@ impl Key {
         create: bool,
         client: &Client,
     ) -> Result<Self> {
-        let own = std::iter::once(&table.time).chain(&table.tags).filter(|it| !it.is_empty());
+        let own = std::iter::once(&table.time).chain(&table.tags).filter(|it| table.is_key(it));
         let own = Vec::from_iter(own.map(|it| plain_name(it)));
         let is_confirmed = BTreeSet::from_iter(&own) == BTreeSet::from_iter(given);
         ensure!(

@@ -111,7 +111,9 @@ pub async fn run(options: Options) -> Result<()> {
         definition => (definition?, None),
     };
 
-    loader.key = definition.columns.iter().filter(|it| definition.is_key(it)).cloned().collect();
+    // A hypertable without a key also tells its rows apart by their times.
+    let places_rows = |it: &&String| definition.is_key(it) || **it == definition.time;
+    loader.key = definition.columns.iter().filter(places_rows).cloned().collect();
     let mut advice = match definition.has_key() {
         true => "Importing the same rows again duplicates nothing.",
         false => "The table has no key, so importing them again would duplicate them.",

@@ -24,8 +24,7 @@ const SECURED: &str = "SELECT relname FROM pg_catalog.pg_class
 /// What a role may do with every table is listed there too.
 const GRANTED: &str = "SELECT DISTINCT table_name FROM information_schema.table_privileges
     WHERE grantee NOT IN ('admin', 'writer') AND (grantee <> 'reader' OR privilege_type <> 'SELECT') ORDER BY 1";
-const USE_A_BACKUP: &str =
-    "only tables of readings in the schema public are copied; move this one with a backup";
+const USE_A_BACKUP: &str = "only tables of readings with a key, in the schema public, are copied; move this one with a backup";
 
 /// What the source may have besides its tables, each with a query for the names.
 pub fn others() -> Vec<(&'static str, String)> {
@@ -82,7 +81,7 @@ pub async fn prepare(
         table => table?,
     };
     ensure!(all.contains(&name), "it is a view, which must be created again");
-    ensure!(!table.time.is_empty(), USE_A_BACKUP);
+    ensure!(table.is_key(&table.time), USE_A_BACKUP);
     check_stays_apart(name, all, target).await?;
     // A writer may fill a table that an admin has made.
     let made = match Definition::read(target, public).await {
