@@ -163,3 +163,25 @@ def test_a_table_without_tags_can_get_some(node):
         with refused("0A000"):
             node.sql(f"ALTER TABLE {wrong} PRIMARY KEY")
     node.verify()
+
+
+@pytest.mark.parametrize(
+    "addition, statement",
+    [
+        ("blade text PRIMARY KEY", "UPDATE t SET kw = 2"),
+        ("blade text PRIMARY KEY", "DELETE FROM t WHERE kw = 1"),
+        ("blade text PRIMARY KEY", "UPDATE t SET turbine = 'T2'"),
+        ("wind float8", "UPDATE t SET turbine = 'T2'"),
+    ],
+)
+def test_a_snapshot_that_lacks_a_column_of_the_rows_that_it_changes_is_told_to_try_again(node, addition, statement):
+    node.sql("CREATE TABLE t (time timestamptz, turbine text, kw float8, PRIMARY KEY (time, turbine)); INSERT INTO t VALUES (now(), 'T1', 1)")
+    with node.connect() as db:
+        db.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t")
+        node.sql(f"ALTER TABLE t ADD {addition}")
+        with refused("40001"):
+            db.execute(statement)
+        db.execute("ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t")
+        db.execute(f"ALTER TABLE t ADD own_{addition}")
+        assert db.execute(statement).rowcount == 1
+        db.execute("COMMIT")

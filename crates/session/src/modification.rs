@@ -50,6 +50,11 @@ impl Session {
         self.variables.settings.clear_by(&self.engine.cluster().catalog());
         let snapshot = self.variables.settings.view(fresh.clone());
         let entry = self.find_as(&snapshot, &statement.table, None)?;
+        if self.is_isolated() {
+            let moved = changes_key(statement, &entry.table).then(|| entry.table.shown_columns());
+            let named = [entry.table.tags.clone(), moved.unwrap_or_default()].concat();
+            self.check_not_added(&entry, &named, &fresh)?;
+        }
         let settings =
             &Box::pin(self.settings_to_modify(statement, &parameters, (&snapshot, &entry))).await?;
         if changes_key(statement, &entry.table) {

@@ -136,6 +136,26 @@ impl Session {
         Err(ErrorKind::Conflict.error(message).with_hint("Run the transaction again."))
     }
 
+    /// Fails a statement that names these columns of each row that it changes, if the transaction's snapshot lacks one.
+    pub(crate) fn check_not_added(
+        &self,
+        now: &TableEntry,
+        columns: &[usize],
+        fresh: &Snapshot,
+    ) -> Result<()> {
+        let Some(stamp) = self.held_for(now.id) else { return Ok(()) };
+        let held = self.variables.settings.view(Snapshot { stamp, catalog: fresh.catalog.clone() });
+        let then = held.catalog.tables[&now.id].table_as_of(stamp);
+        let is_new =
+            |&at: &usize| at >= then.columns.len() || then.hides(at) && !now.table.hides(at);
+        if !columns.iter().any(is_new) {
+            return Ok(());
+        }
+        let name = &now.table.name;
+        let message = format!("\"{name}\" has gained a column since the transaction's snapshot");
+        Err(ErrorKind::Conflict.error(message).with_hint("Run the transaction again."))
+    }
+
     /// Takes note of the tables that a serializable statement reads, also through views.
     async fn note_reads(&mut self, statement: &Statement) -> Result<()> {
         let held = self.engine.cluster().snapshot(self.transaction.held.map(|it| it.0)).await?;
