@@ -190,3 +190,16 @@ def test_a_rounded_time_replaces_no_reading_of_its_own_transaction(one, deleted)
     one.execute(f"BEGIN; DELETE FROM u; {READING(1, 5, 1)}; {READING(1, 5, 1)}")
     with pytest.raises(errors.DataException, match="rounds"):
         one.execute(READING(1, 6, 2))
+
+
+@pytest.mark.parametrize("setting", ["plan_cache = on", "plan_cache = off", "distribute = on"])
+@pytest.mark.parametrize("change", ["ADD n bigint DEFAULT 3", "ALTER n2 TYPE bigint; ALTER TABLE r RENAME n2 TO n"])
+def test_a_snapshot_aggregates_a_column_that_its_transaction_has_added_since(node, change, setting):
+    node.sql("""CREATE TABLE r (time timestamptz, k int, kw float8, n2 int, PRIMARY KEY (time, k));
+        INSERT INTO r VALUES (now(), 1, 1, 3), (now(), 2, 1, 3);
+        CREATE MATERIALIZED VIEW a WITH (timescaledb.continuous) AS SELECT time_bucket('1 day', time), sum(kw) FROM r GROUP BY 1""")
+    with node.connect() as db:
+        db.execute(f"SET trefoil.{setting}; BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE r")
+        db.execute(f"ALTER TABLE r {change}")
+        assert db.execute("SELECT sum(n), max(n) FROM r").fetchall() == [(6, 3)]
+        db.execute("COMMIT")
