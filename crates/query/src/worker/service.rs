@@ -226,9 +226,11 @@ impl Service for NodeService {
 impl Served {
     fn entry(&self, table: trefoil_model::TableId, stamp: Stamp) -> Result<Arc<TableEntry>> {
         let unknown = || ErrorKind::Internal.error("a worker scans a table that it was not shown");
-        let entry_in = |it: &Snapshot| it.catalog.tables.get(&table).map(|it| it.as_of(stamp));
         let snapshot = self.snapshot.lock().clone().ok_or_else(unknown)?;
-        entry_in(&snapshot).ok_or_else(unknown)
+        // The transaction may have added a column since the snapshot.
+        let Snapshot { catalog, .. } =
+            snapshot.with_uncommitted(&self.statement.settings.uncommitted);
+        catalog.tables.get(&table).map(|it| it.as_of(stamp)).ok_or_else(unknown)
     }
 
     fn route(&self, id: StatsId) -> Result<Arc<Route>> {
