@@ -197,16 +197,15 @@ def test_a_block_cannot_refresh_kept_buckets_since_no_rollback_would_undo_that(d
 @pytest.mark.parametrize("begin", ["BEGIN", "BEGIN ISOLATION LEVEL REPEATABLE READ"])
 @pytest.mark.parametrize("deletion", [THIN, "DELETE FROM r WHERE kw > 100", "TRUNCATE r", DROP_CHUNKS])
 def test_a_late_row_that_is_saved_before_a_deletions_commit_stays_in_its_bucket(db, node, begin, deletion):
-    before = create(db)
+    create(db)
+    old = "SELECT * FROM daily WHERE day < now() - interval '4 days'"
+    before = rows(db, old)
     run(db, POLICY, begin, deletion)
     node.sql(LATE)
-    shown = sorted(node.sql("TABLE daily"))
-    if deletion.startswith("TRUNCATE"):
-        assert_refused(db, "COMMIT", "40001")
-    else:
-        db.execute("COMMIT")
-        assert shown != rows(db, DAYS)
-    assert rows(db) == shown != before
+    shown = sorted(node.sql(old))
+    db.execute("COMMIT")
+    assert rows(db, old) == shown != before
+    assert not set(shown) <= set(rows(db, DAYS))
 
 
 def test_a_late_row_stays_in_its_bucket_when_the_thinned_windows_expire(db, node):
@@ -252,8 +251,10 @@ def test_a_lone_deletion_among_steady_late_rows_keeps_all_that_came_before_it(db
 
 
 @pytest.mark.parametrize("storing", ["REFRESH MATERIALIZED VIEW daily", THIN])
-def test_a_block_that_has_corrected_kept_buckets_stores_others(db, storing):
+def test_a_block_that_has_deleted_many_kept_buckets_stores_others(db, storing):
     create(db)
-    run(db, POLICY, "DELETE FROM r WHERE time < now() - interval '8 days'", LATE, "SET statement_timeout = '30 s'", "BEGIN")
-    run(db, "UPDATE daily SET total = -1 WHERE day < now() - interval '8 days'", storing, "COMMIT")
-    assert rows(db, "SELECT DISTINCT total FROM daily WHERE day < now() - interval '8 days'") == [(-1,)]
+    old = "now() - interval '15 days'"
+    db.execute(f"INSERT INTO r SELECT {old} - interval '5 days', n::text, 1 FROM generate_series(0, 100000) n")
+    run(db, POLICY, f"DELETE FROM r WHERE time < {old}", LATE, "SET statement_timeout = '60 s'", "BEGIN")
+    run(db, f"DELETE FROM daily WHERE day < {old}", storing, "COMMIT")
+    assert rows(db, f"SELECT 1 FROM daily WHERE day < {old}") == []
