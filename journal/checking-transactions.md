@@ -66,9 +66,22 @@ Most lie where a step reads or changes what is *committed* from inside a transac
 | A block corrected old rows and then thinned them. The buckets that it kept were stored from committed rows, and lacked its corrections for good. | `25001`. Storing them from the transaction's branch would need buckets that commit with it. |
 | A block added an aggregate or a policy and then deleted rows. No bucket was kept, so rows and statistics both went. | `25001` |
 | `refresh_continuous_aggregate` released kept buckets at once, and `ROLLBACK` did not bring them back. | `25001` in a block, as in TimescaleDB, but only if it meets kept buckets. |
-| A change of type copied a column's rights and default, and so undid a `REVOKE` that committed meanwhile, in either order. | Both expect the table's whole definition. A stricter `Expected::Column` would have changed how old logs replay. |
+| A change of type copied a column's rights and default, and so undid a `REVOKE` that committed meanwhile, in either order. | The change of type expects the table's whole definition. A stricter `Expected::Column` would have changed how old logs replay. |
 | A later `USING` of one `ALTER TABLE` read a column that an earlier one had converted. | `0A000` |
 | A fraction made a field a double, which then rounded long integers of the same request, of later ones, or of a commit after the survey. | Such a line is refused, and the survey is repeated once writers are held. That race has no test. |
 | A second reading at `now()` replaced the first if a tag was added in between. | `23505` |
 
-Five smaller finds are among the [known issues](../docs/known-issues.md).
+Its other finds were mended later, together with their relatives.
+
+| what | now |
+| --- | --- |
+| A late row that was saved between a thinning and its commit left the kept bucket. | [The commit stores that bucket again.](frozen-trash.md#late-rows-before-the-commit) |
+| A reading at `now()` replaced one that an `UPDATE` had moved there. So it did one of an `ON CONFLICT`, or of the copy that gives a table its key. | `23505`. All writes note their dated keys, and differ only in whether they are checked. |
+| A new key left a hypertable's expired windows with the old copy. | `55000` while there are any. Copied rows from the trash would have shown until they expired again, and outdated ones have no place in the new table. `RESTORE WINDOWS` first has the same effect, openly. No other statement replaces a table that can have such windows. |
+| `import` and `migrate` took a hypertable's time for a key. `import` counted rows as replaced, and in a repeated hour moved a second turbine's reading by an hour. | `system.tables` has `has_key`. |
+| `XX000` for an aggregate of a column that was added after the snapshot. The continuous aggregate only mattered because it sent the query to a worker, whose scans were routed by the committed table. | They are routed by the table as the transaction sees it. |
+| `42703` for an `UPDATE` whose snapshot lacked a tag. | `40001`. To take `''` for the tag would be wrong for rows that the transaction has since written with one. |
+| A column's `REVOKE` expected the table's whole definition, and its `GRANT` nothing, so a change of type could swallow that. | Both expect just their column. |
+| `USING b::date` counted as reading a column named `date`. | The binder says what it reads. |
+| A block could not correct the buckets that it had just kept. | It can. |
+| A block that had deleted over 100,000 of an aggregate's rows waited for its own lock when it stored buckets. | It takes no turn then. |

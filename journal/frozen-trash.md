@@ -69,6 +69,22 @@ At first a deletion kept whatever its job had begun. Four deletions at once took
 
 Keeping goes by the times that the condition covers, and not by the rows that were deleted. That freezes more buckets than needed, but none that TimescaleDB would refresh.
 
+### Late rows before the commit
+
+A deletion stores its buckets when it runs, and keeps them when it commits. A row that was saved in between showed in the aggregate, and then left it for good.
+The first design had taken that for a write after the deletion, but queries had seen it before.
+
+| option | why not |
+| --- | --- |
+| Keep the buckets at once, outside the transaction | A rollback would leave them kept. |
+| Always hold the table's writers until the commit | A hold lapses when the client is idle, so no answer can rest on it. It would also stop the ingest for deletions that meet no late row. |
+| Fail the commit with `40001` | Beside steady late rows no deletion would ever commit. |
+| **The catalog refuses to keep a bucket that is not held. The session stores it again, and repeats the commit.** | |
+
+That is right because the committed raw rows still include those that are being deleted. The test comes before the commit's own rows are applied, since they reopen every such bucket.
+From its second try on, a statement or a commit holds the table's writers back, so steady late rows no longer fail it.
+Expiry never had this gap: the catalog decides in one change that a window's buckets are held and that it expires.
+
 ## Old logs
 
 A log of format 15 or 17 must give the state that it gave then, so the old rules could not be deleted. What `apply` reached is in `catalog/replay`. What only a leader or a session ran is gone.
