@@ -7,10 +7,12 @@
 //! A NaN that comes out is always [`f64::NAN`], whichever NaNs went in.
 
 mod block;
+mod decimal_set;
 mod decimals;
 mod digest;
 mod distinct;
 mod dyadic;
+mod entries;
 mod moments;
 mod order;
 mod scaled;
@@ -23,10 +25,10 @@ mod wide;
 pub use block::Splitter;
 pub use decimals::Decimals;
 pub use digest::Digest;
-pub use distinct::Distinct;
+pub use distinct::{Distinct, EncodedDistinct};
 pub use moments::{Comoments, Divisor, Moments, Value};
 pub use order::{canonical, greatest_rank, interpolate, least_rank, rank, unrank};
-pub use sketch::Sketch;
+pub use sketch::{EncodedSketch, Sketch};
 pub use step::Step;
 pub use sum::{Sum, quotient};
 pub use tally::tally;

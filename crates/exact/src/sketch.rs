@@ -18,6 +18,7 @@ use std::hint::select_unpredictable;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::entries::Encoded;
 use crate::order::{canonical, interpolate, rank, unrank};
 use crate::tally::tally;
 use crate::{Decimals, Step};
@@ -45,7 +46,7 @@ pub struct Sketch {
 }
 
 /// What some steps make of some decimals.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize)]
 struct Counted {
     steps: Vec<Step>,
     decimals: Decimals,
@@ -103,6 +104,26 @@ impl Sketch {
         self.take_in(other.buckets);
     }
 
+    /// The same for several that are still bytes. It gives nothing if one is malformed.
+    ///
+    /// The decimals of most are counted in one array, and are never listed by themselves.
+    pub fn merge_all(&mut self, others: &[EncodedSketch]) -> Option<()> {
+        for other in others.iter().filter(|it| it.has_buckets()) {
+            self.merge(other.of_buckets()?);
+        }
+        let counted = || others.iter().filter_map(|it| it.counted.as_ref());
+        let Some((steps, longest)) = counted().max_by_key(|it| it.1.len()) else { return Some(()) };
+        let is_alike = |it: &&(Vec<Step>, Encoded)| it.0 == *steps && it.1.places == longest.places;
+        let alike = Vec::from_iter(counted().filter(is_alike).map(|it| it.1));
+        let all = (alike.len() > 1).then(|| Decimals::of_all(&alike)).flatten();
+        let are_counted = all.map(|it| self.add_decimals(steps, it)).is_some();
+        for (steps, list) in counted().filter(|it| !(are_counted && is_alike(it))) {
+            let decimals = Decimals::decode(*list)?;
+            self.count(Counted { steps: steps.clone(), decimals }.into(), MAX_UNTIDY);
+        }
+        Some(())
+    }
+
     /// The sketch of all but `some` of its values, unless one of those is an end of a bucket that has been joined.
     ///
     /// Those ends are all that decides the shift, so it stays the least at which the rest fit.
@@ -111,9 +132,9 @@ impl Sketch {
         self.tidy();
         for gone in &some.buckets {
             let mut count = gone.count;
-            if let Some(Counted { steps, decimals }) = self.counted.as_deref_mut() {
-                count =
-                    decimals.take_out(count, |it| key(Step::apply_all(steps, it)) == gone.least);
+            if let Some(counted) = &mut self.counted {
+                let values = counted.values();
+                count = counted.decimals.take_out(count, |at| key(values[at]) == gone.least);
             }
             if count > 0 {
                 let at = self.buckets.partition_point(|it| it.greatest < gone.least);
@@ -469,12 +490,22 @@ impl Serialize for Bytes<'_> {
     }
 }
 
-impl<'de> Deserialize<'de> for Sketch {
-    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        let (bytes, counted) = <(&[u8], _)>::deserialize(from)?;
-        let &[shift @ ..64, width @ 1..=8, ref bytes @ ..] = bytes else {
-            return Err(D::Error::custom("not a sketch"));
-        };
+/// A serialised [`Sketch`], whose lists are still bytes.
+#[derive(Deserialize)]
+pub struct EncodedSketch<'a> {
+    buckets: &'a [u8],
+    #[serde(borrow)]
+    counted: Option<(Vec<Step>, Encoded<'a>)>,
+}
+
+impl EncodedSketch<'_> {
+    fn has_buckets(&self) -> bool {
+        !matches!(self.buckets, [0, 1..=8])
+    }
+
+    /// The sketch without what it has only counted, unless it is malformed.
+    fn of_buckets(&self) -> Option<Sketch> {
+        let &[shift @ ..64, width @ 1..=8, ref bytes @ ..] = self.buckets else { return None };
         let (greatest, width) = (if shift > 0 { 8 } else { 0 }, usize::from(width));
         let bucket = |bytes: &[u8]| {
             let word = |at: usize| u64::from_le_bytes(*bytes[at..].first_chunk().expect("it fits"));
@@ -482,7 +513,21 @@ impl<'de> Deserialize<'de> for Sketch {
             Bucket { count, least: word(0) as i64, greatest: word(greatest) as i64 }
         };
         let buckets = bytes.chunks_exact(8 + greatest + width).map(bucket).collect();
-        Ok(Self { shift, buckets, counted, waiting: Vec::new() })
+        Some(Sketch { shift, buckets, counted: None, waiting: Vec::new() })
+    }
+}
+
+impl<'de> Deserialize<'de> for Sketch {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let encoded = EncodedSketch::deserialize(from)?;
+        let decode = || {
+            let mut sketch = encoded.of_buckets()?;
+            if let Some((steps, list)) = encoded.counted {
+                sketch.counted = Some(Counted { steps, decimals: Decimals::decode(list)? }.into());
+            }
+            Some(sketch)
+        };
+        decode().ok_or_else(|| D::Error::custom("not a sketch"))
     }
 }
 

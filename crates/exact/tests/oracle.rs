@@ -225,16 +225,21 @@ proptest! {
             if is_single { f64::from(decimal as f32) } else { decimal }
         };
         let values = Vec::from_iter(digits.into_iter().enumerate().map(reading));
-        let mut merged = sketch_of(&[f64::EPSILON]);
+        let (mut merged, mut states) = (sketch_of(&[f64::EPSILON]), Vec::new());
+        let mut at_once = merged.clone();
         for some in values.chunks(piece) {
             let mut own = Sketch::default();
             own.add_after(steps, some);
             merged.merge(shipped(&own));
+            states.push(postcard::to_stdvec(&own).unwrap());
+        }
+        for some in states.chunks(7) {
+            at_once.merge_all(&encoded(some)).unwrap();
         }
         let results = Vec::from_iter(values.iter().map(|&it| Step::apply_all(steps, it)).chain([f64::EPSILON]));
         let rest = merged.clone().without(&sketch_of(&results[..1]));
         prop_assert!(rest.is_some() || results.len() > Sketch::BUCKETS);
-        for (sketch, results) in [(Some(shipped(&merged)), &results[..]), (rest, &results[1..])] {
+        for (sketch, results) in [(Some(shipped(&merged)), &results[..]), (Some(shipped(&at_once)), &results[..]), (rest, &results[1..])] {
             let mut plain = Sketch::default();
             plain.add_all(results);
             for (sketch, fraction) in sketch.iter().cycle().zip([0.0, 0.01, 0.333, 0.5, 0.99, 1.0]) {
@@ -264,14 +269,20 @@ proptest! {
             }
         };
         let keys = Vec::from_iter(digits.into_iter().enumerate().map(key));
-        let mut merged = Distinct::default();
+        let (mut merged, mut at_once, mut states) = (Distinct::default(), Distinct::default(), Vec::new());
         for some in keys.chunks(piece).chain(keys.chunks(2 * piece).step_by(2)) {
             let mut own = Distinct::default();
             own.extend(some.iter().copied());
             merged.merge(shipped(&own));
+            if !has_others {
+                own = Distinct::default();
+                some.chunks(500).for_each(|it| own.add_doubles(&Vec::from_iter(it.iter().copied().map(unrank))));
+            }
+            states.push(postcard::to_stdvec(&own).unwrap());
         }
+        states.chunks(7).for_each(|some| at_once.merge_all(&encoded(some)));
         let expected = std::collections::BTreeSet::from_iter(keys).len();
-        prop_assert_eq!([shipped(&merged).count(), merged.count()], [expected; 2]);
+        prop_assert_eq!([shipped(&merged).count(), merged.count(), at_once.count()], [expected; 3]);
     }
 }
 
@@ -288,6 +299,30 @@ fn a_value_inside_a_joined_bucket_can_be_taken_out_and_leaves_the_sketch_of_the_
         sketch = rest.unwrap_or(plain);
     }
     assert!((50..100).contains(&taken), "{taken}");
+}
+
+#[test]
+fn counts_that_would_overflow_a_word_are_merged_all_the_same() {
+    let mut sketch = sketch_of(&[1.5, 2.5, 2.5]);
+    sketch.tidy();
+    (0..30).for_each(|_| sketch.merge(sketch.clone()));
+    let (states, mut merged) = (vec![postcard::to_stdvec(&sketch).unwrap(); 2], Sketch::default());
+    merged.merge_all(&encoded(&states)).unwrap();
+    assert_eq!([0.33, 0.34].map(|it| merged.percentile(it)), [Some(1.5), Some(2.5)]);
+}
+
+#[test]
+fn distinct_doubles_have_one_zero_and_one_nan_and_agree_with_their_codes() {
+    let mut set = Distinct::default();
+    set.add_doubles(&[-0.0, f64::NAN, -f64::NAN, -1.5]);
+    set.add_doubles(&[0.0, -1.5, 0.1f32.into()]);
+    // These are -1.5, 0.1 as a float, and 0.1.
+    set.add_codes(2, &[-300, 21, 20]);
+    assert_eq!(shipped(&set).count(), 5);
+}
+
+fn encoded<'a, T: serde::Deserialize<'a>>(states: &'a [Vec<u8>]) -> Vec<T> {
+    states.iter().map(|it| postcard::from_bytes(it).unwrap()).collect()
 }
 
 fn sketch_of(values: &[f64]) -> Sketch {

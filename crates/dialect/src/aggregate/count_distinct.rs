@@ -9,7 +9,7 @@ use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::function::AccumulatorArgs;
 use trefoil_exact::Distinct;
 
-use super::fold::{Accumulators, Fold};
+use super::fold::{Accumulators, Fold, decode};
 use super::function::Definition;
 use super::keys::{Floats, Keys, Words};
 
@@ -69,8 +69,13 @@ impl<K: Keys<Key = i64>> Fold for Counting<K> {
         set.merge(other.clone());
     }
 
-    fn absorb(&self, set: &mut Distinct, other: Distinct) {
-        set.merge(other);
+    fn merge_encoded<'a>(
+        &self,
+        set: &mut Distinct,
+        others: impl Iterator<Item = &'a [u8]>,
+    ) -> Result<()> {
+        set.merge_all(&others.map(decode).collect::<Result<Vec<_>>>()?);
+        Ok(())
     }
 
     fn tidy(&self, set: &mut Distinct) {

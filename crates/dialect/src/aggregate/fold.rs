@@ -13,8 +13,8 @@ use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, LargeBinaryBuilder};
 use arrow::buffer::NullBuffer;
 use datafusion::common::{Result, ScalarValue, exec_datafusion_err};
 use datafusion::logical_expr::{Accumulator, EmitTo, GroupsAccumulator};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use super::framed::Framed;
 use super::sliding::Sliding;
@@ -52,9 +52,13 @@ pub trait Fold: Debug + Send + Sync + 'static {
 
     fn merge(&self, state: &mut Self::State, other: &Self::State);
 
-    /// The same, for states that gain by taking over the other's memory.
-    fn absorb(&self, state: &mut Self::State, other: Self::State) {
-        self.merge(state, &other);
+    /// The same for some states that are still bytes.
+    fn merge_encoded<'a>(
+        &self,
+        state: &mut Self::State,
+        others: impl Iterator<Item = &'a [u8]>,
+    ) -> Result<()> {
+        others.map(decode).try_for_each(|other| other.map(|it| self.merge(state, &it)))
     }
 
     /// Readies a state to be serialised, if that would otherwise take a copy of it.
@@ -109,10 +113,8 @@ impl<F: Fold> Accumulator for Single<F> {
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
-        for other in decode(&states[0]) {
-            self.fold.absorb(&mut self.state[0], other?);
-        }
-        Ok(())
+        let others = states[0].as_binary::<i64>().iter().map(Option::unwrap_or_default);
+        self.fold.merge_encoded(&mut self.state[0], others)
     }
 
     fn state(&mut self) -> Result<Vec<ScalarValue>> {
@@ -149,14 +151,14 @@ impl<F: Fold> Grouped<F> {
             let ahead = &groups[start..stretch.end];
             let run = run_length(ahead);
             if run >= SHORTEST_RUN {
-                tracked::<F>(&mut heap_bytes, &mut states[ahead[0]], |state| {
+                tracked::<F, _>(&mut heap_bytes, &mut states[ahead[0]], |state| {
                     fold.add_run(state, rows, start..start + run);
                 });
                 start += run;
                 continue;
             }
             for &group in ahead.iter().take(STRIDE) {
-                tracked::<F>(&mut heap_bytes, &mut states[group], |state| {
+                tracked::<F, _>(&mut heap_bytes, &mut states[group], |state| {
                     fold.add(state, rows, start);
                 });
                 start += 1;
@@ -182,7 +184,9 @@ impl<F: Fold> Grouped<F> {
         let mut start = 0;
         for (state, end) in self.states.iter_mut().zip(ends) {
             let picks = &picks[std::mem::replace(&mut start, end)..end];
-            tracked::<F>(&mut self.heap_bytes, state, |it| self.fold.add_picked(it, rows, picks));
+            tracked::<F, _>(&mut self.heap_bytes, state, |it| {
+                self.fold.add_picked(it, rows, picks)
+            });
         }
     }
 
@@ -212,14 +216,15 @@ fn has_long_runs(groups: &[usize]) -> bool {
 
 /// Changes a state, and keeps `heap_bytes` up to date with it.
 #[inline(always)]
-fn tracked<F: Fold>(
+fn tracked<F: Fold, T>(
     heap_bytes: &mut usize,
     state: &mut F::State,
-    change: impl FnOnce(&mut F::State),
-) {
+    change: impl FnOnce(&mut F::State) -> T,
+) -> T {
     let before = F::heap_bytes(state);
-    change(state);
+    let outcome = change(state);
     *heap_bytes = *heap_bytes + F::heap_bytes(state) - before;
+    outcome
 }
 
 impl<F: Fold> GroupsAccumulator for Grouped<F> {
@@ -243,11 +248,11 @@ impl<F: Fold> GroupsAccumulator for Grouped<F> {
 
     fn merge_batch(&mut self, states: &[ArrayRef], groups: &[usize], count: usize) -> Result<()> {
         self.states.resize_with(count, Default::default);
-        for (other, &group) in decode(&states[0]).zip(groups) {
-            let other = other?;
-            tracked::<F>(&mut self.heap_bytes, &mut self.states[group], |state| {
-                self.fold.absorb(state, other);
-            });
+        let mut others = states[0].as_binary::<i64>().iter().map(Option::unwrap_or_default);
+        for same in groups.chunk_by(|a, b| a == b) {
+            tracked::<F, _>(&mut self.heap_bytes, &mut self.states[same[0]], |state| {
+                self.fold.merge_encoded(state, others.by_ref().take(same.len()))
+            })?;
         }
         Ok(())
     }
@@ -319,9 +324,7 @@ pub fn encode<S: Serialize>(states: impl ExactSizeIterator<Item = S>) -> Result<
     Ok(Arc::new(column.finish()))
 }
 
-fn decode<S: DeserializeOwned>(column: &ArrayRef) -> impl Iterator<Item = Result<S>> {
-    column.as_binary::<i64>().iter().map(|bytes| {
-        postcard::from_bytes(bytes.unwrap_or_default())
-            .map_err(|error| exec_datafusion_err!("cannot decode an aggregate's state: {error}"))
-    })
+pub fn decode<'a, S: Deserialize<'a>>(bytes: &'a [u8]) -> Result<S> {
+    postcard::from_bytes(bytes)
+        .map_err(|error| exec_datafusion_err!("cannot decode an aggregate's state: {error}"))
 }

@@ -128,6 +128,14 @@ impl<F: Fold> Fold for Part<F> {
         self.0.merge(state, other);
     }
 
+    fn merge_encoded<'a>(
+        &self,
+        state: &mut Self::State,
+        others: impl Iterator<Item = &'a [u8]>,
+    ) -> Result<()> {
+        self.0.merge_encoded(state, others)
+    }
+
     fn tidy(&self, state: &mut Self::State) {
         self.0.tidy(state);
     }

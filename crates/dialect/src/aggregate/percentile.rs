@@ -6,12 +6,12 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, Float64Array};
 use arrow::buffer::ScalarBuffer;
 use arrow::datatypes::{DataType, Float64Type};
-use datafusion::common::{Result, ScalarValue, plan_err};
+use datafusion::common::{Result, ScalarValue, exec_datafusion_err, plan_err};
 use datafusion::logical_expr::function::AccumulatorArgs;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use trefoil_exact::{Sketch, interpolate, rank, unrank};
 
-use super::fold::{Accumulators, Fold};
+use super::fold::{Accumulators, Fold, decode};
 use super::function::{Definition, Order, constant};
 use super::kept::Kept;
 use super::keys::{Keys, Listed, with_keys};
@@ -231,8 +231,13 @@ impl Fold for Approximate {
         sketch.merge(other.clone());
     }
 
-    fn absorb(&self, sketch: &mut Sketch, other: Sketch) {
-        sketch.merge(other);
+    fn merge_encoded<'a>(
+        &self,
+        sketch: &mut Sketch,
+        others: impl Iterator<Item = &'a [u8]>,
+    ) -> Result<()> {
+        let merged = sketch.merge_all(&others.map(decode).collect::<Result<Vec<_>>>()?);
+        merged.ok_or_else(|| exec_datafusion_err!("a percentile's state is garbled"))
     }
 
     fn tidy(&self, sketch: &mut Sketch) {

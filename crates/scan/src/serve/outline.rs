@@ -34,7 +34,10 @@ pub(super) fn of(
         {
             arithmetic(only).map(Outline::Sketch)
         }
-        Some(call) if call.fun().name() == "trefoil_count_distinct" => Some(Outline::OfDifferent),
+        Some(call) if call.fun().name() == "trefoil_count_distinct" => {
+            let is_of_column = canonical_of(only).and_then(chain).is_some_and(|it| it.is_empty());
+            Some(if is_of_column { Outline::Distinct } else { Outline::OfDifferent })
+        }
         Some(_) => None,
     }
 }
@@ -48,10 +51,14 @@ pub(super) fn picks_by(call: &AggregateFunctionExpr) -> Option<(usize, bool)> {
         ("last_value", Some(key)) => (key.expr.clone(), !key.options.descending),
         _ => return None,
     };
-    let canonical =
-        key.downcast_ref::<ScalarFunctionExpr>().filter(|it| it.name() == CANONICAL.name());
-    let column = canonical.map_or(&key, |it| &it.args()[0]).downcast_ref::<Column>()?;
+    let column = canonical_of(&key).unwrap_or(&key).downcast_ref::<Column>()?;
     Some((column.index(), is_greatest))
+}
+
+/// What an expression makes canonical, if that is what it does.
+fn canonical_of(expr: &PhysicalExprRef) -> Option<&PhysicalExprRef> {
+    let call = expr.downcast_ref::<ScalarFunctionExpr>()?;
+    (call.name() == CANONICAL.name()).then(|| &call.args()[0])
 }
 
 /// A call's state without some of its rows, whose state is given too.

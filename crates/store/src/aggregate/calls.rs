@@ -254,7 +254,7 @@ pub fn compact(call: &dyn Compiled, all: &mut [States], which: Compaction) -> Re
 /// stay as they are. Each of the two has at most one.
 pub fn take_out(call: &dyn Compiled, cell: &mut States, [old, new]: [&States; 2]) -> Option<()> {
     let Some(old) = old.all().first() else { return Some(()) };
-    if matches!(call.outline(), Some(Outline::OfDifferent)) {
+    if matches!(call.outline(), Some(Outline::Distinct | Outline::OfDifferent)) {
         return None;
     }
     let earlier = cell.all().len().checked_sub(new.all().len())?;

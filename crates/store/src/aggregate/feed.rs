@@ -5,7 +5,8 @@
 use std::ops::Range;
 
 use foldhash::HashMap;
-use trefoil_exact::{Decimals, Sketch};
+use serde::Serialize;
+use trefoil_exact::{Decimals, Distinct, Sketch};
 use trefoil_kernels::lanes::{Arithmetic, Digits, Isa, Row};
 use trefoil_model::Result;
 
@@ -28,7 +29,9 @@ type Target<'a> = (&'a Question, &'a mut Partial, &'a mut Adder);
 
 enum Purpose {
     /// The part at this position is a sketch of what some arithmetic makes of the values.
-    Sketch(usize, Arithmetic),
+    Sketch(usize, Arithmetic, OwnStates<Sketch>),
+    /// That one is the set of the values.
+    Distinct(usize, OwnStates<Distinct>),
     /// Some parts take the values, and perhaps need each only once.
     Parts { parts: Range<usize>, ignore_repeats: bool },
     /// The values have yet to meet the question's formulas for rows and keys, and then all its parts. Their cells are places.
@@ -39,6 +42,45 @@ impl Purpose {
     /// Whether a value must come as often as it was read.
     fn needs_each(&self) -> bool {
         matches!(self, Self::Parts { ignore_repeats: false, .. })
+    }
+}
+
+/// The state of a call for each cell, where the store knows what that is.
+#[derive(Default)]
+struct OwnStates<S> {
+    of_cells: HashMap<u32, S>,
+    heap_bytes: usize,
+}
+
+impl<S: Default + Serialize> OwnStates<S> {
+    fn change(
+        &mut self,
+        cell: u32,
+        heap_bytes: fn(&S) -> usize,
+        change: impl FnOnce(&mut S),
+    ) -> Result<()> {
+        let state = self.of_cells.entry(cell).or_default();
+        self.heap_bytes -= heap_bytes(state);
+        change(state);
+        self.heap_bytes += heap_bytes(state);
+        Ok(())
+    }
+
+    fn bytes(&self) -> usize {
+        self.heap_bytes + self.of_cells.capacity() * size_of::<(u32, S)>()
+    }
+
+    fn move_into(&mut self, column: &mut Column, tidy: fn(&mut S)) {
+        let (Column::Calls(_, cells), mut bytes) = (column, Vec::new()) else {
+            unreachable!("only a call has such states")
+        };
+        for (cell, mut state) in self.of_cells.drain() {
+            tidy(&mut state);
+            bytes.clear();
+            postcard::to_io(&state, &mut bytes).expect("plain data serialises");
+            cells[cell as usize].push(&bytes);
+        }
+        self.heap_bytes = 0;
     }
 }
 
@@ -57,16 +99,16 @@ pub struct Feed {
     /// The codes of decimals that have so many places.
     codes: Backlog<i32>,
     places: u8,
-    /// That of each cell, and their memory.
-    sketches: HashMap<u32, Sketch>,
-    sketch_bytes: usize,
 }
 
 impl Feed {
     /// For some parts that have one formula, of one value.
     pub fn of_parts(parts: Range<usize>, outline: Option<&Outline>, value: usize) -> Box<Self> {
         let purpose = match outline {
-            Some(Outline::Sketch(it)) => Purpose::Sketch(parts.start, it.clone()),
+            Some(Outline::Sketch(it)) => {
+                Purpose::Sketch(parts.start, it.clone(), OwnStates::default())
+            }
+            Some(Outline::Distinct) => Purpose::Distinct(parts.start, OwnStates::default()),
             _ => Purpose::Parts {
                 parts,
                 ignore_repeats: matches!(outline, Some(Outline::OfDifferent)),
@@ -81,20 +123,22 @@ impl Feed {
     }
 
     fn new(purpose: Purpose, value: usize) -> Box<Self> {
-        let (backlog, codes, sketches) = Default::default();
-        Box::new(Self { purpose, value, backlog, codes, places: 0, sketches, sketch_bytes: 0 })
+        let (backlog, codes) = Default::default();
+        Box::new(Self { purpose, value, backlog, codes, places: 0 })
     }
 
     pub fn bytes(&self) -> usize {
-        self.backlog.bytes()
-            + self.codes.bytes()
-            + self.sketch_bytes
-            + self.sketches.capacity() * size_of::<(u32, Sketch)>()
+        let own = match &self.purpose {
+            Purpose::Sketch(.., sketches) => sketches.bytes(),
+            Purpose::Distinct(_, sets) => sets.bytes(),
+            Purpose::Parts { .. } | Purpose::Question => 0,
+        };
+        self.backlog.bytes() + self.codes.bytes() + own
     }
 
     /// Whether it does arithmetic itself, which is only right for [usual](trefoil_kernels::lanes::Isa::are_usual) values.
     pub fn computes(&self) -> bool {
-        matches!(&self.purpose, Purpose::Sketch(_, it) if !it.is_empty())
+        matches!(&self.purpose, Purpose::Sketch(_, it, _) if !it.is_empty())
     }
 
     /// Takes the readings that some masks have, and may use some `room` for rows. Says how many values it gave to formulas.
@@ -127,26 +171,29 @@ impl Feed {
         Ok(given)
     }
 
-    /// Adds the values that wait, and moves any sketches into their cells.
+    /// Adds the values that wait, and moves its own states into their cells.
     pub fn finish(&mut self, (question, partial, adder): Target) -> Result<()> {
         self.drain((question, partial, adder))?;
-        let mut bytes = Vec::new();
-        if let Purpose::Sketch(part, _) = self.purpose
-            && let Column::Calls(_, cells) = &mut partial.sheet.columns[part]
-        {
-            for (cell, mut sketch) in self.sketches.drain() {
-                sketch.tidy();
-                bytes.clear();
-                postcard::to_io(&sketch, &mut bytes).expect("plain data serialises");
-                cells[cell as usize].push(&bytes);
+        let columns = &mut partial.sheet.columns;
+        match &mut self.purpose {
+            Purpose::Sketch(part, _, sketches) => {
+                sketches.move_into(&mut columns[*part], Sketch::tidy)
             }
+            Purpose::Distinct(part, sets) => sets.move_into(&mut columns[*part], Distinct::tidy),
+            Purpose::Parts { .. } | Purpose::Question => {}
         }
-        self.sketch_bytes = 0;
         Ok(())
     }
 
     fn drain(&mut self, (question, partial, adder): Target) -> Result<usize> {
-        let Self { purpose, value, backlog, codes, places, sketches, sketch_bytes } = self;
+        let Self { purpose, value, backlog, codes, places } = self;
+        if let Purpose::Distinct(_, sets) = purpose {
+            let bytes = Distinct::heap_bytes;
+            backlog.drain(|cell, values| sets.change(cell, bytes, |it| it.add_doubles(values)))?;
+            codes
+                .drain(|cell, codes| sets.change(cell, bytes, |it| it.add_codes(*places, codes)))?;
+            return Ok(0);
+        }
         let mut drain_both = |add: &mut dyn FnMut(u32, Values) -> Result<()>| {
             backlog.drain(|cell, values| add(cell, Values::Doubles(values)))?;
             codes.drain(|cell, codes| {
@@ -154,18 +201,14 @@ impl Feed {
                 add(cell, Values::Counted(counted, codes.len()))
             })
         };
-        if let Purpose::Sketch(_, arithmetic) = purpose {
+        if let Purpose::Sketch(_, arithmetic, sketches) = purpose {
             drain_both(&mut |cell, values| {
-                let sketch = sketches.entry(cell).or_default();
-                *sketch_bytes -= sketch.heap_bytes();
-                match values {
+                sketches.change(cell, Sketch::heap_bytes, |sketch| match values {
                     Values::Doubles(values) => sketch.add_after(arithmetic.steps(), values),
                     Values::Counted(decimals, _) => {
                         sketch.add_decimals(arithmetic.steps(), decimals)
                     }
-                }
-                *sketch_bytes += sketch.heap_bytes();
-                Ok(())
+                })
             })?;
             return Ok(0);
         }

@@ -81,6 +81,8 @@ pub enum Outline {
     Moments(Arithmetic),
     /// The same for a [`Sketch`](trefoil_exact::Sketch).
     Sketch(Arithmetic),
+    /// The same for the [`Distinct`](trefoil_exact::Distinct) values of the column itself.
+    Distinct,
     /// As [`Value`](Self::Value) or [`Moments`](Self::Moments), for a formula that also reads constants.
     WithConstants(Chain),
     /// A call to which a value that it has had already makes no difference.
