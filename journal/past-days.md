@@ -42,6 +42,19 @@ With `by_region` lost, such a query costs up to twice as much, from `by_time`. C
 
 Segments are now opened with `POSIX_FADV_RANDOM`. Readers join near ranges themselves, and [fetch ahead](reading-ahead.md) when reads are slow. An earlier trial had a sensor's deviation over 11 hours take 52 MB from the disk with it, for 124.
 
+## The distance to the roofline
+
+These are worked out from the figures above, and nothing was run for them.
+
+| | we take | the limit | how it was counted | distance |
+| --- | --- | --- | --- | --- |
+| bytes of an old row | 1.77 | about 1.1 | The steps between decimal readings hold 0.33 to 0.39 bytes, by the generator's own test, in each of three replicas. That leaves out times, gaps, summaries and the floats. | at most 1.6 times |
+| blocks for four sensors of a turbine, an hour | 7 | 4 | Each sensor has 3,400 rows, and a block 4,096. | 1.75 times |
+| blocks for all series, 10 s | 250 | 83 | 340,000 rows. The grain of `by_time` is 30 s, which is the whole difference. | 3 times |
+| ns to pack a row again | 32 to 35 | about 4 | 0.5 to [read a page](pages.md), and 3.3 in which [a prototype](frames.md) flushes a row | 8 times, on 0.3 cores |
+
+The disk's own limit is not known, since no disk was timed.
+
 ## Not done
 
 - **None of this was measured from a disk,** nor on a cluster. The counts of blocks are all that is known. The hour's grain does nothing for yesterday, which still has pages.
