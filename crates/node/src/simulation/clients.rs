@@ -148,7 +148,7 @@ impl Clients {
         // The first window is busy, and the others are quiet for long enough to be sealed.
         let among = if rand::random_bool(0.75) { SHARDS as usize } else { usize::MAX };
         let some = partitions().take(among).choose_multiple(&mut rand::rng(), any(&[1, 1, 2]));
-        let any_two = partitions().choose_multiple(&mut rand::rng(), 2);
+        let any_three = partitions().choose_multiple(&mut rand::rng(), 3);
         match rand::random_range(0..50) {
             0..15 => self.write(some).await,
             15..25 => {
@@ -156,13 +156,13 @@ impl Clients {
                 self.read(some, Recency::Fresh).await
             }
             25..32 => self.read(some, Recency::Fresh).await,
-            32..39 => self.read(any_two, Recency::Fresh).await,
-            39..45 => self.read(any_two, Recency::Stale).await,
+            32..39 => self.read(any_three, Recency::Fresh).await,
+            39..45 => self.read(any_three, Recency::Stale).await,
             _ => {
                 // A stamp that has been read at, or one near it that may not even have been issued.
                 let known = Stamp(self.0.checker.any_snapshot()?.1.0);
                 let near = any(&[known, known.minus(up_to(ms(500))), known.plus(up_to(ms(2000)))]);
-                self.read(any_two, Recency::Pinned(SnapshotId(near.0))).await
+                self.read(any_three, Recency::Pinned(SnapshotId(near.0))).await
             }
         }
     }
@@ -310,9 +310,8 @@ impl Clients {
                 };
                 self.on(node, read).await?;
                 let was_sought = recency == Recency::Sealed;
-                checker.count_if(is_sealed, "answers from sealed partitions");
-                checker
-                    .count_if(is_sealed && !was_sought, "unsought answers from sealed partitions");
+                checker.count_if(is_sealed && !was_sought, "answers from sealed partitions");
+                checker.count_if(is_sealed && was_sought, "answers sought from sealed partitions");
                 checker.count_if(recency == Recency::Stale, "stale answers");
                 checker.count_if(matches!(recency, Recency::Pinned(_)), "pinned answers");
                 Some(())

@@ -76,7 +76,7 @@ const COVERAGE: [(&str, u64); 29] = [
     ("new leaders of the catalog", 5),
     ("new leaders of partitions", 20),
     ("answers from sealed partitions", 200),
-    ("unsought answers from sealed partitions", 150),
+    ("answers sought from sealed partitions", 50),
     ("reopenings", 50),
     ("stale answers", 200),
     ("pinned answers", 200),
