@@ -77,4 +77,6 @@ How writes wait while tails of 128 MiB outgrow `wal_size` has not been measured.
 That question was later put in (c5741722), and taken out again. `test_writes_go_round_a_leader_whose_connections_keep_being_reset` then failed 59 times of 60, against none of 60 before and none of 30 after.
 Why it keeps the leads from moving there was not traced.
 Taking it out shifted the storms' timing. Their ordinary clients then had 1,105 answers from sealed partitions, where they had had 1,513, and where 1,200 had just been asked of them alone.
-That floor again counts the client that looks out for seals too, and the ordinary ones have one of 900. No promise was broken in either run.
+No promise was broken in either run. That floor was first lowered to 900, which was wrong. It is 1,200 again, and those clients' reads of any partitions now take three of them, not two.
+
+The question was tried once more on a host with a load of 150 to 190, and the test passed 16 times of 16. So it may fail only where rounds follow each other within the half second for which a finding holds. That is unconfirmed, and the question stays out.
