@@ -196,6 +196,7 @@ Why things are as they are, with what was tried and what failed.
 - [Checking the promises](checking-the-promises.md)
 - [What Trefoil promises, and whether it does](the-numbered-promises.md)
 - [Would our tests find the bugs of 860ddf4?](finding-the-bugs-again.md)
+- [Do the bugs of earlier releases stay mended?](earlier-bugs-on-0.3.0.md)
 - [Suspicions, and what came of them](suspicions.md)
 - [The fixes from 860ddf4 to 9b22ba1](fixes-after-860ddf4.md)
 - [The lesser limits of security](lesser-limits-of-security.md)

@@ -5,7 +5,7 @@ import contextlib
 import signal
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import psycopg
 import pytest
@@ -171,6 +171,24 @@ def test_a_leader_that_gets_no_large_message_is_replaced_or_gone_round(unstarted
             wait_until(lambda: [asked.sql(LARGE_WRITE)], "a write is saved", timeout=40)
         relays.choked_links.clear()
         assert eventually(lambda: asked.value("SELECT count(*) FROM t")) == 6000
+
+
+@known_issue("only echoes show the fault if the leader has no entry on its way, and the last such leader still counts as choked")
+def test_a_leader_that_gets_no_large_message_stalls_no_write_for_over_two_seconds(unstarted):
+    cluster = unstarted()
+    with Relays(cluster) as relays, ThreadPoolExecutor(1) as thread:
+        fill(cluster, shards=6, rows=3000)
+        for _ in range(12):
+            choked = eventually(cluster.catalog_leader)
+            asked = next(node for node in cluster.nodes if node is not choked)
+            relays.choked.add(choked.number)
+            writing = thread.submit(wait_until, lambda: [asked.sql(LARGE_WRITE)], "a write is saved")
+            stalled = wait([writing], timeout=2).not_done
+            writing.result()
+            relays.choked.clear()
+            assert eventually(lambda: asked.value("SELECT count(*) FROM t")) == 6000
+            if stalled:
+                raise StillBroken("a write took over 2 s")
 
 
 def test_writes_go_round_a_leader_whose_connections_keep_being_reset(unstarted):
