@@ -105,3 +105,30 @@ def test_a_refresh_sees_late_rows_corrections_and_a_turbine_that_is_in_two_place
     ]
     readings.copy(shared_cluster, elsewhere, "changing")
     check(SECONDS[35], is_in_order=False)
+
+
+def test_a_row_off_the_beat_is_a_step_although_the_rows_around_it_are_alike(shared_cluster):
+    def check(changes):
+        for panel, call in PANELS.items():
+            if call and "model" not in panel:
+                query = sql(panel, "offbeat", SECONDS[0])
+                expected = shared_cluster.sql(query, distribute="on")
+                for layout in ["by_time", "by_region", "by_sensor"]:
+                    assert node.sql(query, layout=layout, tiles="off") == expected, (query, layout)
+                assert any("Totals:" in line for line, in node.sql(f"EXPLAIN ANALYZE {query}")), query
+        counters = "SELECT num_changes(counter_agg(time, value)) FROM offbeat GROUP BY turbine ORDER BY turbine"
+        assert [count for count, in node.sql(counters)] == changes
+
+    def write(rows):
+        readings.copy(shared_cluster, rows, "offbeat")
+        shared_cluster.sql("CHECKPOINT")
+
+    node, changes = shared_cluster.node(1), [1] * TURBINES
+    shared_cluster.sql(readings.create("offbeat"))
+    write([readings.row(second, turbine=it, value=2.0 + (second > SECONDS[77])) for second in SECONDS for it in range(TURBINES)])
+    check(changes)
+    # Among equal rows, next to a step, and in place of a row.
+    for turbine, second in [(5, SECONDS[200] + 1), (3, SECONDS[78] + 1), (7, SECONDS[450])]:
+        write([readings.row(second, turbine=turbine, value=0.5)])
+        changes[turbine] += 2
+        check(changes)

@@ -23,7 +23,7 @@ pub use aggregate::{
     COUNT_DISTINCT, FIRST_VALUE, Framed, InParts, LAST, MAX, MIN, SUM, charging_frames_to,
     in_parts, is_of_parts, keep_the_same, undivided,
 };
-pub use aggregate::{STEP_COUNT, STEPS, closing, from_bits, is_walk};
+pub use aggregate::{STEP_COUNT, STEPS, closing, from_bits, is_walk, notable_steps};
 pub use rewrite::{COUNTERS, ORDERED, RANKS};
 pub use rewrite::{IsTableTime, Rewritten, Rule};
 pub use rewrite::{

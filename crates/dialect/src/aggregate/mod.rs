@@ -30,6 +30,9 @@ pub use stretches::closing;
 
 use std::sync::{Arc, LazyLock};
 
+use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::buffer::BooleanBuffer;
+use arrow::datatypes::Float64Type;
 use datafusion::logical_expr::AggregateUDF;
 use trefoil_exact::Divisor::{One, Population, Sample};
 
@@ -115,6 +118,22 @@ static WALKS: LazyLock<[Arc<AggregateUDF>; 9]> = LazyLock::new(|| {
 /// Whether the aggregate of this name goes from row to row in time, and so takes a [`closing`] state.
 pub fn is_walk(name: &str) -> bool {
     WALKS.iter().any(|it| it.name() == name)
+}
+
+/// For a call of a walk with these arguments, whatever their times: whether the step from each row to the one so many
+/// `places` later may count. There is no answer if any may.
+pub fn notable_steps(name: &str, args: &[ArrayRef], places: usize) -> Option<BooleanBuffer> {
+    let values =
+        args.get(1)?.as_primitive_opt::<Float64Type>().filter(|it| it.null_count() == 0)?;
+    let (from, to) = (values.values(), values.values().get(places..)?);
+    match name {
+        "trefoil_steps" | "trefoil_step_count" => Some(steps::notable(args, (from, to))),
+        "trefoil_delta" | "trefoil_rate" | "trefoil_num_resets" => {
+            Some(stretches::each_step((from, to), |from, to| to < from))
+        }
+        "trefoil_num_changes" => Some(stretches::each_step((from, to), |from, to| to != from)),
+        _ => None,
+    }
 }
 
 /// Every aggregate that is defined here. Each takes the place of any other with one of its names.

@@ -8,7 +8,7 @@ use arrow::array::{
     Array, ArrayRef, AsArray, BooleanArray, Int64Array, Int64Builder, ListBuilder,
     TimestampMicrosecondArray,
 };
-use arrow::buffer::NullBuffer;
+use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Float64Type, Int64Type, TimeUnit};
 use datafusion::common::{Result, ScalarValue};
@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::fold::Accumulators;
 use super::function::{Definition, constant};
-use super::stretches::{InOrder, Point, Stretch, Walk};
+use super::stretches::{InOrder, Point, Stretch, Walk, each_step};
 
 /// `f(time, value, may_begin, may_end, must_differ)` takes the steps from a row that may begin one to the next, if that
 /// may end one. With the constant `must_differ`, it leaves out those between two values of the same bits.
@@ -36,6 +36,17 @@ pub fn from_bits(bits: Int64Array, ty: &DataType) -> Result<ArrayRef> {
         DataType::Float64 => Arc::new(bits.unary::<_, Float64Type>(|it| f64::from_bits(it as u64))),
         _ => cast(&bits, ty)?,
     })
+}
+
+/// The [notable](super::notable_steps) steps of a call, given its values and those from some later row on.
+pub(super) fn notable(args: &[ArrayRef], values @ (from, to): (&[f64], &[f64])) -> BooleanBuffer {
+    let [may_begin, may_end, must_differ] = [2, 3, 4].map(|at| args[at].as_boolean().values());
+    // A test that is null may have either bit, which can only make more steps notable.
+    let may_pass = &may_begin.slice(0, to.len()) & &may_end.slice(from.len() - to.len(), to.len());
+    match must_differ.iter().next() {
+        Some(true) => &may_pass & &each_step(values, |from, to| from.to_bits() != to.to_bits()),
+        _ => may_pass,
+    }
 }
 
 impl Definition for Steps {
@@ -92,6 +103,10 @@ impl Walk for Sieve {
     /// How many were taken, and which if they are listed.
     type Steps = (u64, Vec<[Point<Reading>; 2]>);
     type Rows = (TimestampMicrosecondArray, Int64Array, Vec<u8>);
+
+    fn arguments(&self) -> usize {
+        5
+    }
 
     fn read(&self, args: &[ArrayRef]) -> Result<Self::Rows> {
         let bits = match args[1].as_primitive_opt::<Float64Type>() {

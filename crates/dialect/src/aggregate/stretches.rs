@@ -6,14 +6,17 @@
 //!
 //! A row may turn up within a stretch all the same, if its group is also in another partition. The fold then
 //! fails, and the query is run as a plain scan, which closes nothing.
+//!
+//! A replica may also *leap* over rows whose steps are not [notable](super::notable_steps), and says so in one more argument.
+//! A state cannot be sent unless closing has found no other row within any leap.
 
 use std::fmt::Debug;
 
-use arrow::array::ArrayRef;
-use arrow::buffer::NullBuffer;
+use arrow::array::{ArrayRef, AsArray, Int64Array};
+use arrow::buffer::{BooleanBuffer, NullBuffer};
 use datafusion::common::{Result, exec_datafusion_err};
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use trefoil_model::TimeRange;
 
 use super::fold::{Fold, encode};
@@ -26,6 +29,9 @@ pub trait Walk: Debug + Send + Sync + 'static {
     type Steps: Clone + Debug + Default + Send + Sync + Serialize + DeserializeOwned;
     /// As in [`Fold`].
     type Rows;
+
+    /// How many its calls have.
+    fn arguments(&self) -> usize;
 
     fn read(&self, args: &[ArrayRef]) -> Result<Self::Rows>;
 
@@ -64,6 +70,41 @@ pub struct State<Value, Steps> {
     is_tangled: bool,
     /// See [`closing`].
     closes: Option<TimeRange>,
+    leaps: Leaps,
+}
+
+/// The times from and to which each leap among the loose rows goes.
+#[derive(Clone, Debug, Default)]
+struct Leaps(Vec<[i64; 2]>);
+
+impl Serialize for Leaps {
+    fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
+        match self.0.is_empty() {
+            true => to.serialize_unit(),
+            false => Err(serde::ser::Error::custom("a row may lie within a leap")),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Leaps {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        <()>::deserialize(from).map(|()| Self::default())
+    }
+}
+
+/// Whether each pair of values passes a test, as far as the second list goes.
+#[inline]
+pub(super) fn each_step(
+    (from, to): (&[f64], &[f64]),
+    test: impl Fn(f64, f64) -> bool,
+) -> BooleanBuffer {
+    let byte = |(from, to): (&[f64], &[f64])| {
+        from.iter().zip(to).rfold(0, |all, (&from, &to)| all << 1 | u8::from(test(from, to)))
+    };
+    let ((eights, rest), (earlier, _)) = (to.as_chunks::<8>(), from.as_chunks::<8>());
+    let mut bytes = Vec::from_iter(earlier.iter().zip(eights).map(|(from, to)| byte((from, to))));
+    bytes.push(byte((&from[to.len() - rest.len()..to.len()], rest)));
+    BooleanBuffer::new(bytes.into(), 0, to.len())
 }
 
 /// For each time a state which, merged into another, says that the rows added to that one are all that it has then.
@@ -90,8 +131,21 @@ impl<W: Walk> InOrder<W> {
     }
 
     fn stretch(&self, points: &[Point<W::Value>]) -> Option<Stretch<W::Value, W::Steps>> {
+        self.stretch_with(points, &mut Vec::new())
+    }
+
+    /// Takes out of `leaps`, which has the earliest last, those that go from one point to the next.
+    fn stretch_with(
+        &self,
+        points: &[Point<W::Value>],
+        leaps: &mut Vec<[i64; 2]>,
+    ) -> Option<Stretch<W::Value, W::Steps>> {
         let (&first, &last, mut steps) = (points.first()?, points.last()?, W::Steps::default());
-        points.windows(2).for_each(|pair| self.0.step(&mut steps, pair[0], pair[1]));
+        for pair in points.windows(2) {
+            if leaps.pop_if(|it| *it == [pair[0].0, pair[1].0]).is_none() {
+                self.0.step(&mut steps, pair[0], pair[1]);
+            }
+        }
         Some(Stretch { first, last, steps, margins: [0; 2] })
     }
 
@@ -122,6 +176,7 @@ impl<W: Walk> InOrder<W> {
         state: &mut <Self as Fold>::State,
     ) -> Result<Option<Stretch<W::Value, W::Steps>>> {
         Self::sort_loose(state);
+        state.is_tangled |= !state.leaps.0.is_empty();
         let (mut whole, mut loose) = (None::<Stretch<_, _>>, &state.loose[..]);
         let mut add = |next: Stretch<_, _>| match &mut whole {
             Some(whole) => {
@@ -143,11 +198,12 @@ impl<W: Walk> InOrder<W> {
 
 impl<W: Walk> Fold for InOrder<W> {
     type State = State<W::Value, W::Steps>;
-    type Rows = W::Rows;
+    /// With the times from which they have been leapt to, if any have.
+    type Rows = (W::Rows, Option<Int64Array>);
     const GROWS: bool = true;
 
     fn read(&self, args: &[ArrayRef]) -> Result<Self::Rows> {
-        self.0.read(args)
+        Ok((self.0.read(args)?, args.get(self.0.arguments()).map(|it| it.as_primitive().clone())))
     }
 
     fn nulls(&self, args: &[ArrayRef]) -> Option<NullBuffer> {
@@ -155,11 +211,21 @@ impl<W: Walk> Fold for InOrder<W> {
     }
 
     fn add(&self, state: &mut Self::State, rows: &Self::Rows, row: usize) {
-        state.loose.push(W::point(rows, row));
+        self.add_run(state, rows, row..row + 1);
     }
 
-    fn add_run(&self, state: &mut Self::State, rows: &Self::Rows, run: std::ops::Range<usize>) {
-        state.loose.extend(run.map(|row| W::point(rows, row)));
+    fn add_run(
+        &self,
+        state: &mut Self::State,
+        (rows, leaps): &Self::Rows,
+        run: std::ops::Range<usize>,
+    ) {
+        let start = state.loose.len();
+        state.loose.extend(run.clone().map(|row| W::point(rows, row)));
+        if let Some(leaps) = leaps {
+            let each = leaps.values()[run].iter().zip(&state.loose[start..]);
+            state.leaps.0.extend(each.map(|(&from, to)| [from, to.0]).filter(|it| it[0] != it[1]));
+        }
     }
 
     fn merge(&self, state: &mut Self::State, other: &Self::State) {
@@ -167,8 +233,15 @@ impl<W: Walk> Fold for InOrder<W> {
         state.is_tangled |= other.is_tangled;
         other.stretches.iter().for_each(|stretch| self.insert(state, stretch.clone()));
         let Some(time) = other.closes else { return };
+        let count = state.loose.len();
         Self::sort_loose(state);
-        if let Some(stretch) = self.stretch(&std::mem::take(&mut state.loose)) {
+        // Of two rows with one time, the one that is kept may not be that from which a leap began.
+        if state.loose.len() < count && !state.leaps.0.is_empty() {
+            return;
+        }
+        state.leaps.0.sort_by(|a, b| b.cmp(a));
+        let loose = std::mem::take(&mut state.loose);
+        if let Some(stretch) = self.stretch_with(&loose, &mut state.leaps.0) {
             let margins =
                 [stretch.first.0.abs_diff(time.first), time.last.abs_diff(stretch.last.0)];
             self.insert(state, Stretch { margins, ..stretch });
@@ -180,6 +253,8 @@ impl<W: Walk> Fold for InOrder<W> {
     }
 
     fn heap_bytes(state: &Self::State) -> usize {
-        state.loose.capacity() * size_of::<Point<W::Value>>() + size_of_val(&state.stretches[..])
+        state.loose.capacity() * size_of::<Point<W::Value>>()
+            + size_of_val(&state.stretches[..])
+            + size_of_val(&state.leaps.0[..])
     }
 }

@@ -96,6 +96,10 @@ impl Walk for Timeline {
     type Steps = Sum;
     type Rows = (TimestampMicrosecondArray, Float64Array);
 
+    fn arguments(&self) -> usize {
+        2 + usize::from(self.measure.has_method())
+    }
+
     fn read(&self, args: &[ArrayRef]) -> Result<Self::Rows> {
         Ok((args[0].as_primitive().clone(), args[1].as_primitive().clone()))
     }

@@ -7,12 +7,15 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, LargeBinaryArray, RecordBatch};
+use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use arrow::row::{RowConverter, SortField};
 use datafusion::common::{DFSchema, Result as PlanResult};
 use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
 use datafusion::logical_expr::{EmitTo, Expr, GroupsAccumulator};
 use datafusion::physical_expr::aggregate::{AggregateFunctionExpr, LoweredAggregateBuilder};
+use datafusion::physical_expr::expressions::Column;
+use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_expr::{GroupsAccumulatorAdapter, PhysicalExprRef, create_physical_expr};
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, PhysicalGroupBy};
@@ -209,6 +212,16 @@ impl Compiled for Decoded {
         self.is_walk
     }
 
+    fn notable_steps(&self, columns: Vec<ArrayRef>, places: usize) -> Option<BooleanBuffer> {
+        let is_time = |it: Column| self.input.field(it.index()).data_type().is_temporal();
+        let (time, others) = self.expressions.split_first()?;
+        (time.is::<Column>() && !others.iter().flat_map(collect_columns).any(is_time))
+            .then_some(())?;
+        let rows = columns.first()?.len();
+        let arguments = self.evaluate_all(columns, rows).ok()?;
+        trefoil_dialect::notable_steps(self.call.as_ref()?.fun().name(), &arguments, places)
+    }
+
     fn without(&self, state: &[u8], some: &[u8]) -> Option<Vec<u8>> {
         outline::without(self.call.as_deref()?, state, some)
     }
@@ -245,8 +258,10 @@ struct Running {
 }
 
 impl Accumulator for Running {
-    fn add(&mut self, columns: Vec<ArrayRef>, groups: &[usize], count: usize) -> Result<()> {
-        let arguments = self.formula.evaluate_all(columns, groups.len())?;
+    fn add(&mut self, mut columns: Vec<ArrayRef>, groups: &[usize], count: usize) -> Result<()> {
+        let leaps = columns.split_off(self.formula.input.fields().len());
+        let mut arguments = self.formula.evaluate_all(columns, groups.len())?;
+        arguments.extend(leaps);
         self.states.update_batch(&arguments, groups, None, count).map_err(declined)
     }
 

@@ -8,6 +8,7 @@
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::{ArrayRef, LargeBinaryArray};
+use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::DataType;
 use trefoil_kernels::lanes::Arithmetic;
 use trefoil_model::{Error, ErrorKind, Grouping, Result, TimeRange};
@@ -112,6 +113,12 @@ pub trait Compiled: Send + Sync {
     /// [closed](Accumulator::close), and then take no further row of their time.
     fn is_walk(&self) -> bool {
         false
+    }
+
+    /// For a walk, if it can tell without the times: whether the step from each row to the one so many places later may count.
+    /// Its accumulator then takes a further column, with the time from which each row has been leapt to, or else the row's own.
+    fn notable_steps(&self, _columns: Vec<ArrayRef>, _places: usize) -> Option<BooleanBuffer> {
+        None
     }
 
     /// For a call of an aggregate function: a state without some of its rows, whose state is given too,

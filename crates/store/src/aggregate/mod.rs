@@ -66,12 +66,13 @@ mod sweep;
 mod tiles;
 mod tiling;
 mod totals;
+mod walks;
 mod wholes;
 mod workspace;
 
 use std::sync::Arc;
 
-use trefoil_model::{Cost, Filter, Result, Stamp, TimeRange};
+use trefoil_model::{Cost, ErrorKind, Filter, Result, Stamp, TimeRange};
 use trefoil_resources::Share;
 
 use crate::View;
@@ -340,6 +341,20 @@ impl Aggregation {
 
     /// Does a bounded piece of the work. The last step gives the totals, and none may follow it.
     pub fn step(&mut self) -> Result<Option<Totals>> {
+        let question = self.nested.as_ref().map_or(&self.sweep.question, |it| &it.question);
+        let leaping =
+            (question.may_leap && question.aggregate.has_walk()).then(|| question.clone());
+        match (self.try_step(), leaping) {
+            (Err(error), Some(question)) if error.kind == ErrorKind::TooLarge => {
+                let (blocks_before, question) = (self.blocks_read(), question.without_leaps());
+                *self = Self { blocks_before, ..Self::new(&Arc::new(question))? };
+                Ok(None)
+            }
+            (outcome, _) => outcome,
+        }
+    }
+
+    fn try_step(&mut self) -> Result<Option<Totals>> {
         self.sweep.step()?;
         let cells = &self.sweep.partial;
         if cells.sheet.len() as u64 > most_cells(cells) || self.sweep.call_bytes() > MAX_BYTES {

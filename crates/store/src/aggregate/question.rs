@@ -19,6 +19,7 @@ use crate::version::Version;
 /// summaries save nothing unless it has more.
 const PERIODS_FOR_ENDS: u64 = 4;
 
+#[derive(Clone)]
 pub struct Question {
     pub version: Arc<Version>,
     pub stamp: Stamp,
@@ -29,6 +30,8 @@ pub struct Question {
     pub values: Vec<usize>,
     /// Without one, no shortcut is taken.
     pub cache: Option<Cache>,
+    /// Whether a [walk](super::walks) may be spared the rows that cannot matter to it.
+    pub may_leap: bool,
 }
 
 /// What may stand in for rows: summaries at all, counts of whole stems, and summaries of whole cohorts.
@@ -60,7 +63,12 @@ impl Question {
             filter: filter.clone(),
             aggregate: aggregate.clone(),
             cache: cache.cloned(),
+            may_leap: true,
         })
+    }
+
+    pub fn without_leaps(&self) -> Self {
+        Self { may_leap: false, ..self.clone() }
     }
 
     /// The question of its inner groups alone, in some of its time. Those of some buckets are `unneeded`.
@@ -68,7 +76,8 @@ impl Question {
         let known = (!unneeded.is_empty()).then(|| Known::new(self.stamp, unneeded));
         let aggregate = Aggregate { known, ..self.aggregate.inner() };
         let asked = (&Filter { time, ..self.filter.clone() }, &aggregate);
-        Self::new(Arc::clone(&self.version), self.stamp, asked, self.cache.as_ref())
+        let inner = Self::new(Arc::clone(&self.version), self.stamp, asked, self.cache.as_ref())?;
+        Ok(Self { may_leap: self.may_leap, ..inner })
     }
 
     pub fn grouping(&self) -> &Grouping {

@@ -158,6 +158,20 @@ impl Adder {
         )
     }
 
+    /// Adds what its formula reads to a part that is a call.
+    pub fn add_to_call(
+        &mut self,
+        (part, formula): (usize, usize),
+        columns: Vec<ArrayRef>,
+        stretches: &Stretches,
+    ) -> Result<()> {
+        let running = match &mut self.running[part] {
+            Some(running) => running,
+            none => none.insert(Running::new(&*self.question.aggregate.formulas[formula])?),
+        };
+        running.add(columns, stretches.iter().map(|(cell, rows)| (cell, rows.len())))
+    }
+
     fn add_batch(
         &mut self,
         all: &Batch,
@@ -191,7 +205,7 @@ impl Adder {
         parts: &[(usize, &Part)],
         sheet: &mut Sheet,
     ) -> Result<()> {
-        let (Self { question, resolved, running, .. }, stretches) = (self, &batch.stretches);
+        let Batch { resolved, stretches, .. } = batch;
         let (at, first) = parts[0];
         match (&mut sheet.columns[at], first.of) {
             (Column::Counts(counts), Operand::Row) => stretches.count(counts),
@@ -204,14 +218,9 @@ impl Adder {
                 }
             }
             (&mut Column::Calls(call, _), _) => {
-                let running = match &mut running[at] {
-                    Some(running) => running,
-                    none => none.insert(Running::new(&*question.aggregate.formulas[call])?),
-                };
                 let best = batch.best_for(call);
                 let batch = best.as_ref().unwrap_or(batch);
-                let lengths = batch.stretches.iter().map(|(cell, rows)| (cell, rows.len()));
-                running.add(batch.columns_of(call)?, lengths)?;
+                self.add_to_call((at, call), batch.columns_of(call)?, &batch.stretches)?;
             }
             _ => batch.add_values(parts, &mut sheet.columns)?,
         }

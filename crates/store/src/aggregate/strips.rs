@@ -26,6 +26,7 @@ use super::rows::Adder;
 use super::sheet::{Column, Latest, Sheet};
 use super::stretches::Stretches;
 use super::subtotals::Subtotals;
+use super::walks::Walker;
 use crate::rowset::RowSet;
 use crate::series::Tags;
 use crate::strip::{Strip, TimeOf, lanes_within};
@@ -61,6 +62,7 @@ pub struct StripAdder {
     question: Arc<Question>,
     resolved: Arc<Resolved>,
     jobs: Vec<Job>,
+    walkers: Vec<Walker>,
     /// The tags by which the question tells its series apart.
     telling: Tags,
     /// What takes their place, if it takes a formula to find a reading's cell.
@@ -171,6 +173,7 @@ impl StripAdder {
             question: Arc::clone(question),
             resolved: Arc::clone(resolved),
             jobs,
+            walkers: Walker::all_for(question, resolved),
             telling: question.telling_tags(),
             whole,
             moments: Vec::new(),
@@ -252,6 +255,7 @@ impl StripAdder {
             question,
             resolved,
             jobs,
+            walkers,
             whole,
             moments,
             held: Some(held),
@@ -429,6 +433,14 @@ impl StripAdder {
                         own.add_to_moments(bands, (rows, portions), &mut moments[at]);
                     }
                 }
+            }
+        }
+        for walker in walkers {
+            if let Some(at) = left.iter().position(|&it| it == walker.part)
+                && let Some(given) = walker.add((strip, time_of, bands), (question, adder))?
+            {
+                left.remove(at);
+                *slow_rows += given;
             }
         }
         if !left.is_empty() {
