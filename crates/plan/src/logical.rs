@@ -123,6 +123,8 @@ pub struct Planner<'a> {
     pub is_to_run: bool,
     /// If names may mean only users' tables that have no query behind them: how many more columns those may have.
     only_tables: Cell<Option<usize>>,
+    /// Which views of such tables they may mean all the same.
+    admits_view: &'a (dyn Fn(&View) -> bool + Sync),
     aliases: Arc<AliasGenerator>,
     needs: Cell<Needs>,
     one_pass: Cell<bool>,
@@ -152,6 +154,7 @@ impl<'a> Planner<'a> {
             is_generic: false,
             is_to_run: true,
             only_tables: None.into(),
+            admits_view: &|_| false,
             aliases,
             needs,
             one_pass,
@@ -180,6 +183,18 @@ impl<'a> Planner<'a> {
     /// The same planner, which refuses views, computed tables and wide tables. The query's own text then bounds its work.
     pub fn only_tables(self) -> Self {
         Self { only_tables: Some(FEW_COLUMNS).into(), ..self }
+    }
+
+    /// The same planner of only tables, which also takes the views of those that pass a test.
+    pub fn and_views(self, admits_view: &'a (dyn Fn(&View) -> bool + Sync)) -> Self {
+        Self { admits_view, ..self }
+    }
+
+    /// As [`check_may_name`](Self::check_may_name), for a user's table or view that a query names, or else a view that it is `within`.
+    fn check_may_read(&self, table: &Table, within: Option<&View>) -> Result<()> {
+        let is_admitted = |view| within.is_none() && (self.admits_view)(view);
+        let is_plain = table.query().is_none() || table.view().is_some_and(is_admitted);
+        self.check_may_name(&table.name, is_plain.then_some(table.columns.len()))
     }
 
     /// Fails if it may name [only tables](Self::only_tables), unless this is a plain one with few `columns`.
@@ -282,6 +297,7 @@ impl<'a> Planner<'a> {
                 into_datafusion(ErrorKind::UndefinedTable.error(message).with_hint(hint))
             };
             let entry = catalog.table_at(&source.table, *stamp).ok_or_else(gone)?.as_of(*stamp);
+            self.check_may_read(&entry.table, within)?;
             self.note_view(&entry.table);
             return Ok(Found::Users(entry, known));
         }
@@ -318,8 +334,7 @@ impl<'a> Planner<'a> {
                 && let Some(entry) = catalog.table_in(schema, name.table(), *stamp)
             {
                 let entry = entry.as_of(*stamp);
-                let columns = entry.table.query().is_none().then(|| entry.table.columns.len());
-                self.check_may_name(name.table(), columns)?;
+                self.check_may_read(&entry.table, within)?;
                 self.clearance.check_may_name(&entry, *stamp).map_err(into_datafusion)?;
                 self.named.borrow_mut().may_be_hidden |=
                     name.schema().is_none() && path.may_hide(schema);

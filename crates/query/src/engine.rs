@@ -269,7 +269,9 @@ impl Engine {
         let states = self.states.in_zone(&statement.settings.time_zone)?;
         let describe = move || {
             let planner = Planner::new(&states, &*statement, Some(&snapshot));
-            let planner = planner.for_connection(&statement.settings).only_tables();
+            let admits = |view: &_| simple.may_read(view);
+            let planner =
+                planner.for_connection(&statement.settings).only_tables().and_views(&admits);
             let query = statement::admit(simple.tree()).ok()?;
             let bound = Bound::new(&planner, query, &declared).ok()?;
             bound.describe(&planner, query, &declared, false).ok()
@@ -483,7 +485,8 @@ impl Engine {
         }
         let first = context.clone();
         let draft = move || {
-            let planner = planner(&first);
+            let admits = |view: &_| simple.may_read(view);
+            let planner = planner(&first).and_views(&admits);
             let draft = Draft::of_tree(simple.tree(), &shape, &parameters, &planner)?;
             Some(match draft.has_joins() {
                 true => ControlFlow::Continue(draft),

@@ -4,16 +4,19 @@
 //! so only operations whose results stay small are allowed. And expressions are copied: `a BETWEEN b AND c` has `a`
 //! twice, and a subquery's column is written out wherever it is used. So each expression *weighs* as many copies as may
 //! be made of it, and the weights of nested queries multiply.
+//! A view counts as one more such query, if it reads one table.
 //!
 //! The decision errs in one direction. What it does not know is not simple, and goes to a worker.
 
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, DataType, Distinct, Expr, Function, FunctionArguments, Query, SelectItem,
-    SetExpr, Statement, TableFactor, UnaryOperator, Value, Visit, Visitor,
+    BinaryOperator, DataType, Distinct, Expr, Function, FunctionArg, FunctionArgExpr,
+    FunctionArguments, Query, SelectItem, SetExpr, SetOperator, SetQuantifier, Statement,
+    TableFactor, UnaryOperator, Value, Visit, Visitor,
 };
 use trefoil_dialect::bounded;
+use trefoil_model::View;
 use trefoil_plan::statement;
 use trefoil_sql::statement::parse_short;
 
@@ -25,27 +28,47 @@ const MAX_OUTPUTS: usize = 32;
 /// The most tables and subqueries that it may name, and the most that its expressions may have.
 const MAX_RELATIONS: usize = 5;
 const MAX_SUBQUERIES: usize = 2;
+const MAX_UNIONS: usize = 3;
+/// Each output of a `DISTINCT ON` has a copy of its order.
+const MAX_CHOSEN_OUTPUTS: usize = 4;
 
 /// Functions that use each argument once, and give a result no larger than their arguments.
-const FUNCTIONS: &str = "abs approx_median approx_percentile_cont avg bool_and bool_or corr count covar_pop covar_samp date_bin date_part \
-    date_trunc dense_rank first lag last lead lower max median min now percentile_cont percentile_disc rank row_number stddev stddev_pop stddev_samp sum \
-    time_bucket to_timestamp trefoil_snapshot upper var_pop var_samp variance";
+const FUNCTIONS: &str = "abs date_bin date_part date_trunc dense_rank lag lead lower now rank row_number time_bucket to_timestamp \
+    trefoil_snapshot upper";
+/// Aggregates, which do the same, and whose results are never constants.
+const AGGREGATES: &str = "approx_median approx_percentile_cont average avg bool_and bool_or corr count counter_agg covar_pop covar_samp delta \
+    first integral last max median min num_changes num_resets percentile_cont percentile_disc rate stddev stddev_pop stddev_samp sum time_weight \
+    var_pop var_samp variance";
 /// Functions that may be rewritten so that they have an argument twice.
 const COPYING_FUNCTIONS: &str = "coalesce greatest least nullif";
 
 /// The syntax of a query that is quick to plan, given a planner of [only tables](trefoil_plan::logical::Planner::only_tables).
-pub(crate) struct Simple(Box<Statement>);
+pub(crate) struct Simple {
+    tree: Box<Statement>,
+    /// What the weights of its queries multiply to.
+    product: usize,
+    relations: usize,
+}
 
 impl Simple {
     /// Gives nothing unless the text is a simple query that names a table.
     pub fn parse(sql: &str) -> Option<Self> {
         let tree = parse_short(sql).filter(|it| matches!(**it, Statement::Query(_)))?;
-        tree.visit(&mut Scales::default()).continue_value()?;
-        statement::admit(&tree).is_ok_and(|it| it.reads_table).then_some(Self(tree))
+        let mut scales = Scales::default();
+        tree.visit(&mut scales).continue_value()?;
+        let Scales { product, relations, .. } = scales;
+        let reads_table = statement::admit(&tree).is_ok_and(|it| it.reads_table);
+        reads_table.then_some(Self { tree, product, relations })
+    }
+
+    /// Whether it stays simple if one of its names means this view.
+    pub fn may_read(&self, view: &View) -> bool {
+        Self::parse(&view.text)
+            .is_some_and(|it| it.relations == 1 && it.product * self.product <= MAX_PRODUCT)
     }
 
     pub fn tree(&self) -> &Statement {
-        &self.0
+        &self.tree
     }
 }
 
@@ -61,6 +84,8 @@ struct Scales {
     has_cte: bool,
     relations: usize,
     subqueries: usize,
+    /// That of the last query to end.
+    product: usize,
 }
 
 fn require(condition: bool) -> ControlFlow<()> {
@@ -84,18 +109,7 @@ impl Visitor for Scales {
         let ctes = query.with.as_ref().map(|it| (it.recursive, it.cte_tables.len()));
         self.has_cte |= ctes.is_some();
         require(matches!(ctes, None | Some((false, 1))))?;
-        require(match &*query.body {
-            SetExpr::Select(select) => {
-                use SelectItem::{ExprWithAlias, UnnamedExpr};
-                let is_wildcard = |it: &&_| !matches!(it, UnnamedExpr(_) | ExprWithAlias { .. });
-                select.projection.iter().filter(is_wildcard).count() <= 1
-                    && select.projection.len() <= MAX_OUTPUTS
-                    && select.named_window.is_empty()
-                    && !matches!(select.distinct, Some(Distinct::On(_)))
-            }
-            SetExpr::Values(_) => true,
-            _ => false,
-        })
+        require(matches!(*query.body, SetExpr::Values(_)) || are_selects(&query.body, MAX_UNIONS))
     }
 
     fn post_visit_query(&mut self, query: &Query) -> ControlFlow<()> {
@@ -108,6 +122,7 @@ impl Visitor for Scales {
             return self.add(weight * nested);
         }
         let product = weight.max(1) * nested;
+        self.product = product;
         // A common table expression may be read by any query after it.
         if let Some(around) = self.nested.last_mut() {
             *around = if self.has_cte { (*around).max(1) * product } else { *around + product };
@@ -141,6 +156,30 @@ impl Visitor for Scales {
     }
 }
 
+/// Whether it is a `SELECT` of few columns, or some that are joined by up to so many `UNION ALL`s.
+fn are_selects(body: &SetExpr, unions: usize) -> bool {
+    use SelectItem::{ExprWithAlias, UnnamedExpr};
+    match body {
+        SetExpr::Select(select) => {
+            let is_wildcard = |it: &&_| !matches!(it, UnnamedExpr(_) | ExprWithAlias { .. });
+            let (wildcards, outputs) = match select.distinct {
+                Some(Distinct::On(_)) => (0, MAX_CHOSEN_OUTPUTS),
+                _ => (1, MAX_OUTPUTS),
+            };
+            select.projection.iter().filter(is_wildcard).count() <= wildcards
+                && select.projection.len() <= outputs
+                && select.named_window.is_empty()
+        }
+        SetExpr::SetOperation {
+            op: SetOperator::Union,
+            set_quantifier: SetQuantifier::All,
+            left,
+            right,
+        } => unions > 0 && are_selects(left, unions - 1) && are_selects(right, 0),
+        _ => false,
+    }
+}
+
 /// How many copies planning may make of an expression's operands, if it is of a simple kind.
 fn copies_of_operands(expr: &Expr) -> Option<usize> {
     use BinaryOperator::*;
@@ -152,6 +191,7 @@ fn copies_of_operands(expr: &Expr) -> Option<usize> {
         Expr::Floor { .. } | Expr::Ceil { .. } | Expr::AtTimeZone { .. } => (true, 1),
         Expr::Interval(interval) => (is_constant(&interval.value), 1),
         Expr::TypedString(literal) => (is_small(&literal.data_type), 1),
+        Expr::Cast { data_type: DataType::Numeric(_), expr, .. } => (is_of_aggregate(expr), 1),
         Expr::Cast { data_type, .. } => (is_small(data_type), 1),
         Expr::UnaryOp { op, .. } => {
             (matches!(op, UnaryOperator::Minus | UnaryOperator::Plus | UnaryOperator::Not), 1)
@@ -179,10 +219,30 @@ fn copies_of_operands(expr: &Expr) -> Option<usize> {
 }
 
 fn copies_of_arguments(call: &Function) -> Option<usize> {
-    let ([name], FunctionArguments::List(_)) = (&call.name.0[..], &call.args) else { return None };
-    let name = name.as_ident().filter(|it| it.quote_style.is_none())?;
-    let is_among = |names: &str| names.split(' ').any(|it| it.eq_ignore_ascii_case(&name.value));
-    if is_among(FUNCTIONS) { Some(1) } else { is_among(COPYING_FUNCTIONS).then_some(2) }
+    let FunctionArguments::List(list) = &call.args else { return None };
+    let rounds_aggregate = is_among("round", call)
+        && matches!(list.args.first(), Some(FunctionArg::Unnamed(FunctionArgExpr::Expr(it))) if is_of_aggregate(it));
+    let copies_none = is_among(FUNCTIONS, call) || is_among(AGGREGATES, call) || rounds_aggregate;
+    if copies_none { Some(1) } else { is_among(COPYING_FUNCTIONS, call).then_some(2) }
+}
+
+fn is_among(names: &str, call: &Function) -> bool {
+    let [name] = &call.name.0[..] else { return false };
+    let name = name.as_ident().filter(|it| it.quote_style.is_none());
+    name.is_some_and(|name| names.split(' ').any(|it| it.eq_ignore_ascii_case(&name.value)))
+}
+
+/// Whether it is an aggregate or arithmetic with one, so that nothing around it is folded.
+fn is_of_aggregate(expr: &Expr) -> bool {
+    use BinaryOperator::{Divide, Minus, Multiply, Plus};
+    match expr {
+        Expr::Function(call) => is_among(AGGREGATES, call),
+        Expr::Nested(expr) | Expr::Cast { expr, .. } => is_of_aggregate(expr),
+        Expr::BinaryOp { left, op: Plus | Minus | Multiply | Divide, right } => {
+            is_of_aggregate(left) || is_of_aggregate(right)
+        }
+        _ => false,
+    }
 }
 
 /// Whether it is a literal, a parameter or a blank.
@@ -228,6 +288,9 @@ mod tests {
             "WITH b AS (SELECT site, last(value, time) FILTER (WHERE value > 1) m FROM r
              WHERE turbine IN (SELECT turbine FROM a WHERE farm LIKE 'x%') GROUP BY 1)
              SELECT *, m - lag(m) OVER (ORDER BY site), now() FROM b",
+            "SELECT site, round((max(value) - min(value))::numeric, 2), delta(counter_agg(time, value)) FROM r GROUP BY 1",
+            "SELECT 'a', avg(value) FROM r WHERE sensor = 'a' UNION ALL SELECT 'b', max(value) FROM r ORDER BY 1",
+            "SELECT DISTINCT ON (turbine) turbine, time, value FROM r ORDER BY turbine, time DESC",
             "SELECT floor(w.value * 2) / 2, corr(p.value, w.value), count(*)
              FROM (SELECT time, unit, value FROM r WHERE site = 'a' AND sensor = 'w' AND time BETWEEN $1 AND $2) w
              JOIN (SELECT time, unit, value FROM r WHERE site = 'a' AND sensor = 'p' AND time BETWEEN $1 AND $2) p
@@ -235,6 +298,21 @@ mod tests {
         ] {
             assert!(Simple::parse(sql).is_some(), "{sql}");
         }
+    }
+
+    #[test]
+    fn a_view_weighs_as_a_subquery_does() {
+        let uses = |column: &str| vec![column; 14].join(" + ");
+        let may_read = |query: &str, view: &str| {
+            let (sources, zone, date_order, has_old_buckets) = Default::default();
+            let view = View { text: view.into(), sources, zone, date_order, has_old_buckets };
+            Simple::parse(query).unwrap().may_read(&view)
+        };
+        let (light, view) = ("SELECT avg(a) FROM v", format!("SELECT {} a FROM r", uses("v")));
+        assert!(may_read(light, &view));
+        assert!(!may_read(&format!("SELECT {0} FROM (SELECT {0} a FROM v) v", uses("a")), &view));
+        assert!(!may_read(light, "SELECT repeat('a', 1000000000) a FROM r"));
+        assert!(!may_read(light, "SELECT a FROM r, s"));
     }
 
     #[test]
@@ -249,6 +327,12 @@ mod tests {
             "2.0 ^ 99999".into(),
             "'a' ~ '(x{999}){999}'".into(),
             "*, *".into(),
+            "round(1.5, 16000)".into(),
+            "a::numeric".into(),
+            "(CASE WHEN false THEN max(a) ELSE 1 END)::numeric".into(),
+            "DISTINCT ON (a) *".into(),
+            "1 UNION ALL SELECT ".repeat(4) + "1",
+            "1 UNION SELECT 1".into(),
             ["a"; 40].join(", "),
             format!("a{}", " BETWEEN true AND true".repeat(9)),
             format!("a{}", " IN (true, false, null)".repeat(9)),
