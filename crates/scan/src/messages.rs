@@ -27,6 +27,18 @@ pub struct Scan {
 pub type Branches = Option<Arc<BTreeMap<PartitionId, Staged>>>;
 
 impl Scan {
+    /// About the bytes in a message of its formulas and spans, which may hold a value for each of a fleet's machines.
+    pub(crate) fn long_bytes(&self) -> usize {
+        const SPAN_BYTES: usize = 20;
+        match &self.work {
+            Work::Fragment(fragment) => fragment.operators.len(),
+            Work::Totals { grouping, .. } | Work::Changes { grouping, .. } => {
+                let spans = grouping.spans.as_ref().map_or(0, |it| SPAN_BYTES * it.all.len());
+                spans + grouping.formulas.iter().map(|it| it.code.len()).sum::<usize>()
+            }
+        }
+    }
+
     /// The transaction's own parts in a partition, if it has any.
     pub(crate) fn staged(&self, partition: PartitionId) -> Option<&Staged> {
         self.branches.as_ref()?.get(&partition)

@@ -161,13 +161,18 @@ fn call(
     node: NodeId,
     call: &Call,
 ) -> impl Stream<Item = Result<Reply>> + Unpin + use<> {
-    cluster.call(node, pools::class(), to_bytes(call, 0)).map(move |reply| {
-        let reply = reply.map_err(|error| unreachable_node(node, error.message))?;
-        Ok(match postcard::from_bytes(&reply).map_err(|error| unreachable_node(node, error))? {
-            Reply::Batch(_) => Reply::Batch(reply.slice(HEAD_BYTES.min(reply.len())..)),
-            other => other,
-        })
-    })
+    let bytes = if let Call::Read(read) = call { read.scan.long_bytes() } else { 0 };
+    cluster.call(node, pools::class(), to_bytes(call, USUAL_BYTES + bytes + bytes / 8)).map(
+        move |reply| {
+            let reply = reply.map_err(|error| unreachable_node(node, error.message))?;
+            Ok(
+                match postcard::from_bytes(&reply).map_err(|error| unreachable_node(node, error))? {
+                    Reply::Batch(_) => Reply::Batch(reply.slice(HEAD_BYTES.min(reply.len())..)),
+                    other => other,
+                },
+            )
+        },
+    )
 }
 
 /// A message that may be long comes with a guess at its `bytes`, lest it be copied as it grows.

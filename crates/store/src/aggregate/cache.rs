@@ -181,9 +181,24 @@ struct Series {
 /// A filter may list thousands of machines, and to compare two groupings misses the processor's cache a dozen
 /// times. So a key has only their digests, which are cryptographic.
 fn digest_of(value: &impl Serialize) -> u128 {
-    let bytes =
-        postcard::to_extend(value, Vec::with_capacity(1 << 10)).expect("plain data serialises");
-    u128::from_le_bytes(*Sha256::digest(bytes).first_chunk().expect("it has 32 bytes"))
+    let digesting =
+        postcard::to_io(value, Digesting(Sha256::new())).expect("plain data serialises");
+    u128::from_le_bytes(*digesting.0.finalize().first_chunk().expect("it has 32 bytes"))
+}
+
+/// Spares the megabytes of a lookup's arrays a copy.
+struct Digesting(Sha256);
+
+impl std::io::Write for Digesting {
+    #[inline]
+    fn write(&mut self, bytes: &[u8]) -> std::io::Result<usize> {
+        self.0.update(bytes);
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> std::io::Result<()> {
+        Ok(())
+    }
 }
 
 /// A replica that has any shared group keeps no tiles, and to the others those make no difference.

@@ -177,17 +177,21 @@ impl Shared {
             ends.as_ref().map(|it| make_comparator(values, it, SortOptions::default())).transpose()
         };
         let (with_low, with_high) = (comparator(&probe.lows)?, comparator(&probe.highs)?);
+        // Long lists are in order, and most ranges are short.
+        let mut last_end = 0usize;
         let range = |range: usize| {
             let start = with_low.as_ref().map_or(0, |compare| {
-                partition_point(0..order.len(), |it| compare(order[it] as usize, range).is_lt())
+                let is_below = |it: usize| compare(order[it] as usize, range).is_lt();
+                match last_end.checked_sub(1).is_some_and(is_below) {
+                    true => near_partition_point(last_end..order.len(), is_below),
+                    false => partition_point(0..order.len(), is_below),
+                }
             });
-            let end = with_high.as_ref().map_or(order.len(), |compare| {
+            last_end = with_high.as_ref().map_or(order.len(), |compare| {
                 let is_within = |it: usize| compare(order[it] as usize, range).is_le();
-                // Most ranges are short.
-                let near = Some(start + 32).filter(|&it| it < order.len() && !is_within(it));
-                partition_point(start..near.unwrap_or(order.len()), is_within)
+                near_partition_point(start..order.len(), is_within)
             });
-            start..end
+            start..last_end
         };
         Ok((order, (0..probe.ranges()).map(range).collect()))
     }
@@ -358,6 +362,18 @@ fn partition_point(
         (start, end) = if passes(middle) { (middle + 1, end) } else { (start, middle) };
     }
     start
+}
+
+/// The same, in steps that grow from the start.
+fn near_partition_point(
+    Range { mut start, end }: Range<usize>,
+    passes: impl Fn(usize) -> bool,
+) -> usize {
+    let mut step = 1;
+    while start + step <= end && passes(start + step - 1) {
+        (start, step) = (start + step, 4 * step);
+    }
+    partition_point(start..end.min(start + step - 1), passes)
 }
 
 /// The values of a tag, as its column would have them.
