@@ -121,6 +121,7 @@ def at_rest(ours, tape, options):
         used += ask("opened", [query for query in every if not query.is_refresh])
         cpu["trefoil"][kind] = used / len(every) * 1000
         ask("planned", once, tiles="off")
+        ask("new_text", once, tiles="off", is_new=True)
         ask("first_sight", once, tiles="off", plan_cache="off")
         ask("scanning", once, shortcuts="off")
     for kind in sorted({query.kind for query in studies}):

@@ -63,10 +63,11 @@ class Trefoil:
         query = "SELECT layout, sum(bytes)::bigint FROM system.replicas GROUP BY 1 ORDER BY 1"
         return dict(self.cluster.sql(query))
 
-    def ask(self, queries, wanted=(), **settings):
+    def ask(self, queries, wanted=(), is_new=False, **settings):
         """The nodes' CPU time for these queries, and the answers to those that are wanted.
 
         They are sent as plain text, a few at a time, each to its client's node. Any errors go to `failed`.
+        If each `is_new`, a comment makes it a text that its node has no plan for.
         """
         with contextlib.ExitStack() as stack:
             lanes = [[] for _ in range(AT_ONCE)]
@@ -82,7 +83,7 @@ class Trefoil:
                     connection = connections[query.client % len(connections)]
                     cursor = connection.cursor(row_factory=psycopg.rows.tuple_row)
                     try:
-                        cursor.execute(query.sql)
+                        cursor.execute(query.sql.replace(" ", f" /* {query.number} */ ", 1) if is_new else query.sql)
                     except psycopg.Error as error:
                         self.failed[query] = f"{error}: {query.sql}"
                         continue

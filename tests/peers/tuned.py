@@ -7,6 +7,7 @@ from collections.abc import Iterator
 #: Each measure's kinds, Trefoil's figure, the peers' figure, and any bar on the geometric mean.
 MEASURES = {
     "first sight": ("panels", "first_sight", "peer", 0.5),
+    "new text": ("panels", "new_text", "peer", None),
     "plan cached": ("panels", "planned", "peer", None),
     "refresh": ("panels", "refresh", "peer_refresh", 0.15),
     "studies": ("studies", "trefoil", "peer", 0.5),
