@@ -132,3 +132,17 @@ def test_a_row_off_the_beat_is_a_step_although_the_rows_around_it_are_alike(shar
         write([readings.row(second, turbine=turbine, value=0.5)])
         changes[turbine] += 2
         check(changes)
+
+
+def test_a_chart_that_is_zoomed_keeps_its_plan(shared_cluster):
+    shared_cluster.sql(readings.create("zoomed"))
+    readings.copy(shared_cluster, states(SECONDS), "zoomed")
+    node = shared_cluster.node(1)
+    for bucket in ["date_bin(interval '{0} s', time)", "time_bucket('{0} s', time)", "floor(extract(epoch from time) / {0}) * {0}"]:
+        for panel in [f"SELECT {bucket}, avg(value) FROM {{rows}} GROUP BY {key} ORDER BY 1" for key in (1, bucket)]:
+            for turn, seconds in enumerate([5, 7, 600]):
+                query = sql(panel.replace("{0}", str(seconds)), "zoomed", SECONDS[0])
+                answer = node.sql(query)
+                how = node.value("SELECT plan FROM system.queries WHERE sql LIKE '%FROM zoom' || 'ed%' ORDER BY id DESC LIMIT 1")
+                assert how == "cached" or turn == 0, query
+                assert answer == node.sql(query, plan_cache="off", shortcuts="off"), query

@@ -13,10 +13,20 @@ pub enum Blank {
     Bigint,
     /// With a point.
     Decimal,
+    /// An integer that is known to be from 1 to [`MAX_WIDTH`], as the seconds of a bucket are.
+    Width,
 }
 
-const LETTERS: [(Blank, char); 4] =
-    [(Blank::Text, 't'), (Blank::Integer, 'i'), (Blank::Bigint, 'b'), (Blank::Decimal, 'd')];
+/// The greatest [`Blank::Width`].
+pub const MAX_WIDTH: i64 = 1 << 30;
+
+const LETTERS: [(Blank, char); 5] = [
+    (Blank::Text, 't'),
+    (Blank::Integer, 'i'),
+    (Blank::Bigint, 'b'),
+    (Blank::Decimal, 'd'),
+    (Blank::Width, 'w'),
+];
 
 impl Blank {
     /// How the blank for the literal with this number is written.

@@ -1,14 +1,14 @@
 //! A query's text, with the literals of its conditions taken out.
 //!
-//! This reads only tokens. Each literal in a `WHERE`, `ON` or `VALUES` clause, and each date, is replaced by a
-//! blank, which the planner types just as it would the literal but
+//! This reads only tokens. Each literal in a `WHERE`, `ON` or `VALUES` clause, each date, and each
+//! bucket's width, which changes as a chart is zoomed, is replaced by a blank, which the planner types just as it would the literal but
 //! cannot see into. Which literals are taken out therefore decides how widely a plan is shared, and
 //! never what it means. Where the grammar needs a literal, the text fails to parse and has no template.
 
 use std::fmt::Write;
 use std::sync::Arc;
 
-use crate::blank::{Blank, as_double};
+use crate::blank::{Blank, MAX_WIDTH, as_double};
 use crate::lexer::{Lexer, Token};
 
 /// Longer queries are not worth keeping.
@@ -24,6 +24,8 @@ const CLAUSES: &str =
 /// The words whose brackets hold the modifiers of a type.
 const TYPES: &str =
     "numeric decimal varchar char character varying float time timestamp timestamptz";
+/// The functions whose first argument is a width.
+const BUCKETS: &str = "date_bin time_bucket";
 const DATE: &str = "0000-00-00";
 const UNITS: &str = "year month week day hour minute second";
 
@@ -55,6 +57,8 @@ impl Shape {
         // Whether the tokens are within a condition, here and outside each open bracket.
         let (mut is_condition, mut outside) = (false, Vec::new());
         let (mut previous, mut is_signed) = (Token::End, false);
+        // Whether a text would be a bucket's width, and how many of the next numbers are.
+        let (mut is_width, mut widths) = (false, 0);
         loop {
             let start = lexer.next_start().ok()?;
             let (token, start) = (lexer.next().ok()?, sql.len() - start.len());
@@ -80,6 +84,8 @@ impl Shape {
                     None
                 }
                 Token::Word(_) => {
+                    widths +=
+                        2 * usize::from(is_among("epoch", &token) && has_width(lexer).is_some());
                     is_condition = is_condition && !is_among(CLAUSES, &token);
                     None
                 }
@@ -87,9 +93,14 @@ impl Shape {
                     parameters.push(parameter);
                     None
                 }
+                &Token::Number(digits) if widths > 0 => {
+                    widths -= 1;
+                    Some((Blank::Width, digits))
+                }
                 _ if sql[..start].ends_with(is_prefix) => None,
                 Token::Text(literal)
-                    if sql[start..].starts_with('\'') && (is_condition || is_date(literal)) =>
+                    if sql[start..].starts_with('\'')
+                        && (is_condition || is_width || is_date(literal)) =>
                 {
                     let has_unit = is_among(UNITS, &lexer.peek().ok()?);
                     (!has_unit).then_some((Blank::Text, &**literal))
@@ -102,14 +113,22 @@ impl Shape {
             };
             if let Some((blank, literal)) = literal {
                 // The planner is to see that a subquery has the same condition as its query.
-                let is_same = |known: &str| blank == Blank::Text && known == literal;
-                let known = literals.iter().take(MAX_SHARED).position(|known| is_same(known));
+                let shared = match blank {
+                    // A key of `GROUP BY` must stay the same as its output.
+                    Blank::Text if is_width => literals.len(),
+                    Blank::Width => literals.len(),
+                    Blank::Text => MAX_SHARED,
+                    _ => 0,
+                };
+                let known = literals.iter().take(shared).position(|known| **known == *literal);
                 let name = blank.name(known.unwrap_or(literals.len()));
                 write!(text, "{} {name} ", &sql[copied..start]).ok()?;
                 copied = sql.len() - lexer.rest().len();
                 literals.extend(known.is_none().then(|| literal.into()));
             }
             is_signed = token == Token::Symbol(b'-') || is_signed && token == Token::Symbol(b'(');
+            is_width = token == Token::Symbol(b'(') && is_among(BUCKETS, &previous)
+                || is_width && is_among("interval", &token);
             previous = token;
         }
         text.push_str(&sql[copied..]);
@@ -120,6 +139,19 @@ impl Shape {
 fn is_among(words: &str, token: &Token) -> bool {
     let Token::Word(word) = token else { return false };
     words.as_bytes().split(|&it| it == b' ').any(|it| it.eq_ignore_ascii_case(word.as_bytes()))
+}
+
+/// Gives something if `epoch` is followed by `FROM column) / n) * n`, for an `n` that can be a [`Blank::Width`].
+fn has_width(mut lexer: Lexer) -> Option<()> {
+    lexer.keywords("from").then_some(())?;
+    while lexer.next().ok()?.name().map(|_| lexer.symbol(b'.'))? {}
+    let [divisor, factor] = [b'/', b'*'].map(|operator| {
+        (lexer.symbol(b')') && lexer.symbol(operator)).then_some(())?;
+        let Ok(Token::Number(digits)) = lexer.next() else { return None };
+        let is_width = digits.parse::<i64>().is_ok_and(|it| (1..=MAX_WIDTH).contains(&it));
+        (is_width && !lexer.touches_word()).then_some(digits)
+    });
+    (divisor? == factor?).then_some(())
 }
 
 /// Whether a character, just before a literal, may make another kind of it, as in `x'1F'` or `U&'a'`.
@@ -170,6 +202,15 @@ mod tests {
             (
                 "select '2027-01-05T00:00', '2027' from r where t > '2027-01-05T00:00'",
                 "2027-01-05T00:00",
+            ),
+            (
+                "select date_bin(interval '5 s', t), time_bucket('1h', t, 'UTC'), f('2s') from r",
+                "5 s 1h",
+            ),
+            ("select floor(extract(epoch from r.t) / 60) * 60 + 1, 60 from r where a > 7", "60 7"),
+            (
+                "select floor(extract(epoch from t) / 60) * 30, floor(extract(epoch from t) / 0) * 0",
+                "",
             ),
             ("select 1 where /* 'a' */ t > timestamptz 'b' -- 3", "b"),
         ] {

@@ -3,11 +3,12 @@
 use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, Result, ScalarValue};
-use datafusion::logical_expr::{Expr, ExprSchemable, lit};
+use datafusion::logical_expr::{Expr, ExprSchemable, cast, lit};
 
 use super::expressions::constant;
 use crate::called;
 use crate::scalar::epoch::{EPOCH_BUCKET, MAX_SECONDS};
+use crate::typing::blanks;
 
 pub fn bucket(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     let found = operands(&expr, "*")
@@ -15,13 +16,13 @@ pub fn bucket(expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     if let Some((time, seconds)) = found
         && let DataType::Timestamp(TimeUnit::Microsecond, _) = time.get_type(schema)?
     {
-        return Ok(Transformed::yes(EPOCH_BUCKET.call(vec![time.clone(), lit(seconds)])));
+        return Ok(Transformed::yes(EPOCH_BUCKET.call(vec![time.clone(), seconds])));
     }
     Ok(Transformed::no(expr))
 }
 
 /// The time and the width, if these are the two factors of a bucket.
-fn parts<'a>(floor: &'a Expr, factor: &Expr) -> Option<(&'a Expr, i64)> {
+fn parts<'a>(floor: &'a Expr, factor: &Expr) -> Option<(&'a Expr, Expr)> {
     let (epoch, divisor) = operands(arguments(floor, "floor")?.first()?, "/")?;
     let [part, time] = arguments(epoch, "extract").or(arguments(epoch, "date_part"))? else {
         return None;
@@ -31,10 +32,16 @@ fn parts<'a>(floor: &'a Expr, factor: &Expr) -> Option<(&'a Expr, i64)> {
     (is_epoch && seconds(factor)? == width).then_some((time, width))
 }
 
-fn seconds(expr: &Expr) -> Option<i64> {
+fn seconds(expr: &Expr) -> Option<Expr> {
+    if let Expr::Cast(blank) = expr
+        && *blank.field.data_type() == DataType::Float64
+        && blanks::is_width(&blank.expr)
+    {
+        return Some(cast((*blank.expr).clone(), DataType::Int64));
+    }
     let ScalarValue::Float64(Some(seconds)) = constant(expr)? else { return None };
     (seconds.fract() == 0.0 && (1.0..=MAX_SECONDS as f64).contains(&seconds))
-        .then_some(seconds as i64)
+        .then(|| lit(seconds as i64))
 }
 
 fn operands<'a>(expr: &'a Expr, operator: &str) -> Option<(&'a Expr, &'a Expr)> {

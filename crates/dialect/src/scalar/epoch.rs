@@ -21,7 +21,7 @@ use trefoil_scalar::time::{in_seconds, is_finite};
 use super::bucket::{Span, map_spans};
 
 /// The widest bucket, in seconds: about 34 years.
-pub const MAX_SECONDS: i64 = 1 << 30;
+pub const MAX_SECONDS: i64 = trefoil_sql::blank::MAX_WIDTH;
 
 const MICROS: i64 = 1_000_000;
 

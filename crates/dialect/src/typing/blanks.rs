@@ -20,6 +20,11 @@ pub(super) fn name_of(expr: &Expr) -> Option<&str> {
     Blank::named(id).map(|_| id.as_str())
 }
 
+/// Whether an expression is a [`Blank::Width`].
+pub(crate) fn is_width(expr: &Expr) -> bool {
+    matches!(name_of(expr).and_then(Blank::named), Some((Blank::Width, _)))
+}
+
 /// Whether a placeholder's name is that of a blank.
 pub fn is_blank(name: &str) -> bool {
     Blank::named(name).is_some()
@@ -49,7 +54,7 @@ impl Typer<'_> {
         let (blank, _) = Blank::named(name).filter(|_| self.has_blanks)?;
         let (ty, arrow) = match blank {
             Blank::Text => (Type::Unknown, DataType::Utf8),
-            Blank::Integer => (Type::Int4, DataType::Int32),
+            Blank::Integer | Blank::Width => (Type::Int4, DataType::Int32),
             Blank::Bigint => (Type::Int8, DataType::Int64),
             Blank::Decimal => (Type::Numeric, self.arrow(Type::Numeric)),
         };

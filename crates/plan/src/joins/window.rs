@@ -91,8 +91,10 @@ fn window_of(path: &Path) -> [Option<Expr>; 2] {
 /// rises with the time just if this does.
 pub(super) fn with_any_width(expr: &Expr) -> Expr {
     let filled = expr.clone().transform_up(|mut part| {
-        let is_bucket =
-            matches!(called(&part), Some(("date_bin" | "time_bucket" | "date_trunc", _)));
+        let is_bucket = matches!(
+            called(&part),
+            Some(("date_bin" | "time_bucket" | "date_trunc" | "trefoil_epoch_bucket", _))
+        );
         let Expr::ScalarFunction(call) = &mut part else { return Ok(Transformed::no(part)) };
         for (at, argument) in call.args.iter_mut().enumerate().filter(|_| is_bucket) {
             let is_unknown = !argument.any_column_refs() && argument.as_literal().is_none();
@@ -102,6 +104,7 @@ pub(super) fn with_any_width(expr: &Expr) -> Expr {
                         lit(ScalarValue::new_interval_mdn(0, 0, 60_000_000_000))
                     }
                     (0, Some(ty)) if ty.is_string() => lit("minute"),
+                    (1, Some(DataType::Int64)) => lit(60i64),
                     (2, Some(DataType::Timestamp(_, zone))) => {
                         lit(ScalarValue::TimestampMicrosecond(Some(0), zone))
                     }
