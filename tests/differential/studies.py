@@ -71,6 +71,11 @@ class _Maker(queries._Maker):
         source = self.source(depth)
         keys = self.own(source.columns)
         calls = [self.aggregate(source.columns, source.rows, outermost) for _ in range(self.random.randint(1, 3))]
+        if self.chance(0.4) and (x := self.pick(source.columns, "double")):
+            # These keep their values once.
+            for fraction in self.some([0, 0.25, 0.5, 0.9], 2, 3):
+                theirs = f"exact_percentile(list({x} ORDER BY {x}), '{fraction}')"
+                calls.append(Expr(either(f"percentile_cont({fraction}) WITHIN GROUP (ORDER BY {x})", theirs), "double", x.samples))
         items, columns = self.listed(keys + calls)
         return queries.Relation(f"SELECT {items} FROM {source} GROUP BY {commas(keys)}", columns, source.rows)
 

@@ -12,6 +12,8 @@ STUDIES = [
     f"""SELECT * FROM (SELECT *, rank() OVER (PARTITION BY turbine, date_trunc('minute', time, 'Asia/Kathmandu')
         ORDER BY value DESC) AS place FROM {WIND} w) s WHERE place <= 2""",
     f"SELECT turbine, median(value), percentile_disc(0.9) WITHIN GROUP (ORDER BY value) FROM {WIND} w GROUP BY 1",
+    f"""SELECT turbine, percentile_cont(0.1) WITHIN GROUP (ORDER BY value), count(*), percentile_disc(0.3) WITHIN GROUP (ORDER BY value),
+        percentile_cont(0.25) WITHIN GROUP (ORDER BY value DESC), percentile_disc(1) WITHIN GROUP (ORDER BY value) FROM {WIND} w GROUP BY 1""",
 ]
 
 
