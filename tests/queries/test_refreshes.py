@@ -119,17 +119,15 @@ def test_a_row_off_the_beat_is_a_step_although_the_rows_around_it_are_alike(shar
         counters = "SELECT num_changes(counter_agg(time, value)) FROM offbeat GROUP BY turbine ORDER BY turbine"
         assert [count for count, in node.sql(counters)] == changes
 
-    def write(rows):
-        readings.copy(shared_cluster, rows, "offbeat")
-        shared_cluster.sql("CHECKPOINT")
-
     node, changes = shared_cluster.node(1), [1] * TURBINES
     shared_cluster.sql(readings.create("offbeat"))
-    write([readings.row(second, turbine=it, value=2.0 + (second > SECONDS[77])) for second in SECONDS for it in range(TURBINES)])
-    check(changes)
-    # Among equal rows, next to a step, and in place of a row.
+    rows = [readings.row(second, turbine=it, value=2.0 + (second > SECONDS[77])) for second in SECONDS for it in range(TURBINES)]
+    readings.copy(shared_cluster, rows, "offbeat")
+    # Among equal rows, next to a step, and in place of a row. Each stays in memory, while the rows around it are in a file.
     for turbine, second in [(5, SECONDS[200] + 1), (3, SECONDS[78] + 1), (7, SECONDS[450])]:
-        write([readings.row(second, turbine=turbine, value=0.5)])
+        shared_cluster.sql("CHECKPOINT")
+        check(changes)
+        readings.copy(shared_cluster, [readings.row(second, turbine=turbine, value=0.5)], "offbeat")
         changes[turbine] += 2
         check(changes)
 
