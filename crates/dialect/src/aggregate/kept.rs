@@ -88,11 +88,6 @@ impl<K: Listed + Clone + Ord + Hash> Kept<K> {
         self.extend(other.keys.iter().cloned());
     }
 
-    /// The same, but the first that comes is taken as it is.
-    pub fn absorb(&mut self, other: Self) {
-        if self.len() == 0 { *self = other } else { self.merge(&other) }
-    }
-
     /// Makes it smaller for its journey.
     pub fn tidy(&mut self) {
         if self.keys.len() >= MIN_SENT + self.counted.as_ref().map_or(0, |it| it.left) {

@@ -146,10 +146,6 @@ impl Fold for Continuous {
         kept.merge(other);
     }
 
-    fn absorb(&self, kept: &mut Kept<i64>, other: Kept<i64>) {
-        kept.absorb(other);
-    }
-
     fn tidy(&self, kept: &mut Kept<i64>) {
         kept.tidy();
     }
@@ -192,10 +188,6 @@ impl<K: Keys> Fold for Discrete<K> {
 
     fn merge(&self, kept: &mut Self::State, other: &Self::State) {
         kept.merge(other);
-    }
-
-    fn absorb(&self, kept: &mut Self::State, other: Self::State) {
-        kept.absorb(other);
     }
 
     fn tidy(&self, kept: &mut Self::State) {

@@ -182,7 +182,7 @@ impl Groups {
                 filters[other] == filters[at]
                     && trefoil_dialect::keep_the_same(&calls[other], &calls[at])
             };
-            match (0..at).find(is_twin) {
+            match (0..at).find(is_twin).filter(|_| is_partial(aggregate)) {
                 Some(earlier) => Ok(State::SameAs(earlier)),
                 None => calls[at].create_groups_accumulator().map(State::Own),
             }
@@ -234,24 +234,13 @@ impl Groups {
         let keys = self
             .keys
             .to_columns(&Vec::from_iter(schema.fields().iter().map(|it| it.data_type())))?;
-        let twins = |it: &State| if let &State::SameAs(at) = it { Some(at) } else { None };
-        let shared = Vec::from_iter(self.states.iter().filter_map(twins));
-        let (mut states, mut unfinished) = (Vec::<Vec<ArrayRef>>::new(), Vec::new());
-        for (at, state) in self.states.into_iter().enumerate() {
-            let is_result =
-                !is_partial(aggregate) && !shared.contains(&at) && twins(&state).is_none();
-            unfinished.extend((!is_partial(aggregate) && !is_result).then_some(at));
+        let mut states: Vec<Vec<ArrayRef>> = Vec::new();
+        for state in self.states {
             states.push(match state {
-                State::Own(mut it) if is_result => vec![it.evaluate(EmitTo::All)?],
-                State::Own(mut it) => it.state(EmitTo::All)?,
+                State::Own(mut it) if is_partial(aggregate) => it.state(EmitTo::All)?,
+                State::Own(mut it) => vec![it.evaluate(EmitTo::All)?],
                 State::SameAs(earlier) => states[earlier].clone(),
             });
-        }
-        for at in unfinished {
-            let groups = Vec::from_iter(0..self.keys.len());
-            let mut own = aggregate.aggr_expr()[at].create_groups_accumulator()?;
-            own.merge_batch(&states[at], &groups, groups.len())?;
-            states[at] = vec![own.evaluate(EmitTo::All)?];
         }
         Ok(keys.into_iter().chain(states.into_iter().flatten()).collect())
     }
