@@ -63,6 +63,7 @@ Why things are as they are, with what was tried and what failed.
 - [What a refresh reads and keeps on a replica](plates.md) (superseded by [pages](pages.md))
 - [Pages: storing what the vector kernels want](pages.md)
 - [What a first sight costs, and why it is not less](first-sights.md)
+- [Ranking first sights and studies](ranking-first-sights.md)
 - [Reading the memtable as files are read](long-strips.md)
 - [The bytes of a row, and the reads of a past day](past-days.md)
 - [What is pushed down, and what tiles keep](what-tiles-keep.md)
@@ -72,6 +73,7 @@ Why things are as they are, with what was tried and what failed.
 - [Aggregates of aggregates](outer-aggregates.md)
 - [The first and last rows](first-and-last-rows.md)
 - [Steps from row to row, and the newest rows](steps-from-row-to-row.md)
+- [Leaping over the rows that cannot matter to a walk](leaps.md)
 - [Planning a panel once](plan-cache.md) (superseded by [generic plans](generic-plans.md))
 - [Generic plans, and running the small side first](generic-plans.md)
 - [Planning a simple query once, in the node](simple-queries.md)

@@ -21,7 +21,7 @@ Planning can take long in three ways, and [`simple.rs`](../crates/query/src/temp
 - **Constants are folded.** Only listed functions, operators and types are allowed, and no literal such as `'1e99999'`.
 - **Expressions are copied,** by `BETWEEN`, `CASE` and `coalesce`, and wherever a subquery's column is used. Each expression is weighed by its copies, and nested queries' weights multiply.
 
-A view could stand for anything, so this planner refuses views. Whatever fails in the node, for any reason, is given to a worker, which reports the error as before.
+A view could stand for anything, so this planner refused views, until [light ones were weighed](ranking-first-sights.md). Whatever fails in the node, for any reason, is given to a worker, which reports the error as before.
 
 **A wrong guess** was that the text alone bounds the work. We nested 36 kinds of expression, and 16 other forms, as far as the node would take them. No expression took it over 60 ms. But `SELECT DISTINCT *` from three
 joined tables of 242 columns took 590 ms, and 120 sorted outputs 200. So the tables may now have 192 columns in all, and a query 32 outputs. That trial was not run again with those limits.
