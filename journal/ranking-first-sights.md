@@ -18,7 +18,7 @@ with an hour of history, without tiles. It asks each as a new text, and again wi
 
 ## What was changed
 
-The two programs took turns. Each line names queries that only its change can affect.
+The two programs took turns, and the later has all the changes. Each line names the queries of its change, though a few of those gain by another too.
 
 | change | queries | before | after |
 | --- | --- | --- | --- |
