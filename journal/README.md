@@ -196,6 +196,7 @@ Why things are as they are, with what was tried and what failed.
 - [Checking transactions](checking-transactions.md)
 - [Fuzzing the parsers](fuzzing.md)
 - [Checking the promises](checking-the-promises.md)
+- [Checking the promises of 0.3](checking-release-0.3.md)
 - [What Trefoil promises, and whether it does](the-numbered-promises.md)
 - [Would our tests find the bugs of 860ddf4?](finding-the-bugs-again.md)
 - [Do the bugs of earlier releases stay mended?](earlier-bugs-on-0.3.0.md)
