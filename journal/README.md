@@ -186,6 +186,7 @@ Why things are as they are, with what was tried and what failed.
 - [Losing a zone](zones.md)
 - [How many nodes share a partition](copysets.md)
 - [What more machines give](more-machines.md)
+- [A full day, and ten fleets](a-day-and-ten-fleets.md)
 
 ### Tests
 
