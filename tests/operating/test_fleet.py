@@ -43,6 +43,28 @@ def test_varied_panels_are_all_answered_and_pass_both_checks(cluster):
     assert cluster.value(offsets) > 100
 
 
+def test_several_drivers_load_play_and_check_one_table(cluster):
+    def bench(duty, part, *more, check=True):
+        # With this many turbines, loaders take several steps, and wait for one another.
+        sizes = ["--panels=varied", "--turbines=40", "--sites=3", "--shards=2", "--history=30m", "--seed=5", "--json"]
+        return trefoil("bench", "--url", cluster.url, *sizes, f"--duty={duty}", f"--part={part}", *more, check=check)
+
+    bench("create", "1/1")
+    play = ["--panel-rate=40", "--pools=3", "--warmup=0s", "--duration=10s", "--check-time=10s"]
+    with ThreadPoolExecutor() as threads:
+        list(threads.map(bench, ["load", "load"], ["1/2", "2/2"]))
+        runs = threads.map(lambda *it: bench(*it, *play), ["lead", "watch"], ["1/2", "2/2"])
+        leader, watcher = [json.loads(run.stdout) for run in runs]
+    assert leader["valid"] and leader["panels"]["checked"] > 0 and leader["history"]["rows"] < leader["table_rows"] / 2
+    assert watcher["valid"] and watcher["panels"]["compared_with_scan"] > 0 and watcher["live"]["rows"] == 0
+    assert 390 <= leader["panels"]["count"] + watcher["panels"]["count"] <= 430
+    for part in "1/2", "2/2":
+        bench("check", part)
+
+    cluster.sql("DELETE FROM readings WHERE turbine = 'wt-000007' AND time < now() - interval '29 minutes'")
+    assert sorted(bench("check", part, check=False).returncode != 0 for part in ["1/2", "2/2"]) == [False, True]
+
+
 def test_mixed_panels_and_studies_of_every_kind_are_answered_and_pass_both_checks(cluster):
     mixed = ["--panels=mixed", *VARIED[1:], "--seed=3", "--duration=20s", "--analyst-rate=3"]
     done = trefoil("bench", "--url", cluster.url, *mixed)

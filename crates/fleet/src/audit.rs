@@ -62,7 +62,7 @@ pub fn check_answers(
     unlike_scans.chain(wrong).collect()
 }
 
-/// The whole table, asked for once all writes are saved.
+/// The whole table, or some of its sites, asked for once all writes are saved.
 pub struct Census {
     /// Each site's count, exact sum, least and greatest value, by sensor.
     sites: Vec<Exchange>,
@@ -70,7 +70,15 @@ pub struct Census {
     pub rows: u64,
 }
 
-pub async fn take_census(fleet: &Fleet, pool: &Pool) -> Result<Census> {
+impl Census {
+    pub fn rows_of_sites(&self) -> u64 {
+        let answers =
+            self.sites.iter().filter_map(|site| Some((&site.query, site.answer.as_ref().ok()?)));
+        answers.flat_map(|(query, answer)| answer.rows(query)).map(|row| row[1]).sum()
+    }
+}
+
+pub async fn take_census(fleet: &Fleet, pool: &Pool, sites: &[usize]) -> Result<Census> {
     let ask = |site| async move {
         let query = Query {
             scope: Scope { site: Some(site), ..Scope::default() },
@@ -84,7 +92,7 @@ pub async fn take_census(fleet: &Fleet, pool: &Pool) -> Result<Census> {
         let answer = Answer::parse(fleet, &query, reply.rows());
         anyhow::Ok(Exchange { query, due, span, answer })
     };
-    let sites = stream::iter(0..fleet.sites.len()).map(ask).buffered(TABLE_QUERIES_IN_FLIGHT);
+    let sites = stream::iter(sites.iter().copied()).map(ask).buffered(TABLE_QUERIES_IN_FLIGHT);
     let sites = sites.try_collect().await?;
     let count = pool.ask("SELECT count(*) FROM readings").await?;
     let rows =
@@ -97,11 +105,8 @@ pub fn check_census(fleet: &Fleet, ledger: &Ledger, census: &Census) -> Vec<Stri
     let mut wrong = on_all_cores(vec![census.sites.iter().collect()], Micros::MAX, |site| {
         complaint(&check(fleet, ledger, site), site.span, &site.query.sql(fleet, site.due))
     });
-    let answers =
-        census.sites.iter().filter_map(|site| Some((&site.query, site.answer.as_ref().ok()?)));
-    let of_sites: u64 =
-        answers.flat_map(|(query, answer)| answer.rows(query)).map(|row| row[1]).sum();
-    if of_sites != census.rows {
+    let of_sites = census.rows_of_sites();
+    if census.sites.len() == fleet.sites.len() && of_sites != census.rows {
         wrong.push(format!("the table has {} rows, and its sites have {of_sites}", census.rows));
     }
     wrong

@@ -1,11 +1,13 @@
 //! One run of the benchmark, from an empty table to the report.
 
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
+use tokio::time::sleep;
 
 use crate::audit::{check_answers, check_census, take_census};
 use crate::check::Ledger;
@@ -15,10 +17,12 @@ use crate::cold;
 use crate::conductor::Conductor;
 use crate::data::Fleet;
 use crate::data::operations::Operations;
+use crate::duties::{self, Duty};
 use crate::load::{Clerk, Desk};
 use crate::monitor;
 use crate::options::{BenchOptions, Clocks, Panels, Setup};
 use crate::pace::Pace;
+use crate::progress::Progress;
 use crate::report::{Phase, Report, Run, Sent, Write};
 use crate::scenario::Scenario;
 use crate::traffic::mixed::{CREATE_VIEW, Mixer};
@@ -27,8 +31,9 @@ use crate::writers::{Receipt, Writers};
 
 const OTHER_CONNECTIONS: usize = 32;
 
-/// Runs the benchmark. Progress goes to standard error; the caller prints the report.
-pub async fn bench(options: BenchOptions) -> Result<Report> {
+/// Runs the benchmark. Progress goes to standard error; the caller prints the report. Of the
+/// drivers that share a run, only those with dashboards have one.
+pub async fn bench(options: BenchOptions) -> Result<Option<Report>> {
     let setup = Setup::new(&options)?;
     let fleet = Fleet::new(setup.seed, setup.turbines, setup.sites)?;
     let fleet = Arc::new(match setup.clocks {
@@ -41,29 +46,37 @@ pub async fn bench(options: BenchOptions) -> Result<Report> {
         let pool = Pool::new(cluster.clone(), 1).with_settings(std::slice::from_ref(setting));
         pool.ask("SELECT 1").await.with_context(|| format!("setting {setting}"))?;
     }
-    if options.replace {
-        pool.ask("DROP TABLE IF EXISTS readings CASCADE").await?;
-    }
-    ensure!(
-        client::create_readings(&pool, setup.shards, &setup.layouts, setup.history).await?,
-        "the table readings exists, and answers can be checked only on a new one; \
-         --replace drops it first"
-    );
-    let is_varied = setup.panels != Panels::Fixed;
-    if is_varied {
-        let drop = options.replace.then(|| format!("DROP TABLE IF EXISTS {ASSETS}"));
-        for statement in drop.into_iter().chain(asset_statements(&fleet, clock::now())) {
-            pool.ask(&statement).await?;
+    let progress = match setup.duty {
+        None => {
+            create_tables(&pool, &fleet, &setup, options.replace).await?;
+            None
         }
-    }
-    if matches!(setup.panels, Panels::Mixed | Panels::Joined) {
-        pool.ask(CREATE_VIEW).await?;
-    }
+        Some(Duty::Create) => {
+            create_tables(&pool, &fleet, &setup, options.replace).await?;
+            return Progress::create(&pool, &fleet, first_second(&setup)).await.map(|()| None);
+        }
+        Some(Duty::Load) => {
+            let cluster = cluster.nearby()?;
+            let ingester = Ingester::new(cluster.clone(), fleet.clone(), setup.ingest)?;
+            let pool = Pool::new(cluster, 1);
+            return duties::load(fleet, ingester, &pool, setup.part).await.map(|()| None);
+        }
+        Some(Duty::Check) => {
+            let pool = Pool::new(cluster.nearby()?, OTHER_CONNECTIONS * cluster.size());
+            return duties::check(fleet, &pool, setup.part).await.map(|()| None);
+        }
+        Some(Duty::Lead | Duty::Watch) => Some(Progress::read(&pool, &fleet).await?),
+    };
+    let is_watching = setup.duty == Some(Duty::Watch);
+    let sites = Vec::from_iter((0..setup.sites).filter(|_| !is_watching));
 
     let length = humantime::format_duration(setup.history);
     eprintln!("seed {}: loading {length} of history", setup.seed);
-    let first_second = (clock::now() - clock::micros(setup.history)).max(0) / SECOND;
-    let ledger = Mutex::new(Ledger::new(first_second, setup.sites));
+    let ledger = match &progress {
+        Some(progress) => Ledger::resume(&fleet, progress),
+        None => Ledger::new(first_second(&setup), setup.sites),
+    };
+    let (first_second, ledger) = (ledger.first_second, Mutex::new(ledger));
     let operations = Operations::new(setup.seed, first_second * SECOND);
     let mut clerk = match setup.panels {
         Panels::Joined => {
@@ -71,7 +84,7 @@ pub async fn bench(options: BenchOptions) -> Result<Report> {
         }
         _ => None,
     };
-    let (pace, writes) = (Pace::new(setup.sites), Mutex::new(vec![]));
+    let (pace, writes) = (Pace::new(sites.len()), Mutex::new(vec![]));
     let record = |Receipt { site, deliveries, withheld, saved }: Receipt, is_timed: bool| {
         let timed = deliveries.iter().filter(|_| is_timed && saved.rows > 0);
         let due: Vec<_> = timed.map(|delivery| pace.release(delivery.due)).collect();
@@ -82,7 +95,10 @@ pub async fn bench(options: BenchOptions) -> Result<Report> {
         writes.lock().push(Write { saved, due, lag });
     };
     let ingester = Arc::new(Ingester::new(cluster.clone(), fleet.clone(), setup.ingest)?);
-    let mut writers = Writers::new(fleet.clone(), ingester.clone(), first_second);
+    let mut writers = match &progress {
+        Some(progress) => Writers::resume(fleet.clone(), ingester.clone(), progress, &sites),
+        None => Writers::new(fleet.clone(), ingester.clone(), first_second),
+    };
     let counts_merging = setup.scenarios.contains(&Scenario::Cost);
     let at_start = monitor::usage(&pool).await;
     writers.load_history(|receipt| record(receipt, false)).await?;
@@ -100,7 +116,7 @@ pub async fn bench(options: BenchOptions) -> Result<Report> {
         cluster: &cluster,
         pool: &pool,
         desk: Desk { fleet: fleet.clone(), seed: setup.seed, mixer, since, asked },
-        grammar: is_varied.then(|| Grammar::new(fleet.clone(), setup.seed, since).into()),
+        grammar: (setup.panels != Panels::Fixed).then(|| Grammar::new(fleet.clone(), setup.seed, since).into()),
         ingester: &ingester,
         ledger: &ledger,
         pace: &pace,
@@ -108,14 +124,20 @@ pub async fn bench(options: BenchOptions) -> Result<Report> {
     };
     let samples = Mutex::default();
     let playing = async {
+        let early = options.start.and_then(|start| start.duration_since(SystemTime::now()).ok());
+        sleep(early.unwrap_or_default()).await;
         tokio::select! {
             trials = conductor.play_all() => Ok((trials?, pace.end())),
-            () = monitor::keep_sampling(&pool, &samples) => unreachable!("it never ends"),
+            () = monitor::keep_sampling(&pool, &samples), if !is_watching => unreachable!("it never ends"),
             Some(error) = OptionFuture::from(clerk.as_mut().map(Clerk::keep_logging)) => Err(error),
         }
     };
     let writing = writers.run(&pace, |receipt| record(receipt, true));
     let ((), (trials, until)) = tokio::try_join!(writing, playing)?;
+    if setup.duty == Some(Duty::Lead) {
+        let withheld = ledger.lock().withheld();
+        Progress::record(&pool, &fleet, (&sites, until), withheld).await?;
+    }
     if let Some(clerk) = clerk {
         clerk.save(until).await?;
     }
@@ -126,7 +148,8 @@ pub async fn bench(options: BenchOptions) -> Result<Report> {
     let nodes = monitor::usage(&pool).await.nodes;
 
     eprintln!("checking the table and the answers");
-    let census = take_census(&fleet, &pool).await?;
+    // A table that several drivers share is too large for one to check.
+    let census = take_census(&fleet, &pool, if progress.is_some() { &[] } else { &sites }).await?;
     let cold = match setup.scenarios.contains(&Scenario::Cold) {
         true => cold::measure((&fleet, &cluster), &setup, since..until).await?,
         false => vec![],
@@ -135,7 +158,9 @@ pub async fn bench(options: BenchOptions) -> Result<Report> {
         (ledger.into_inner(), writes.into_inner(), samples.into_inner());
     let report = spawn_blocking(move || {
         let mut wrong = check_census(&fleet, &ledger, &census);
-        wrong.extend(check_answers(&fleet, &ledger, &trials, setup.check_time));
+        // A watcher does not know when each write was sent, and can compare only with scans.
+        let allowed = if is_watching { Duration::ZERO } else { setup.check_time };
+        wrong.extend(check_answers(&fleet, &ledger, &trials, allowed));
         let differing = cold.iter().filter(|draw| !draw.answers_agree);
         wrong.extend(differing.map(|draw| format!("the layouts disagree on {}", draw.sql)));
         Report::new(Run {
@@ -152,5 +177,30 @@ pub async fn bench(options: BenchOptions) -> Result<Report> {
             wrong,
         })
     });
-    Ok(report.await?)
+    Ok(Some(report.await?))
+}
+
+fn first_second(setup: &Setup) -> i64 {
+    (clock::now() - clock::micros(setup.history)).max(0) / SECOND
+}
+
+async fn create_tables(pool: &Pool, fleet: &Fleet, setup: &Setup, replace: bool) -> Result<()> {
+    if replace {
+        pool.ask("DROP TABLE IF EXISTS readings CASCADE").await?;
+    }
+    ensure!(
+        client::create_readings(pool, setup.shards, &setup.layouts, setup.history).await?,
+        "the table readings exists, and answers can be checked only on a new one; \
+         --replace drops it first"
+    );
+    if setup.panels != Panels::Fixed {
+        let drop = replace.then(|| format!("DROP TABLE IF EXISTS {ASSETS}"));
+        for statement in drop.into_iter().chain(asset_statements(fleet, clock::now())) {
+            pool.ask(&statement).await?;
+        }
+    }
+    if matches!(setup.panels, Panels::Mixed | Panels::Joined) {
+        pool.ask(CREATE_VIEW).await?;
+    }
+    Ok(())
 }

@@ -182,14 +182,17 @@ impl Conductor<'_> {
         let loads: Vec<_> = stages.iter().map(|stage| (stage.mix, stage.panel_rate)).collect();
         let looks_back = self.setup.profile == Profile::Deep;
         let grammar = self.grammar.clone();
+        let (part, pools) = (self.setup.part, self.setup.pools);
         let draw = move |(mix, rate)| {
-            if let Some(grammar) = &grammar {
-                return grammar.audience(mix, rate).into();
-            }
-            let mut dashboards = dashboards_of(mix, &fleet, seed, rate);
-            if looks_back {
+            let mut dashboards = match &grammar {
+                Some(grammar) => grammar.audience(mix, rate),
+                None => dashboards_of(mix, &fleet, seed, rate),
+            };
+            if looks_back && grammar.is_none() {
                 look_back(&mut dashboards);
             }
+            // All the dashboards of a pool have one driver, or each driver would have its connections.
+            dashboards.retain(|it| part.has(pools.map_or(it.number, |pools| it.number % pools)));
             dashboards.into()
         };
         let audiences = tokio::task::spawn_blocking(|| loads.into_iter().map(draw).collect());

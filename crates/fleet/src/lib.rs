@@ -16,6 +16,7 @@
 //! | `check`, `audit` | whether one answer is right; checking all those of a run |
 //! | `report` | what was measured |
 //! | `bench`, `demo` | the two commands |
+//! | `duties`, `progress` | one run that several drivers share |
 //! | `tape` | the same rows and queries, for other databases |
 
 mod audit;
@@ -31,10 +32,12 @@ mod conductor;
 #[doc(hidden)]
 pub mod data;
 mod demo;
+mod duties;
 mod load;
 mod monitor;
 mod options;
 mod pace;
+mod progress;
 mod report;
 mod routing;
 mod scenario;
@@ -45,6 +48,7 @@ mod writers;
 
 pub use bench::bench;
 pub use demo::{Demo, DemoOptions, Example};
+pub use duties::{Duty, Part};
 pub use options::{BenchOptions, Clocks, Ingest, Panels, Profile};
 pub use report::Report;
 pub use scenario::Scenario;

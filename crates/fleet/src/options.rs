@@ -1,12 +1,13 @@
 //! What `trefoil bench` can be told, and the sizes that its profiles stand for.
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Result, ensure};
 use serde::{Serialize, Serializer};
 
 use crate::capacity::HIGHEST;
+use crate::duties::{Duty, Part};
 use crate::scenario::{ANALYST_RATE, Scenario};
 use crate::traffic::Layout;
 
@@ -112,6 +113,16 @@ pub struct BenchOptions {
     /// Drop the table `readings` first, if there is one, and the tables that the panels join
     #[arg(long)]
     pub replace: bool,
+
+    /// Be one of several drivers, which all have the same seed and sizes, and do only this
+    #[arg(long, value_enum, requires = "seed")]
+    pub duty: Option<Duty>,
+    /// Which part of the sites or dashboards is this driver's, such as 2/8 [default: all]
+    #[arg(long, requires = "duty")]
+    pub part: Option<Part>,
+    /// Play the scenarios no sooner than this, in UTC, such as 2027-01-15T07:00:00Z
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_rfc3339_weak)]
+    pub start: Option<SystemTime>,
 }
 
 /// A named size of benchmark.
@@ -187,6 +198,8 @@ pub struct Setup {
     /// None for fixed panels, which are limited only by `connections`.
     pub pools: Option<usize>,
     pub ingest: Ingest,
+    pub duty: Option<Duty>,
+    pub part: Part,
     #[serde(rename = "history_seconds", serialize_with = "as_seconds")]
     pub history: Duration,
     #[serde(rename = "warmup_seconds", serialize_with = "as_seconds")]
@@ -230,7 +243,12 @@ impl Setup {
             sites: options.sites.unwrap_or(sites.min(turbines)),
             shards: options.shards.unwrap_or(shards),
             panel_rate,
-            analyst_rate: options.analyst_rate.unwrap_or(analyst_rate),
+            analyst_rate: match options.duty {
+                Some(Duty::Watch) => 0.0,
+                _ => options.analyst_rate.unwrap_or(analyst_rate),
+            },
+            duty: options.duty,
+            part: options.part.unwrap_or(Part::WHOLE),
             layouts: options.only_layout.map_or(Layout::ALL.to_vec(), |layout| vec![layout]),
             capacity: options.capacity,
             favour: options.favour,
@@ -259,6 +277,14 @@ impl Setup {
         ensure!(
             self.pools.is_none_or(|pools| (1..=10_000).contains(&pools)),
             "--pools is from 1 to 10000"
+        );
+        ensure!(
+            self.duty.is_none() || self.panels != Panels::Joined,
+            "--panels joined needs a single driver"
+        );
+        ensure!(
+            self.duty != Some(Duty::Watch) || self.scenarios == [Scenario::Steady],
+            "--duty watch plays only the scenario steady"
         );
         let has_pages =
             |it: &&Scenario| matches!(it, Scenario::Opening | Scenario::Shift | Scenario::Hot);
@@ -309,6 +335,9 @@ mod tests {
             &["--scenario=loss", faults, "--versus=trefoil.shortcuts=off"],
             &["--panel-rate=NaN"],
             &["--step=0s"],
+            &["--duty=load"],
+            &["--duty=watch", "--seed=1", "--scenario=burst"],
+            &["--duty=lead", "--seed=1", "--panels=joined"],
             &["--scenario=opening"],
             &["--panels=varied", "--pools=0"],
         ] {

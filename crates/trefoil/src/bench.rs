@@ -5,7 +5,7 @@ use trefoil_fleet::BenchOptions;
 
 pub async fn run(options: BenchOptions) -> Result<()> {
     let (json, save) = (options.json, options.save.clone());
-    let report = trefoil_fleet::bench(options).await?;
+    let Some(report) = trefoil_fleet::bench(options).await? else { return Ok(()) };
     if json {
         say!("{}", serde_json::to_string_pretty(&report)?);
     } else {

@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use crate::clock::Micros;
-use crate::data::Delivery;
 use crate::data::operations::Operations;
+use crate::data::{Delivery, Fleet, Outbox};
+use crate::progress::Progress;
 
 /// From just before a request was first sent until just after its success was seen.
 #[derive(Clone, Copy, Debug)]
@@ -43,6 +44,23 @@ pub struct SiteLedger {
 impl Ledger {
     pub fn new(first_second: i64, sites: usize) -> Self {
         Self { first_second, sites: vec![SiteLedger::default(); sites], logbook: None }
+    }
+
+    /// All that other drivers have written counts as one write of each site, long ago.
+    pub fn resume(fleet: &Fleet, progress: &Progress) -> Self {
+        let mut ledger = Self::new(progress.first_second, fleet.sites.len());
+        for (index, (site, past)) in fleet.sites.iter().zip(&progress.sites).enumerate() {
+            if let Some(last) = Outbox::new(progress.first_second).skip(site, past.reached) {
+                ledger.sites[index].record(Span { sent: 0, done: 0 }, &[last], &past.withheld);
+            }
+        }
+        ledger
+    }
+
+    /// Each site and second whose correction was never sent.
+    pub fn withheld(&self) -> Vec<(usize, i64)> {
+        let sites = self.sites.iter().enumerate();
+        sites.flat_map(|(site, it)| it.withheld.iter().map(move |&second| (site, second))).collect()
     }
 }
 

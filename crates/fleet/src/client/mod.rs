@@ -54,6 +54,8 @@ async fn connect(address: &str) -> std::io::Result<TcpStream> {
 
 pub struct Cluster {
     nodes: Vec<Node>,
+    /// The node that all clients prefer, if they are not spread over all.
+    home: Option<usize>,
     /// The user, password and database, which are the same at every node.
     login: Login,
     runtime: Handle,
@@ -94,7 +96,17 @@ impl Cluster {
     }
 
     fn of(nodes: Vec<Node>, login: Login) -> Arc<Self> {
-        Arc::new(Self { nodes, login, runtime: Handle::current() })
+        Arc::new(Self { nodes, home: None, login, runtime: Handle::current() })
+    }
+
+    /// The same nodes, for clients that all prefer the one which was asked for the others. A loader
+    /// on that node's machine then sends its rows over no network.
+    pub fn nearby(&self) -> Result<Arc<Self>> {
+        let given = self.login.address()?;
+        let home = self.nodes.iter().position(|node| node.postgres == given);
+        let nodes = self.nodes.iter().map(|it| Node::new(it.postgres.clone(), it.flight.clone()));
+        let (login, runtime) = (self.login.clone(), self.runtime.clone());
+        Ok(Arc::new(Self { nodes: nodes.collect(), home, login, runtime }))
     }
 
     pub fn size(&self) -> usize {
@@ -105,7 +117,7 @@ impl Cluster {
     /// over the others.
     fn route(&self, client: usize) -> usize {
         let is_usable = |&node: &usize| !self.nodes[node].is_shunned.load(Ordering::Relaxed);
-        let own = client % self.size();
+        let own = self.home.unwrap_or(client % self.size());
         if is_usable(&own) {
             return own;
         }

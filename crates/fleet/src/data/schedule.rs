@@ -102,13 +102,22 @@ impl Outbox {
         taken
     }
 
-    /// Drops the corrections still to come for these deliveries, and returns their seconds. An
+    /// Passes over all that is due by then, and returns the last of it.
+    pub fn skip(&mut self, site: &Site, due_by: Micros) -> Option<Delivery> {
+        let mut last = None;
+        while self.peek(site).due <= due_by {
+            last = self.planned.pop().map(|Reverse(delivery)| delivery);
+        }
+        last
+    }
+
+    /// Drops the corrections still to come for these seconds, and returns theirs. An
     /// attempt whose outcome is unknown may land at any later time, and would rightly undo them.
-    pub fn withhold_corrections(&mut self, unsure: &[Delivery]) -> Vec<i64> {
+    pub fn withhold_corrections(&mut self, unsure: &[i64]) -> Vec<i64> {
         let mut withheld = vec![];
         self.planned.retain(|Reverse(planned)| {
             let at_risk =
-                planned.is_correction && unsure.iter().any(|d| d.second == planned.second);
+                planned.is_correction && unsure.contains(&planned.second);
             withheld.extend(at_risk.then_some(planned.second));
             !at_risk
         });
