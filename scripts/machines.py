@@ -29,7 +29,7 @@ from pathlib import Path
 
 import time_spent
 
-BASE_PORT = 5432
+BASE_PORT = int(os.environ.get("BASE_PORT", "5432"))
 FULL_SIZE = 192
 WIDE = {"turbines": 40_000, "sites": 400, "shards": 64, "panel-rate": 1_200, "analyst-rate": 5}
 # The recorder sleeps for this long again and again. By how much it oversleeps is the machine's own delay.
@@ -53,7 +53,7 @@ def run_node(options):
     join = ",".join(f"{host}:{BASE_PORT + 3}" for host in options.join.split(","))
     command = [options.binary, "node", "--id", options.id, "--data-dir", options.data]
     command += ["--listen", options.listen, "--insecure", "--advertise", options.address, "--join", join]
-    command += ["--log-file", options.out / "log", "--grace", options.grace, *options.rest]
+    command += ["--base-port", str(BASE_PORT), "--log-file", options.out / "log", "--grace", options.grace, *options.rest]
     if options.address == options.join.split(",")[0] and not (options.out / "log").exists():
         # Release 0.1 has no such command, and needs none.
         subprocess.run([options.binary, "init", "--data-dir", options.data], check=False)

@@ -61,6 +61,7 @@ impl FromStr for Part {
 }
 
 impl Part {
+    /// That of a single driver.
     pub const WHOLE: Self = Self { number: 1, of: 1 };
 
     /// Whether the item with this index, from 0, is dealt to it.
