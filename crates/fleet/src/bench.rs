@@ -116,7 +116,8 @@ pub async fn bench(options: BenchOptions) -> Result<Option<Report>> {
         cluster: &cluster,
         pool: &pool,
         desk: Desk { fleet: fleet.clone(), seed: setup.seed, mixer, since, asked },
-        grammar: (setup.panels != Panels::Fixed).then(|| Grammar::new(fleet.clone(), setup.seed, since).into()),
+        grammar: (setup.panels != Panels::Fixed)
+            .then(|| Grammar::new(fleet.clone(), setup.seed, since).into()),
         ingester: &ingester,
         ledger: &ledger,
         pace: &pace,

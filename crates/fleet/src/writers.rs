@@ -53,7 +53,8 @@ pub fn stride(fleet: &Fleet) -> Micros {
 
 impl Writers {
     pub fn new(fleet: Arc<Fleet>, ingester: Arc<Ingester>, first_second: i64) -> Self {
-        let outboxes = (0..fleet.sites.len()).map(|site| (site, Outbox::new(first_second))).collect();
+        let outboxes =
+            (0..fleet.sites.len()).map(|site| (site, Outbox::new(first_second))).collect();
         Self { fleet, ingester, outboxes, reached: first_second * SECOND }
     }
 

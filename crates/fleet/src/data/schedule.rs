@@ -116,8 +116,7 @@ impl Outbox {
     pub fn withhold_corrections(&mut self, unsure: &[i64]) -> Vec<i64> {
         let mut withheld = vec![];
         self.planned.retain(|Reverse(planned)| {
-            let at_risk =
-                planned.is_correction && unsure.contains(&planned.second);
+            let at_risk = planned.is_correction && unsure.contains(&planned.second);
             withheld.extend(at_risk.then_some(planned.second));
             !at_risk
         });

@@ -104,14 +104,13 @@ impl Report {
             0 => String::new(),
             count => format!("; {count} beside a scan"),
         };
+        let rows = match self.setup.duty {
+            None => format!(", all {} rows", HumanCount(self.table_rows)),
+            Some(_) => String::new(),
+        };
         let checked = format!(
-            "checked {} of {} panels ({partly} more in part{scanned}), {} of {} studies, all {} rows: {} wrong",
-            panels.0,
-            panels.1,
-            studies.0,
-            studies.1,
-            HumanCount(self.table_rows),
-            self.wrong_answers,
+            "checked {} of {} panels ({partly} more in part{scanned}), {} of {} studies{rows}: {} wrong",
+            panels.0, panels.1, studies.0, studies.1, self.wrong_answers,
         );
         let headline = match self.valid {
             true => format!("panel p99: {:.1} ms", self.panel_p99_ms),
