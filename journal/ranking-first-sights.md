@@ -39,7 +39,7 @@ A width is compiled in, as a threshold is. Grafana's `floor(extract(epoch from t
 ## What gained nothing that shows
 
 - **Counting a column once for two exact percentiles of whole groups:** 53.7, 57.0, 57.2 before and 49.1, 53.3, 56.0 after, while unchanged studies moved as much. It is the commit of that name, and its revert.
-- **Copying a lookup's arrays less,** for their digest and their message, and searching a node's copy from the last key on. Those were 2 to 3% each in a profile of wide joined panels, and have no figure of their own.
+- **Copying a lookup's arrays less,** for their digest and their message, and searching a node's copy from the last key on. Those were 2 to 3% each in a profile. A region's and a model's panels in `measure.joined_fleet` went from 4.34 cores to 4.05, in one pair of runs with the other changes too.
 
 ## A wrong measure
 
