@@ -14,13 +14,8 @@ const LONGEST_WAIT: Duration = Duration::from_millis(500);
 
 /// The wait in a reply that took `elapsed`, and so much processor time.
 pub fn wait_in(elapsed: Duration, work: Duration) -> Duration {
-    whole_wait_in(elapsed, work).min(LONGEST_WAIT)
-}
-
-/// That wait, however long it was.
-pub(crate) fn whole_wait_in(elapsed: Duration, work: Duration) -> Duration {
     // On a busy node, work takes longer than it needs. A replica must not look late for having much.
-    elapsed.saturating_sub(4 * work)
+    elapsed.saturating_sub(4 * work).min(LONGEST_WAIT)
 }
 
 /// The running median of all replicas' waits.

@@ -6,7 +6,7 @@
 //! A query's [`price`] gives it a [`Class`], and an analyst's waits at the [`Gate`].
 //! On the replica's node, a [`Queue`] runs the cheapest work first, and under overload
 //! a [`Shedder`] refuses the dearest queries. [`RecentWait`] says which
-//! replicas are late, [`Stragglers`] which nodes cannot keep up, and [`hedge_delay`] when to ask a second one.
+//! replicas are late, and [`hedge_delay`] when to ask a second one.
 
 mod class;
 mod cost;
@@ -19,7 +19,6 @@ mod queue;
 mod rank;
 mod shedding;
 mod starvation;
-mod stragglers;
 
 pub use class::{Class, Kind, QueryFingerprint};
 pub use cost::{Quote, price};
@@ -32,4 +31,3 @@ pub use queue::{Account, Load, Queue, RequestId, SMALL, Tier, Turn};
 pub use rank::{BUSY_PATIENCE, Candidate, Policy, Reason, rank};
 pub use shedding::{Demand, Magnitude, QueryId, Shedder};
 pub use starvation::Starvation;
-pub use stragglers::Stragglers;

@@ -59,8 +59,6 @@ pub struct Candidate {
     pub load: Load,
     /// How much later than the others it has been answering.
     pub lateness: Duration,
-    /// Whether that is because its node [cannot keep up](crate::Stragglers).
-    pub straggles: bool,
     /// Whether it, or its node, has lately failed to answer.
     pub suspect: bool,
     /// Its price as a hedge, if [`rank`] finds it fit to be one.
@@ -162,17 +160,13 @@ pub fn rank(
 }
 
 /// A scan waits once for all its partitions on a node, and gains nothing unless they all leave. So a wait is
-/// held against the price of so many `together`. Returns the price of the first, unless that is home or home straggles.
-///
-/// Few nodes can straggle, and a cluster seems busy for their sake. So they are left as in an idle cluster, and for free.
+/// held against the price of so many `together`. Returns the price of the first, unless that is home.
 fn rank_by_finish(
     candidates: &mut [Candidate],
     (runs, is_busy): (u32, bool),
     together: u32,
 ) -> Duration {
     let home = home(candidates, runs, together);
-    let straggles = candidates.iter().any(|it| it.straggles && Some(it.node) == home);
-    let is_busy = is_busy && !straggles;
     let (weight, detour_runs) = if is_busy { (BUSY_WEIGHT, 1) } else { (1, runs.min(DETOUR_RUNS)) };
     let finish = |candidate: &Candidate| {
         let detour = candidate.price_over(detour_runs) * together * weight;
@@ -194,9 +188,7 @@ fn rank_by_finish(
         one.hedge_price = one.quote.map(|quote| quote.price() * weight);
     }
     let first = candidates.iter().find(|it| it.is_doubtful() == (false, false));
-    first
-        .filter(|first| Some(first.node) != home && !straggles)
-        .map_or(Duration::ZERO, |it| it.price_over(1))
+    first.filter(|first| Some(first.node) != home).map_or(Duration::ZERO, |it| it.price_over(1))
 }
 
 /// About how many of a scan's partitions go to each node that gets any.
@@ -320,16 +312,6 @@ mod tests {
             change(&mut partitions[0][0]);
             rank(policy, turn, (1, false), &mut partitions);
             assert_eq!(layouts(&partitions[0]), expected, "{case} under {policy:?}");
-        }
-    }
-
-    #[test]
-    fn a_straggler_is_left_for_free_even_in_a_busy_cluster_unless_the_others_are_far_dearer() {
-        for (straggles, other_ms, layout) in [(false, 50, 2), (true, 50, 1), (true, 300, 2)] {
-            let mut partitions = [replicas([900, other_ms, 10])];
-            (partitions[0][0].lateness, partitions[0][0].straggles) = (MS * 300, straggles);
-            let detours = rank(Adaptive, 0, (1, true), &mut partitions);
-            assert_eq!((partitions[0][0].layout, detours), (layout, Duration::ZERO));
         }
     }
 

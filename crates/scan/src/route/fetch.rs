@@ -146,14 +146,12 @@ impl Fetch {
         let is_trusted = |replica: &Choice| !self.dispatcher.is_suspect(replica.node);
         let can_go_elsewhere =
             targets.iter().all(|target| target.replicas[1..].iter().any(is_trusted));
-        let note_wait = |elapsed: Duration, fair_wait, work| {
+        let note_wait = |elapsed, work| {
             let partitions = targets.iter().map(|target| target.partition);
             // An analyst's request waits for the processor by design, and a long one for the disk.
             // Hundreds of replicas would be thought late for that, and then be probed.
             if pools::class() == Class::Panel && !targets.iter().any(|target| target.is_long_ago) {
-                let (health, unfair) = (&self.dispatcher.health, elapsed.saturating_sub(fair_wait));
-                health.note_wait(node, partitions, wait_in(unfair, work));
-                health.note_reply(node, elapsed, work);
+                self.dispatcher.health.note_wait(node, partitions, wait_in(elapsed, work));
             }
         };
         let (asked, began) = ([node], Instant::now());
@@ -165,7 +163,7 @@ impl Fetch {
                 piece = pieces.next() => piece,
                 replies = &mut hedge, if !held.is_streaming() => {
                     // What has been outwaited for so long will, on average, take as long again.
-                    note_wait(2 * began.elapsed(), Duration::ZERO, Duration::ZERO);
+                    note_wait(2 * began.elapsed(), Duration::ZERO);
                     return Ok(replies);
                 }
                 silent = self.dispatcher.suspicion(&asked), if can_give_up => {
@@ -181,11 +179,12 @@ impl Fetch {
                 }
                 Some(Piece::End(end)) => {
                     match &end {
-                        Ok(summary) if !held.is_streaming() => {
-                            note_wait(began.elapsed(), summary.fair_wait, summary.work)
-                        }
+                        Ok(summary) if !held.is_streaming() => note_wait(
+                            began.elapsed().saturating_sub(summary.fair_wait),
+                            summary.work,
+                        ),
                         Err(failure) if failure.behind.values().any(Option::is_none) => {
-                            note_wait(began.elapsed(), Duration::ZERO, Duration::ZERO)
+                            note_wait(began.elapsed(), Duration::ZERO)
                         }
                         _ => {}
                     }

@@ -11,8 +11,7 @@ use parking_lot::Mutex;
 use trefoil_cluster::EngineOptions;
 use trefoil_model::{NodeId, PartitionId};
 use trefoil_router::{
-    Allowance, BUSY_PATIENCE, Candidate, Class, Load, RecentWait, Stragglers, UsualWait,
-    hedge_delay,
+    Allowance, BUSY_PATIENCE, Candidate, Class, Load, RecentWait, UsualWait, hedge_delay,
 };
 
 const LOAD_LIFE: Duration = Duration::from_millis(250);
@@ -36,7 +35,6 @@ struct State {
     swept: Instant,
     was_busy: Option<Instant>,
     usual: UsualWait,
-    stragglers: Stragglers,
     hedges: Allowance,
     detours: Allowance,
     dearest_detour: Duration,
@@ -75,7 +73,6 @@ impl ReplicaHealth {
             swept: Instant::now(),
             was_busy: None,
             usual,
-            stragglers: Stragglers::new(options.tolerated_wait, Instant::now()),
             hedges,
             detours: Allowance::new(options.threads),
             dearest_detour: DEAREST_DETOUR * options.threads as u32,
@@ -105,11 +102,6 @@ impl ReplicaHealth {
         of.for_each(|id| state.record(node, id, now).wait.note_unexplained(wait, usual));
     }
 
-    /// Notes all the time that a panel's request to a node took, whatever for, and the work in it.
-    pub fn note_reply(&self, node: NodeId, elapsed: Duration, work: Duration) {
-        self.0.lock().stragglers.note(node, (elapsed, work), Instant::now());
-    }
-
     /// Probes go only to the late, and only they tell of lag. Neither says what is usual.
     pub fn note_probe(&self, node: NodeId, partition: PartitionId, wait: Duration) {
         let mut state = self.0.lock();
@@ -136,13 +128,11 @@ impl ReplicaHealth {
         (node, partition): (NodeId, PartitionId),
         now: Instant,
     ) -> (Candidate, bool) {
-        let State { loads, replicas, node_probes, usual, stragglers, .. } = &mut *self.0.lock();
+        let State { loads, replicas, node_probes, usual, .. } = &mut *self.0.lock();
         // A silence that has lasted so long will, on average, last as long again.
         let silence = node_probes.get(&node).map_or(Duration::ZERO, |&sent| now - sent);
-        let delay = stragglers.delay(node, now);
-        let lateness = silence.saturating_sub(usual.tolerated()).max(delay);
-        let straggles = !delay.is_zero();
-        let mut candidate = Candidate { node, lateness, straggles, ..Candidate::default() };
+        let lateness = silence.saturating_sub(usual.tolerated());
+        let mut candidate = Candidate { node, lateness, ..Candidate::default() };
         if let Some(&(load, noted)) = loads.get(&node)
             && now - noted < LOAD_LIFE
         {
