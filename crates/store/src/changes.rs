@@ -1,6 +1,7 @@
 //! Where a replica's latest writes fell, so that an earlier answer can be told to be still true.
 
 use std::collections::VecDeque;
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -28,11 +29,15 @@ const NEAR: u64 = 2_000_000;
 /// those too.
 #[derive(Clone)]
 pub struct Touch {
+    /// That of the write, once it has been [recorded](Changes::record).
+    pub stamp: Stamp,
     pub time: TimeRange,
     /// The least and the greatest.
     pub series: [u32; 2],
     /// If the box has just one key, this may say what became of its row.
     pub edit: Option<Arc<Edit>>,
+    /// How many rows it has, if they are all in frames, replace none, and are all that the write has in its time.
+    pub new_rows: Option<NonZeroU32>,
 }
 
 /// A row's values, by their positions among the table's. Any that are left out are null.
@@ -62,7 +67,19 @@ impl Edit {
 }
 
 impl Touch {
+    fn around(time: TimeRange, series: [u32; 2]) -> Self {
+        Self { stamp: Stamp::default(), time, series, edit: None, new_rows: None }
+    }
+
+    /// Whether the two boxes may have a key in common.
+    pub fn meets(&self, other: &Self) -> bool {
+        self.time.overlaps(other.time)
+            && self.series[0] <= other.series[1]
+            && other.series[0] <= self.series[1]
+    }
+
     fn widen(&mut self, other: Self) {
+        self.new_rows = self.new_rows.zip(other.new_rows).and_then(|(a, b)| a.checked_add(b.get()));
         self.time = range_of([self.time.first, self.time.last, other.time.first, other.time.last]);
         self.series = [self.series[0].min(other.series[0]), self.series[1].max(other.series[1])];
     }
@@ -75,7 +92,7 @@ pub struct Touches(Vec<Touch>);
 impl Touches {
     /// Adds a box around some time, and the series from one to another.
     pub fn add_box(&mut self, time: TimeRange, series: [u32; 2]) {
-        self.0.push(Touch { time, series, edit: None });
+        self.0.push(Touch::around(time, series));
     }
 
     /// These and some others, each as it is.
@@ -89,7 +106,7 @@ impl Touches {
         let touch = |row: usize| {
             let old = replaced.extract_if(.., |it| it.0 == row).next().map(|(_, cells)| cells);
             let edit = Some(Arc::new(Edit { old, new: Edit::cells(rows, row) }));
-            Touch { time: range_of([rows.times[row]]), series: [rows.series[row]; 2], edit }
+            Touch { edit, ..Touch::around(range_of([rows.times[row]]), [rows.series[row]; 2]) }
         };
         Self((0..rows.len()).filter(|&row| !dropped[row]).map(touch).collect())
     }
@@ -100,7 +117,7 @@ impl Touches {
         let (time, mut series) = (range_of(rows.times.iter().copied()), rows.series.clone());
         series.sort_unstable();
         let runs = series.chunk_by(|own, next| next - own <= NEAR_SERIES);
-        let touch = |run: &[u32]| Touch { time, series: [run[0], run[run.len() - 1]], edit: None };
+        let touch = |run: &[u32]| Touch::around(time, [run[0], run[run.len() - 1]]);
         Some(Self(runs.map(touch).collect())).filter(|it| it.0.len() <= MAX_RUNS)
     }
 
@@ -108,18 +125,33 @@ impl Touches {
     /// with fresh rows does not seem to touch all that lies between them. Fresh rows share a box even
     /// if each machine has its own clock.
     pub fn add(&mut self, chunk: &Chunk) {
+        let new_rows = chunk.frame().and_then(|_| NonZeroU32::new(chunk.len().try_into().ok()?));
         chunk.for_each_box(|time, series| {
             let distance = |it: &Touch| {
                 let nearest = time.first.clamp(it.time.first, it.time.last);
                 nearest.abs_diff(nearest.clamp(time.first, time.last))
             };
-            let (touch, is_full) =
-                (Touch { time, series, edit: None }, self.0.len() == TOUCHES_PER_WRITE);
+            let (touch, is_full) = (
+                Touch { new_rows, ..Touch::around(time, series) },
+                self.0.len() == TOUCHES_PER_WRITE,
+            );
             match self.0.iter_mut().min_by_key(|it| distance(it)) {
                 Some(nearest) if is_full || distance(nearest) <= NEAR => nearest.widen(touch),
                 _ => self.0.push(touch),
             }
         });
+    }
+
+    /// Leaves [`Touch::new_rows`] only to the boxes that are alone in their time, given the times in which the write
+    /// has `replaced` rows.
+    pub fn settle(&mut self, replaced: &[TimeRange]) {
+        for at in 0..self.0.len() {
+            let Touch { time, new_rows: Some(_), .. } = self.0[at] else { continue };
+            let others = self.0.iter().enumerate().filter(|it| it.0 != at).map(|it| &it.1.time);
+            if others.chain(replaced).any(|other| other.overlaps(time)) {
+                self.0[at].new_rows = None;
+            }
+        }
     }
 }
 
@@ -135,7 +167,7 @@ pub struct Changes {
 struct Recent {
     /// Every write stamped after this is here. None until there has been one.
     since: Option<Stamp>,
-    touches: VecDeque<(Stamp, Touch)>,
+    touches: VecDeque<Touch>,
 }
 
 impl Default for Changes {
@@ -152,16 +184,16 @@ impl Changes {
         let since = recent.since.get_or_insert(previous);
         for touch in touches.0 {
             if recent.touches.len() == REMEMBERED {
-                *since = recent.touches.pop_front().map_or(*since, |(forgotten, _)| forgotten);
+                *since = recent.touches.pop_front().map_or(*since, |forgotten| forgotten.stamp);
             }
-            recent.touches.push_back((stamp, touch));
+            recent.touches.push_back(Touch { stamp, ..touch });
         }
     }
 
     /// Lets go of the touches. Answers from before the last of them will be worked out again.
     pub fn forget(&self) {
         let recent = &mut *self.recent.write();
-        recent.since = recent.touches.back().map(|&(stamp, _)| stamp).or(recent.since);
+        recent.since = recent.touches.back().map(|it| it.stamp).or(recent.since);
         recent.touches = VecDeque::new();
     }
 
@@ -180,17 +212,13 @@ impl Changes {
             };
             own.overlaps(time) && series.is_none_or(has)
         };
-        let is_known = self
-            .visit([a.min(b), a.max(b)], |_, it| ours.extend(Some(it).filter(is_ours).cloned()));
+        let is_known =
+            self.visit([a.min(b), a.max(b)], |it| ours.extend(Some(it).filter(is_ours).cloned()));
         is_known.then_some(ours)
     }
 
     /// Gives `visit` the touches of all series after one stamp and up to another, and says whether they are known.
-    pub fn visit(
-        &self,
-        [earlier, later]: [Stamp; 2],
-        mut visit: impl FnMut(Stamp, &Touch),
-    ) -> bool {
+    pub fn visit(&self, [earlier, later]: [Stamp; 2], visit: impl FnMut(&Touch)) -> bool {
         if earlier >= later {
             return true;
         }
@@ -199,9 +227,9 @@ impl Changes {
             return false;
         }
         // They are mostly the last few, and each step of a search through all would miss the processor's cache.
-        let later_ones = recent.touches.iter().rev().take_while(|it| it.0 > earlier).count();
+        let later_ones = recent.touches.iter().rev().take_while(|it| it.stamp > earlier).count();
         let touches = recent.touches.range(recent.touches.len() - later_ones..);
-        touches.take_while(|it| it.0 <= later).for_each(|(stamp, touch)| visit(*stamp, touch));
+        touches.take_while(|it| it.stamp <= later).for_each(visit);
         true
     }
 }

@@ -23,6 +23,7 @@
 //! most recent times first, and ends when every group has been found. An aggregate over a chart's
 //! groups is [nested]: those are finished here, and only the outer ones are kept.
 
+mod arrivals;
 mod backlog;
 mod bands;
 mod branch;
@@ -223,6 +224,7 @@ fn plan(question: &Arc<Question>, searches: bool) -> Result<(Sweep, Strategy)> {
         let (tiling, gaps) =
             Tiling::new((question, &resolved), entry, (tiles, &reusable), &mut sweep.partial);
         sweep.cover(&gaps);
+        sweep.add_arrivals(&tiling.arrivals);
         return Ok((sweep, Strategy::Tiled(tiling.into())));
     }
     sweep.partial.add_intervals(intervals(time, grid));

@@ -105,6 +105,12 @@ impl Partial {
         self.intervals.partition_point(|interval| interval.last < time)
     }
 
+    /// Takes all rows out of its intervals in `time`. It has no row keys.
+    pub fn clear(&mut self, time: TimeRange) {
+        let [first, last] = [time.first, time.last].map(|time| self.interval_at(time));
+        (first * self.groups..(last + 1) * self.groups).for_each(|cell| self.sheet.clear(cell));
+    }
+
     /// Turns each of some places into its cell for the key that goes with it.
     pub fn find_cells<'a>(&mut self, places: &mut [u32], keys: impl Iterator<Item = &'a [u8]>) {
         let index = self.index.as_mut().expect("it has row keys");

@@ -20,12 +20,23 @@ pub struct Patches(BTreeMap<usize, (Vec<u32>, Vec<TimeRange>)>);
 /// Some series, and the times in which their rows must be added.
 pub type Patch = (Arc<Resolved>, Vec<TimeRange>);
 
+fn spoilt_in<'a>(
+    piece: &'a Piece<'a>,
+    more: &'a [(TimeRange, u32)],
+) -> impl Iterator<Item = (TimeRange, u32)> {
+    piece.touched.groups.iter().chain(more).copied().filter(|it| it.0.overlaps(piece.time))
+}
+
 impl Patches {
+    /// Whether any of one tile's pieces has a spoilt cell, or one among some `more`.
+    pub fn are_needed(pieces: &[Piece], more: &[(TimeRange, u32)]) -> bool {
+        pieces.iter().any(|piece| spoilt_in(piece, more).next().is_some())
+    }
+
     /// Empties the spoilt cells of one tile, and some `more`, once `partial` has been given all its pieces.
     pub fn add(&mut self, pieces: &[Piece], more: &[(TimeRange, u32)], partial: &mut Partial) {
         for piece in pieces {
-            let spoilt = piece.touched.groups.iter().chain(more);
-            for &(time, group) in spoilt.filter(|it| it.0.overlaps(piece.time)) {
+            for (time, group) in spoilt_in(piece, more) {
                 let time = time.intersect(piece.time);
                 for at in partial.interval_at(time.first)..=partial.interval_at(time.last) {
                     partial.sheet.clear(at * partial.groups + group as usize);

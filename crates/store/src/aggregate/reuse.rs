@@ -4,7 +4,7 @@
 //! intervals of any slabs: smaller ones that it has outgrown, a larger one that the window's edge has
 //! entered, or its own earlier slab less the buckets that a correction touched. If that was of only a few
 //! groups, the rest of those buckets is kept too, and is [patched](super::patches). Single rows are
-//! mended by their [differences](super::differences).
+//! mended by their [differences](super::differences), and late batches are [added](super::arrivals).
 
 use std::cmp::Reverse;
 use std::ops::Range;
@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use trefoil_model::{Grid, Grouping, TimeRange};
 
+use super::arrivals::Arrival;
 use super::cache::{Entry, Window};
 use super::differences::Difference;
 use super::groups::Resolved;
@@ -24,6 +25,8 @@ const NARROW_SERIES: u32 = 1024;
 const NARROW_SHARE: usize = 2;
 /// Each patch opens its files again, so beyond this many spoilt groups whole intervals are read.
 const MAX_SPOILT: usize = 256;
+/// Each arrival is found and read by itself, so the same goes for this many of those.
+const MAX_ARRIVALS: usize = 16;
 
 /// Cached windows, each with where its rows may differ from those at the query's stamp.
 pub struct Reusable<'a>(pub Vec<(&'a Window, Touched)>);
@@ -36,6 +39,8 @@ pub struct Touched {
     pub groups: Vec<(TimeRange, u32)>,
     /// The single rows that differ, by time and series.
     rows: Vec<Difference>,
+    /// The frames that it lacks.
+    arrivals: Vec<Arrival>,
 }
 
 /// Neighbouring intervals of a slab.
@@ -50,6 +55,12 @@ pub struct Piece<'a> {
 impl Piece<'_> {
     pub fn differences(&self) -> &[Difference] {
         self.touched.rows_in(self.time)
+    }
+
+    /// What it lacks of the frames that have come since.
+    pub fn arrivals(&self) -> impl Iterator<Item = Arrival> {
+        let own = self.touched.arrivals.iter().filter(|it| it.time.overlaps(self.time));
+        own.map(|it| Arrival { time: it.time.intersect(self.time), ..it.clone() })
     }
 }
 
@@ -66,13 +77,22 @@ impl Touched {
             resolved.series.as_ref(),
         )?;
         touched.times.extend(resolved.spans.iter().flat_map(|it| it.changes_since(&window.spans)));
-        for Touch { time, series, edit } in touches {
-            if let Some(edit) =
-                edit.filter(|_| can_patch && outer.is_none() && window.stamp <= stamp)
-                && !question.aggregate.has_walk()
-            {
-                let Edit { old, new } = Arc::unwrap_or_clone(edit);
+        let can_mend =
+            can_patch && outer.is_none() && window.stamp <= stamp && !question.aggregate.has_walk();
+        for touch @ &Touch { time, series, ref edit, new_rows, .. } in &touches {
+            if let Some(Edit { old, new }) = edit.as_deref().filter(|_| can_mend).cloned() {
                 touched.rows.push(Difference { time: time.first, series: series[0], old, new });
+                continue;
+            }
+            // A difference is applied before any frame is read, and so must not be of that frame's rows.
+            if can_mend
+                && new_rows.is_some()
+                && touched.arrivals.len() < MAX_ARRIVALS
+                && !touches.iter().any(|other| other.edit.is_some() && other.meets(touch))
+                && question.suits_strips()
+                && let Some(arrival) = Arrival::of(touch, &question.version)
+            {
+                touched.arrivals.push(arrival);
                 continue;
             }
             let most =
@@ -103,7 +123,11 @@ impl Touched {
     /// The groups that may differ in some time by more than its [single rows](Self::rows_in), unless any may.
     pub fn groups_in(&self, time: TimeRange) -> Option<Vec<u32>> {
         let spoilt = self.groups.iter().filter(|it| it.0.overlaps(time)).map(|it| it.1);
-        self.spares_some(time).then(|| spoilt.collect())
+        (self.spares_some(time) && !self.has_arrivals_in(time)).then(|| spoilt.collect())
+    }
+
+    fn has_arrivals_in(&self, time: TimeRange) -> bool {
+        self.arrivals.iter().any(|it| it.time.overlaps(time))
     }
 
     fn spares_some(&self, time: TimeRange) -> bool {
@@ -113,6 +137,7 @@ impl Touched {
     fn spares_all(&self, time: TimeRange) -> bool {
         self.spares_some(time)
             && self.rows_in(time).is_empty()
+            && !self.has_arrivals_in(time)
             && !self.groups.iter().any(|it| it.0.overlaps(time))
     }
 }

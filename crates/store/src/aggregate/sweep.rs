@@ -6,8 +6,8 @@ use std::sync::Arc;
 use trefoil_kernels::bitset::BitSet;
 use trefoil_model::{Cost, Result, Stamp, TimeRange};
 
+use super::arrivals::Arrival;
 use super::deleted::Deleted;
-
 use super::groups::Resolved;
 use super::partial::Partial;
 use super::question::{Question, Shortcuts};
@@ -48,8 +48,8 @@ struct Task {
 enum Work {
     /// The chunks at these positions of the memtable, which count as one block.
     Chunks(Vec<usize>),
-    /// The same for frames that make strips together.
-    Frames(Vec<usize>),
+    /// The same for frames that make strips together, or for only those of them that were written at a stamp.
+    Frames(Vec<usize>, Option<Stamp>),
     /// Some blocks of the segment at this position.
     Blocks(usize, Vec<u32>),
     /// With the blocks that may have to be read after it, if its summaries do not settle a condition.
@@ -69,7 +69,7 @@ impl Task {
     fn blocks(&self) -> u64 {
         match &self.work {
             Work::Chunks(_) => 1,
-            Work::Frames(frames) => frames.len() as u64,
+            Work::Frames(frames, _) => frames.len() as u64,
             Work::Blocks(_, blocks) => blocks.len() as u64,
             Work::Skim(skim, feared) => skim.pages() + feared,
             Work::Close => 0,
@@ -163,7 +163,7 @@ impl Sweep {
             Work::Chunks(chunks) if self.shortcuts.stems => {
                 Cost { blocks: chunks.len() as u64, ..Cost::default() }
             }
-            Work::Chunks(chunks) | Work::Frames(chunks) => of_rows(
+            Work::Chunks(chunks) | Work::Frames(chunks, _) => of_rows(
                 chunks.iter().map(|&at| cost_of_chunk(&version.memtable[at], share, time)).sum(),
             ),
             Work::Blocks(at, _) => {
@@ -214,6 +214,20 @@ impl Sweep {
         self.cover_from_sources(ranges);
     }
 
+    /// Plans to add some frames that came late. Its question [suits strips](Question::suits_strips).
+    pub fn add_arrivals(&mut self, arrivals: &[Arrival]) {
+        for &Arrival { stamp, time, ref chunks } in arrivals {
+            let task = |&at: &usize| Task {
+                time,
+                series: None,
+                work: Work::Frames(vec![at], Some(stamp)),
+            };
+            self.tasks.extend(chunks.iter().map(task));
+            self.blocks += chunks.len() as u64;
+            self.unnamed += chunks.len();
+        }
+    }
+
     fn cover_from_sources(&mut self, ranges: &[TimeRange]) {
         self.predicate.time = TimeRange::default();
         let (version, predicate, shortcuts) =
@@ -244,7 +258,7 @@ impl Sweep {
                 tasks.extend(lists.map(|frames| Task {
                     time,
                     series: None,
-                    work: Work::Frames(frames),
+                    work: Work::Frames(frames, None),
                 }));
             }
             chunks.retain(|&at| all[at].may_match(predicate));
@@ -349,8 +363,8 @@ impl Sweep {
                 Work::Blocks(segment, blocks) if (1..blocks.len()).contains(&room) => {
                     Some(Work::Blocks(*segment, blocks.split_off(room)))
                 }
-                Work::Frames(frames) if (1..frames.len()).contains(&room) => {
-                    Some(Work::Frames(frames.split_off(room)))
+                Work::Frames(frames, only) if (1..frames.len()).contains(&room) => {
+                    Some(Work::Frames(frames.split_off(room), *only))
                 }
                 _ => None,
             };
@@ -456,12 +470,12 @@ impl Sweep {
                 }
                 self.blocks_read += 1;
             }
-            Work::Frames(frames) => {
+            Work::Frames(frames, only) => {
                 self.blocks_read += frames.len() as u64;
                 let reader = &mut self.workspace.get_or_insert_with(Workspace::take).frames;
                 reader.open(
                     &self.question.version.memtable,
-                    frames,
+                    (frames, only),
                     (
                         self.narrower.as_ref().unwrap_or(&self.predicate),
                         self.question.telling_tags(),

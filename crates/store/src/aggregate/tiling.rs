@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use trefoil_model::{Result, TimeRange};
 
+use super::arrivals::Arrival;
 use super::cache::{Cache, Entry, Key, Window};
 use super::calls::Compaction;
 use super::core::Core;
@@ -24,6 +25,8 @@ pub struct Tiling {
     found: Option<Entry>,
     needs: Needs,
     spans: KeptSpans,
+    /// What must be added with the gaps.
+    pub arrivals: Vec<Arrival>,
     /// What must still be added once the gaps have been.
     pub patches: Vec<Patch>,
     /// Each with its slab, if that was cached.
@@ -81,7 +84,7 @@ impl Tiling {
         }
 
         partial.add_intervals(missing.iter().flat_map(|it| intervals(it.0, grid)));
-        let (mut patches, mut gaps) = (Patches::default(), Vec::new());
+        let (mut patches, mut gaps, mut arrivals) = (Patches::default(), Vec::new(), Vec::new());
         let pieces = || missing.iter().flat_map(|it| &it.1);
         pieces().for_each(|it| partial.add_slab(it.slab, it.intervals.clone(), it.time.first));
         let rows = Vec::from_iter(pieces().flat_map(Piece::differences));
@@ -90,12 +93,20 @@ impl Tiling {
             false => differences::apply((question, resolved), &rows, partial),
         };
         for (time, pieces) in &missing {
+            let (mut pieces, before) = (&pieces[..], arrivals.len());
+            arrivals.extend(pieces.iter().flat_map(Piece::arrivals));
+            // A patch reads all the rows of its cells, and so would add those of an arrival once more.
+            if arrivals.len() > before && Patches::are_needed(pieces, &spoilt) {
+                arrivals.truncate(before);
+                partial.clear(*time);
+                pieces = &[];
+            }
             patches.add(pieces, &spoilt, partial);
             tiles::add_gaps(*time, pieces.iter().map(|piece| piece.time), &mut gaps);
         }
         let spans = resolved.spans.as_ref().map(|it| it.kept()).unwrap_or_default();
         let (patches, resolved) = (patches.plan(resolved), Arc::clone(resolved));
-        (Self { key, found, needs, spans, patches, tiles, core, ranking, resolved }, gaps)
+        (Self { key, found, needs, spans, arrivals, patches, tiles, core, ranking, resolved }, gaps)
     }
 
     /// A number that it shares with those that would add the same tiles to the cache, if it adds any.

@@ -163,6 +163,12 @@ impl Chunk {
         }
     }
 
+    /// How many rows were written at a stamp, in those of its frames that have any in `time`.
+    pub fn rows_of_frames(&self, stamp: Stamp, time: TimeRange) -> usize {
+        let ticks = self.ticks().into_iter().flat_map(|it| it.1);
+        ticks.filter(|it| it.stamp == stamp && it.time.overlaps(time)).map(Tick::rows).sum()
+    }
+
     /// Whether it holds its rows as they were at a stamp and at every later one, but for its replacements.
     pub fn is_written_by(&self, stamp: Stamp) -> bool {
         match &self.keys {

@@ -85,7 +85,7 @@ impl Head {
 #[derive(Clone, Debug)]
 pub struct Batch {
     /// These are around them all.
-    pub(super) time: TimeRange,
+    pub time: TimeRange,
     pub(super) untils: [Stamp; 2],
     heads: Vec<Head>,
     times: Vec<i64>,

@@ -394,7 +394,10 @@ impl Change {
     }
 
     /// Makes the change, in the version that it was worked out from.
-    pub fn commit(self, version: &mut Version, stamp: Stamp) {
+    pub fn commit(mut self, version: &mut Version, stamp: Stamp) {
+        let replacements =
+            self.found.chunk_replacements.iter().chain(&self.found.segment_replacements);
+        self.touches.settle(&Vec::from_iter(replacements.map(|(_, batch)| batch.time)));
         version.changes.record(version.applied.stamp, stamp, self.touches);
         let repeats = (!self.is_emptied).then_some(self.found.repeats);
         version.repeats.record(stamp, repeats);

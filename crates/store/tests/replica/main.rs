@@ -1,6 +1,7 @@
 //! A replica, tested through its public interface against a model that is too simple to be wrong.
 
 mod aggregates;
+mod arrivals;
 mod changes;
 mod concurrency;
 mod corrections;

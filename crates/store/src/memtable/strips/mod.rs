@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use stack::{Layer, Stack};
 use trefoil_kernels::lanes::LANES;
-use trefoil_model::Result;
+use trefoil_model::{Result, Stamp};
 
 use super::packed::ticks_in;
 use super::{Chunk, MADE_FROM_ITS_ROWS, Roster};
@@ -66,7 +66,7 @@ struct Frames {
     pieces: Vec<Piece>,
     /// For each, its piece and its position in that one's chunk.
     sources: Vec<[u8; 2]>,
-    /// Those that the predicate's stamp does not have.
+    /// Those that the predicate's stamp does not have, or that are not of the only write that is wanted.
     unwritten: Vec<usize>,
     /// The slot and the frame of each reading that has been replaced or deleted, in order.
     hidden: Vec<(usize, usize)>,
@@ -83,16 +83,16 @@ struct Piece {
 
 impl FrameReader {
     /// Begins with a list from [`take_frames`], and the values that `like` has. Series that agree in the `telling` tags
-    /// may be stacked.
+    /// may be stacked. If the stamp of an `only` write is given, the frames of all others are left out.
     pub fn open(
         &mut self,
         all: &Memtable,
-        chunks: Vec<usize>,
+        (chunks, only): (Vec<usize>, Option<Stamp>),
         (wanted, telling): (&Predicate, Tags),
         like: &[ValueColumn],
     ) {
         self.strip.set_values(like);
-        self.frames.find((all, &chunks), wanted, &mut self.strip);
+        self.frames.find((all, &chunks), (wanted, only), &mut self.strip);
         self.strips.clear();
         (self.done, self.prefetched, self.telling) = (0, 0, telling);
         if self.frames.unwritten.len() < self.frames.sources.len() {
@@ -163,7 +163,7 @@ impl Frames {
     fn find(
         &mut self,
         (all, chunks): (&Memtable, &[usize]),
-        wanted: &Predicate,
+        (wanted, only): (&Predicate, Option<Stamp>),
         strip: &mut Strip,
     ) {
         self.pieces.clear();
@@ -185,9 +185,11 @@ impl Frames {
                 continue;
             }
             let frame_of = |row: usize| start + row - rows.start;
-            if last_stamp > wanted.stamp {
-                let is_later = |&row: &usize| ticks[row].stamp > wanted.stamp;
-                self.unwritten.extend(rows.clone().filter(is_later).map(frame_of));
+            if last_stamp > wanted.stamp || only.is_some() {
+                let is_unwanted = |&row: &usize| {
+                    ticks[row].stamp > wanted.stamp || only.is_some_and(|it| it != ticks[row].stamp)
+                };
+                self.unwritten.extend(rows.clone().filter(is_unwanted).map(frame_of));
             }
             let ended = held.ended(wanted).expect(MADE_FROM_ITS_ROWS).into_iter();
             self.hidden.extend(ended.map(|it| (it.slot as usize, frame_of(it.row as usize))));
