@@ -206,8 +206,12 @@ pub struct Lists {
 
 /// These take the position of a block whose list is among them.
 impl Lists {
+    pub fn stripe(&self, block: u32) -> usize {
+        block as usize / self.stripe_len
+    }
+
     pub fn list(&self, block: u32) -> &List {
-        let list = &self.of_stripes[block as usize / self.stripe_len];
+        let list = &self.of_stripes[self.stripe(block)];
         list.as_ref().expect("the list was asked for")
     }
 

@@ -322,7 +322,12 @@ impl Source {
         outcome.ok_or_else(|| malformed(&self.path))
     }
 
-    /// The pages of time vectors that the block at hand may use.
+    /// The position of the stripe of the block at hand.
+    pub fn stripe(&self) -> usize {
+        self.lists.stripe(self.blocks[self.next - 1])
+    }
+
+    /// The pages of time vectors that the blocks of that stripe may use.
     pub fn pages(&self) -> &[PageRef] {
         &self.lists.list(self.blocks[self.next - 1]).pages
     }

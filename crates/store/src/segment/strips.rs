@@ -18,7 +18,7 @@ use super::column::{Decoder, Pick};
 use super::hidden::Hidden;
 use super::keys::Keys;
 use super::read::Source;
-use super::value_pages::PagedBlock;
+use super::value_pages::{PagedBlock, VectorPages};
 use super::{Index, Segment, malformed};
 use crate::predicate::Predicate;
 use crate::replacements::WithReplacements;
@@ -42,6 +42,8 @@ pub struct StripReader {
     columns: Vec<Column>,
     decoder: Decoder,
     strips: Strips,
+    /// Those of the stripe at this position. A block of pages is often one strip, and would take longer to find them than to read.
+    pages: (usize, VectorPages),
 }
 
 /// One value of the block at hand.
@@ -100,6 +102,7 @@ impl StripReader {
             Column { bytes: None, scales, heads, cells: cells.emptied() }
         }));
         self.strips.strip.set_values(like);
+        self.pages = Default::default();
         Ok(())
     }
 
@@ -111,15 +114,23 @@ impl StripReader {
         predicate: &Predicate,
         visit: Visit,
     ) -> Result<bool> {
-        let Self { source: Some(source), keys, own_clocks, wanted, columns, decoder, strips } =
-            self
+        let Self {
+            source: Some(source),
+            keys,
+            own_clocks,
+            wanted,
+            columns,
+            decoder,
+            strips,
+            pages,
+        } = self
         else {
             return Ok(false);
         };
         let index = &*of.data.index;
         if !source.advance()? {
             strips.finish(of, predicate, visit)?;
-            (self.source, strips.hidden) = (None, None);
+            (self.source, strips.hidden, *pages) = Default::default();
             return Ok(false);
         }
         let has_pages = source.directory().is_some();
@@ -143,7 +154,11 @@ impl StripReader {
                 |it: &Column| it.bytes.as_ref().map(|it| source.bytes_from(it.0, it.1.start));
             let columns = &Vec::from_iter(columns.iter().map(bytes));
             let after_keys = source.bytes(0, after_keys);
-            let block = PagedBlock { index, source, directory, after_keys, columns };
+            if pages.0 != source.stripe() {
+                *pages = (source.stripe(), VectorPages::new());
+            }
+            let block =
+                PagedBlock { index, source, directory, after_keys, columns, pages: &pages.1 };
             block.read(predicate, strip, &mut |strip, time_of| {
                 hide((strip, time_of), hidden, (of, predicate));
                 visit(strip, time_of)

@@ -24,7 +24,7 @@ use std::ops::Range;
 
 pub use plan::{Context, Paging, Planner};
 pub use rows::RowDecoder;
-pub use strips::PagedBlock;
+pub use strips::{PagedBlock, VectorPages};
 use trefoil_kernels::lanes::{Excerpt, LANES, PAGE_ROWS, Page};
 use trefoil_kernels::varint::Cursor;
 pub use write::PageEncoder;

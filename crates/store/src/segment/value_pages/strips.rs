@@ -24,6 +24,7 @@ pub struct PagedBlock<'a> {
     pub after_keys: &'a [u8],
     /// Each of the strip's values, unless it was added to the table after the segment was written.
     pub columns: &'a [Option<&'a [u8]>],
+    pub pages: &'a VectorPages,
 }
 
 impl<'a> PagedBlock<'a> {
@@ -31,7 +32,7 @@ impl<'a> PagedBlock<'a> {
     pub fn read(&self, predicate: &Predicate, strip: &mut Strip, visit: Visit) -> Result<()> {
         let malformed = || malformed(&self.source.path);
         let mut directory = Directory::parse(self.directory).ok_or_else(malformed)?;
-        let (pages, mut excerpts) = (OnceCell::new(), Vec::with_capacity(LANES));
+        let mut excerpts = Vec::with_capacity(LANES);
         while directory.has_more() {
             let head = directory.next_head().ok_or_else(malformed)?;
             let wanted = self.name_lanes(&head, predicate, strip).ok_or_else(malformed)?;
@@ -48,9 +49,8 @@ impl<'a> PagedBlock<'a> {
             self.fill((&directory, &head), (&rows, wanted), (strip, &mut excerpts))
                 .ok_or_else(malformed)?;
 
-            let (start, pages, (vectors, ahead, last_row)) =
-                (rows.start, &pages, Default::default());
-            let times = Ticks { block: self, head: &head, start, pages, vectors, ahead, last_row };
+            let (start, (vectors, ahead, last_row)) = (rows.start, Default::default());
+            let times = Ticks { block: self, head: &head, start, vectors, ahead, last_row };
             visit(strip, &times)?;
             times.vectors.into_inner().transpose()?;
         }
@@ -119,8 +119,8 @@ impl<'a> PagedBlock<'a> {
     }
 }
 
-/// The pages of time vectors that a block may use, each once it has been wanted.
-type VectorPages = OnceCell<Box<[OnceCell<Arc<vectors::Page>>]>>;
+/// The pages of time vectors that the blocks of one stripe may use, each once it has been wanted.
+pub type VectorPages = OnceCell<Box<[OnceCell<Arc<vectors::Page>>]>>;
 
 /// The times of a strip's readings. Most questions want none, so the vectors of uneven clocks are only read on demand.
 struct Ticks<'a> {
@@ -128,7 +128,6 @@ struct Ticks<'a> {
     head: &'a Head<'a>,
     /// The first of the stored strip's rows that is read.
     start: usize,
-    pages: &'a VectorPages,
     /// After an error any time in the row's tick is given, and the strip's taker must fail.
     vectors: OnceCell<Result<[&'a [i64]; LANES], Error>>,
     /// By how much the position of each lane's last time was ahead of its row.
@@ -171,9 +170,9 @@ impl Times for Ticks<'_> {
 impl<'a> Ticks<'a> {
     #[inline(never)]
     fn find_vectors(&self) -> Result<[&'a [i64]; LANES]> {
-        let (PagedBlock { index, source, .. }, mut all) = (self.block, [&[][..]; LANES]);
+        let (&PagedBlock { index, source, pages, .. }, mut all) = (self.block, [&[][..]; LANES]);
         let (places, malformed, mut at) = (source.pages(), || malformed(&source.path), 0);
-        let pages: &'a _ = self.pages.get_or_init(|| vec![OnceCell::new(); places.len()].into());
+        let pages = pages.get_or_init(|| vec![OnceCell::new(); places.len()].into());
         for (own, number) in
             all.iter_mut().zip(self.head.vectors.iter().map(|&it| u32::from_le_bytes(it)))
         {
