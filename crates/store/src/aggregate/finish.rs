@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    ArrayRef, AsArray, BinaryArray, Decimal128Array, Float64Array, Int64Array, RecordBatch,
-    RecordBatchOptions, StringViewBuilder, TimestampMicrosecondArray, UInt32Array,
+    ArrayRef, ArrowPrimitiveType, AsArray, BinaryArray, Decimal128Array, Int64Array,
+    NullBufferBuilder, PrimitiveArray, RecordBatch, RecordBatchOptions, StringViewBuilder,
+    TimestampMicrosecondArray, UInt32Array,
 };
 use arrow::compute::{cast, take};
-use arrow::datatypes::{Field, Schema, TimestampMicrosecondType};
+use arrow::datatypes::{Field, Float64Type, Int64Type, Schema, TimestampMicrosecondType};
 use arrow::row::{RowConverter, SortField};
 use trefoil_exact::{quotient, unrank};
 use trefoil_model::{ColumnType, ErrorKind, Function, Grouping, Measure, Result, Table};
@@ -191,10 +192,18 @@ fn take_tags(ty: ColumnType, names: &mut [&[u8]]) -> Result<ArrayRef> {
 fn from_keys(ty: ColumnType, keys: impl Iterator<Item = Option<i64>>) -> Result<ArrayRef> {
     let wide: ArrayRef = match ty {
         ColumnType::Timestamp => return Ok(times(keys)),
-        _ if is_float(ty) => Arc::new(keys.map(|key| key.map(unrank)).collect::<Float64Array>()),
-        _ => Arc::new(keys.collect::<Int64Array>()),
+        _ if is_float(ty) => collected::<Float64Type>(keys.map(|key| key.map(unrank))),
+        _ => collected::<Int64Type>(keys),
     };
     cast(&wide, &ty.arrow()).map_err(bug)
+}
+
+/// Quicker than Arrow's own way, since hardly any is null.
+#[inline]
+fn collected<T: ArrowPrimitiveType>(all: impl Iterator<Item = Option<T::Native>>) -> ArrayRef {
+    let mut nulls = NullBufferBuilder::new(all.size_hint().0);
+    let values = all.inspect(|it| nulls.append(it.is_some())).map(Option::unwrap_or_default);
+    Arc::new(PrimitiveArray::<T>::new(Vec::from_iter(values).into(), nulls.finish()))
 }
 
 /// A measure of each of `cells`, from the states of the parts that it needs.
@@ -214,18 +223,17 @@ fn finish(
         _ => rows[cell],
     };
     let present = cells.iter().map(|&cell| (count(cell) > 0).then_some(cell));
-    let floats = |of: &dyn Fn(usize) -> f64| {
-        Arc::new(present.clone().map(|cell| cell.map(of)).collect::<Float64Array>())
-    };
     let integers = |of: &dyn Fn(usize) -> u64| {
         Arc::new(Int64Array::from_iter_values(cells.iter().map(|&at| of(at) as i64)))
     };
     Ok(match (measure.function, states.last()) {
         (Function::Mean | Function::MeanElseZero, Some(Column::Sums(sums))) => {
-            floats(&|at| sums[at].mean(count(at)))
+            collected::<Float64Type>(present.map(|cell| cell.map(|at| sums[at].mean(count(at)))))
         }
         (Function::Mean | Function::MeanElseZero, Some(Column::IntegerSums(sums))) => {
-            floats(&|at| quotient(sums[at], count(at)))
+            collected::<Float64Type>(
+                present.map(|cell| cell.map(|at| quotient(sums[at], count(at)))),
+            )
         }
         (Function::PartOfSum, Some(Column::Sums(sums))) => {
             let part = |&at: &usize| postcard::to_stdvec(&(count(at), &sums[at])).ok();
@@ -238,10 +246,16 @@ fn finish(
         }
         (_, Some(Column::Sums(sums))) => {
             // Only the query knows whether an overflow is an error or an infinity.
-            let value =
-                |at: usize| sums[at].checked_value().ok_or_else(|| declined("a sum overflows"));
-            let values = present.map(|cell| cell.map(value).transpose());
-            Arc::new(values.collect::<Result<Float64Array>>()?)
+            let mut overflows = false;
+            let values = collected::<Float64Type>(present.map(|cell| {
+                let value = sums[cell?].checked_value();
+                overflows |= value.is_none();
+                value
+            }));
+            if overflows {
+                return Err(declined("a sum overflows"));
+            }
+            values
         }
         (_, Some(Column::IntegerSums(sums))) if ty == ColumnType::Int64 => {
             let sums = present.map(|cell| cell.map(|at| sums[at]));

@@ -6,15 +6,16 @@ use arrow::array::{Array, ArrayRef, ArrowPrimitiveType, AsArray, RecordBatch};
 use arrow::compute::{FilterBuilder, cast};
 use arrow::datatypes::{Float64Type, Int64Type, TimestampMicrosecondType};
 use foldhash::HashMap;
-use trefoil_exact::rank;
-use trefoil_model::{Condition, Operand, Result, Table, Tag};
+use trefoil_model::{ColumnType, Condition, Operand, Result, Table, Tag};
 
 use super::calls::Running;
 use super::formulas::{Aggregate, declined};
 use super::groups::number_alike;
 use super::names::Names;
 use super::parts::Part;
+use super::rows;
 use super::sheet::{Column, Sheet};
+use super::stretches::Stretches;
 use super::totals::{Cells, Totals};
 use crate::read::scan::bug;
 use crate::value_column::is_float;
@@ -33,7 +34,7 @@ pub struct Fold {
 /// Inner groups: their measures, and the outer cell of each.
 struct Groups {
     measures: Vec<ArrayRef>,
-    cells: Vec<usize>,
+    cells: Stretches,
 }
 
 impl Fold {
@@ -49,18 +50,18 @@ impl Fold {
     }
 
     /// Adds each inner group, which has a row of `measures`, to its own of a sheet's `cells`.
-    pub fn add(&self, measures: &[ArrayRef], cells: &[usize], sheet: &mut Sheet) -> Result<()> {
+    pub fn add(&self, measures: Vec<ArrayRef>, cells: Stretches, sheet: &mut Sheet) -> Result<()> {
         let grouping = &self.outer.grouping;
-        let all = Groups { measures: measures.into(), cells: cells.into() };
+        let all = Groups { measures, cells };
         let all = self.passing(&all, &grouping.condition)?.unwrap_or(all);
-        all.cells.iter().for_each(|&cell| sheet.rows[cell] += 1);
+        all.cells.count(&mut sheet.rows);
         let mut columns = sheet.columns.iter_mut();
         for parts in self.parts.chunk_by(|a, b| (a.only, a.of) == (b.only, b.of)) {
             let only = parts[0].only.map(|at| self.passing(&all, &grouping.conditions[at]));
             let only = only.transpose()?.flatten();
             let groups = only.as_ref().unwrap_or(&all);
             let columns = Vec::from_iter(columns.by_ref().take(parts.len()));
-            if !groups.cells.is_empty() {
+            if groups.cells.rows() > 0 {
                 self.add_operand(parts[0], groups, columns)?;
             }
         }
@@ -69,15 +70,18 @@ impl Fold {
 
     /// Adds groups to the columns of the parts that have one operand.
     fn add_operand(&self, part: Part, groups: &Groups, mut all: Vec<&mut Column>) -> Result<()> {
-        let cells = &groups.cells[..];
+        let cells = &groups.cells;
         let values = match (part.of, &mut all[..]) {
             (_, [Column::Calls(call, states)]) => {
                 let mut running = Running::new(&*self.outer.formulas[*call])?;
-                running.add(self.arguments(*call, groups), cells.iter().map(|&it| (it, 1)))?;
+                running.add(
+                    self.arguments(*call, groups),
+                    cells.iter().map(|it| (it.0, it.1.len())),
+                )?;
                 return running.finish(states);
             }
             (Operand::Row, [Column::Counts(counts)]) => {
-                cells.iter().for_each(|&cell| counts[cell] += 1);
+                cells.count(counts);
                 return Ok(());
             }
             (Operand::Column(at), _) => groups.measures[at - self.first_measure].clone(),
@@ -86,64 +90,50 @@ impl Fold {
         };
         let of_floats = is_float(part.ty);
         let wide = if of_floats { Float64Type::DATA_TYPE } else { Int64Type::DATA_TYPE };
-        let values = &*cast(&values, &wide).map_err(bug)?;
-        let keys = |take: &mut dyn FnMut(usize, i64)| match of_floats {
-            true => each::<Float64Type>(values, cells, |cell, it| take(cell, rank(it))),
-            false => each::<Int64Type>(values, cells, take),
+        let values = cast(&values, &wide).map_err(bug)?;
+        let bits: &[u64] = match values.as_primitive_opt::<Float64Type>() {
+            Some(floats) => floats.values().inner().typed_data(),
+            None => values.as_primitive::<Int64Type>().values().inner().typed_data(),
         };
+        let present = values.nulls().and_then(|nulls| cells.only(|at| nulls.is_valid(at)));
+        let present = present
+            .map(|(kept, cells)| (cells, Vec::from_iter(kept.iter().map(|&at| bits[at as usize]))));
+        let present = present.as_ref().map_or((cells, bits), |it| (&it.0, &it.1[..]));
         for column in all {
             match column {
-                Column::Counts(counts) => match values.nulls() {
-                    None => cells.iter().for_each(|&cell| counts[cell] += 1),
-                    Some(nulls) => nulls.valid_indices().for_each(|at| counts[cells[at]] += 1),
-                },
-                Column::Sums(sums) => {
-                    each::<Float64Type>(values, cells, |cell, it| sums[cell].add(it));
+                Column::Latest(_) | Column::Members(_) | Column::Calls(..) => {
+                    return Err(declined("this measure cannot be folded"));
                 }
-                Column::IntegerSums(sums) => keys(&mut |cell, it| sums[cell] += i128::from(it)),
-                Column::Least(least) => keys(&mut |cell, it| least[cell] = least[cell].min(it)),
-                Column::Greatest(most) => keys(&mut |cell, it| most[cell] = most[cell].max(it)),
-                _ => return Err(declined("this measure cannot be folded")),
+                _ if of_floats => rows::add(column, ColumnType::Float64, present),
+                _ => rows::add(column, ColumnType::Int64, present),
             }
         }
         Ok(())
     }
 
-    /// Those that pass a condition, if it has any part.
+    /// Those that pass a condition, unless all do.
     fn passing(&self, groups: &Groups, condition: &Condition) -> Result<Option<Groups>> {
-        let Some(formula) = condition.on_rows.filter(|_| !groups.cells.is_empty()) else {
+        let Some(formula) = condition.on_rows.filter(|_| groups.cells.rows() > 0) else {
             return Ok(None);
         };
         let results = self.evaluate(formula, groups)?;
         let results = results.as_boolean_opt().ok_or_else(|| declined("no truth values"))?;
+        let Some((_, cells)) = groups.cells.only(|at| results.is_valid(at) && results.value(at))
+        else {
+            return Ok(None);
+        };
         let filter = FilterBuilder::new(results).build();
         let measures = groups.measures.iter().map(|it| filter.filter(it).map_err(bug));
-        let cells = groups.cells.iter().zip(results).filter(|it| it.1 == Some(true));
-        let cells = cells.map(|it| *it.0).collect();
         Ok(Some(Groups { measures: measures.collect::<Result<_>>()?, cells }))
     }
 
     fn evaluate(&self, formula: usize, groups: &Groups) -> Result<ArrayRef> {
-        self.outer.formulas[formula].evaluate(self.arguments(formula, groups), groups.cells.len())
+        self.outer.formulas[formula].evaluate(self.arguments(formula, groups), groups.cells.rows())
     }
 
     fn arguments(&self, formula: usize, groups: &Groups) -> Vec<ArrayRef> {
         let columns = self.outer.grouping.formulas[formula].columns.iter();
         columns.map(|at| groups.measures[at - self.first_measure].clone()).collect()
-    }
-}
-
-/// Gives `take` each value that is not null, after its cell.
-#[inline]
-fn each<T: ArrowPrimitiveType>(
-    values: &dyn Array,
-    cells: &[usize],
-    mut take: impl FnMut(usize, T::Native),
-) {
-    let numbers = values.as_primitive::<T>().values();
-    match values.nulls() {
-        None => cells.iter().zip(numbers).for_each(|(&cell, &number)| take(cell, number)),
-        Some(nulls) => nulls.valid_indices().for_each(|at| take(cells[at], numbers[at])),
     }
 }
 
@@ -178,7 +168,7 @@ impl Totals {
         let mut sheet = Sheet::new(&fold.parts).emptied(keys.len());
         for (cells, at) in cells.chunks(FOLDED_AT_ONCE).zip((0..).step_by(FOLDED_AT_ONCE)) {
             let measures = Vec::from_iter(measures.iter().map(|it| it.slice(at, cells.len())));
-            fold.add(&measures, cells, &mut sheet)?;
+            fold.add(measures, Stretches::of_cells(cells.iter().map(|&it| it as u32)), &mut sheet)?;
         }
         let occupied = Vec::from_iter((0..keys.len()).filter(|&cell| sheet.rows[cell] > 0));
         let keys = Vec::from_iter(occupied.iter().map(|&cell| keys[cell]));

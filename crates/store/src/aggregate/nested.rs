@@ -20,6 +20,7 @@ use super::groups::{Groups, Resolved};
 use super::partial::{Partial, count_intervals, intervals};
 use super::question::Question;
 use super::reuse::Reusable;
+use super::stretches::Stretches;
 use super::sweep::Sweep;
 use super::tiles::{self, PHASES, SECOND, Tile};
 use super::tiling::Tiling;
@@ -197,28 +198,41 @@ impl Nested {
 
     /// Takes in the inner groups of a slice, which `sweep` has worked out.
     pub fn add(&mut self, inner: &Partial, sweep: &Sweep) -> Result<()> {
-        let [mut cells, mut targets] = [(); 2].map(|()| Vec::with_capacity(inner.sheet.len()));
-        let mut loose = Vec::new();
+        let Question { version, aggregate, parts, .. } = &*sweep.question;
+        let mut cells = Vec::with_capacity(inner.sheet.len().min(FOLDED_AT_ONCE));
+        let (mut targets, mut loose) = (Stretches::default(), Vec::new());
+        let fold = |cells: &mut Vec<usize>, targets: &mut Stretches, outer: &mut Partial| {
+            let measures = finish::measures(&version.table, aggregate, parts, &inner.sheet, cells)?;
+            cells.clear();
+            self.fold.add(measures, std::mem::take(targets), &mut outer.sheet)
+        };
+        let alike = self.targets.chunk_by(|a, b| a == b).flat_map(|it| it.chunks(FOLDED_AT_ONCE));
+        let alike = Vec::from_iter(alike);
         let is_wanted = |time: TimeRange| self.slice.iter().any(|it| it.overlaps(time));
         for (at, interval) in inner.intervals.iter().enumerate().filter(|it| is_wanted(*it.1)) {
             let is_own = self.own.contains(interval.first);
             let first = self.partial.interval_at(interval.first) * self.partial.groups;
+            let rows = &inner.sheet.rows[at * inner.groups..][..inner.groups];
             // The sweep may know of more groups, but only by series that have no rows at the stamp.
-            for (cell, target) in (at * inner.groups..(at + 1) * inner.groups).zip(&self.targets) {
-                match target.filter(|_| is_own) {
-                    _ if inner.sheet.rows[cell] == 0 => {}
-                    Some(group) => {
-                        cells.push(cell);
-                        targets.push(first + group as usize);
-                    }
-                    None => loose.push(cell),
+            let mut rest = (at * inner.groups..).zip(rows);
+            for alike in &alike {
+                let occupied =
+                    rest.by_ref().take(alike.len()).filter(|it| *it.1 > 0).map(|it| it.0);
+                let Some(group) = alike[0].filter(|_| is_own) else {
+                    loose.extend(occupied);
+                    continue;
+                };
+                if cells.len() + alike.len() > FOLDED_AT_ONCE {
+                    fold(&mut cells, &mut targets, &mut self.partial)?;
+                }
+                cells.extend(occupied);
+                if cells.len() > targets.rows() {
+                    targets.extend(first as u32 + group, cells.len());
                 }
             }
         }
-        let Question { version, aggregate, parts, .. } = &*sweep.question;
-        for (cells, targets) in cells.chunks(FOLDED_AT_ONCE).zip(targets.chunks(FOLDED_AT_ONCE)) {
-            let measures = finish::measures(&version.table, aggregate, parts, &inner.sheet, cells)?;
-            self.fold.add(&measures, targets, &mut self.partial.sheet)?;
+        if !cells.is_empty() {
+            fold(&mut cells, &mut targets, &mut self.partial)?;
         }
         if !loose.is_empty() {
             self.loose.push(Totals::of_cells(inner, loose, &sweep.question, &sweep.resolved));

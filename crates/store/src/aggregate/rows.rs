@@ -448,7 +448,8 @@ impl<'a> Batch<'a> {
         let present = present.flatten().map(|(rows, stretches)| {
             (stretches, Vec::from_iter(rows.iter().map(|&row| values.bits[row as usize])))
         });
-        let present = present.as_ref().map_or((stretches, &values.bits), |it| (&it.0, &it.1));
+        let present =
+            present.as_ref().map_or((stretches, &values.bits[..]), |it| (&it.0, &it.1[..]));
         for &(at, part) in parts {
             match &mut columns[at] {
                 Column::Latest(latest) => {
@@ -466,7 +467,7 @@ impl<'a> Batch<'a> {
 
 /// Adds values, none of which is null.
 #[inline(always)]
-fn add(column: &mut Column, ty: ColumnType, (stretches, bits): (&Stretches, &Vec<u64>)) {
+pub fn add(column: &mut Column, ty: ColumnType, (stretches, bits): (&Stretches, &[u64])) {
     let each = stretches.iter().map(|(cell, rows)| (cell, &bits[rows]));
     let keys = |bits: &u64| key(ty, *bits);
     match column {

@@ -9,7 +9,7 @@ use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
 
-use trefoil_exact::{Moments, unrank};
+use trefoil_exact::{Moments, rank, unrank};
 use trefoil_kernels::lanes::{Arithmetic, Digits, Isa, LANES, Order, Portions, Row, lanes_in};
 use trefoil_model::{ColumnType, Condition, Operand, Result, TimeRange};
 
@@ -416,13 +416,15 @@ impl StripAdder {
                         );
                     }
                     Column::Latest(own) => {
-                        let order = Order::new(is_float(ty));
-                        let key_of = |row: usize, lanes: u16, time: i64| {
-                            let lanes = lanes & !nulls.get(row).unwrap_or(&0);
-                            let of = |numbers| isa.greatest_in(order, flip, numbers, lanes);
-                            (lanes != 0).then(|| rows.get(row).map_or(time, of))
-                        };
-                        add_latest(own, bands, (strip, time_of, passing), flip, key_of);
+                        let numbers_of =
+                            |row: usize| Some((*rows.get(row)?, *nulls.get(row).unwrap_or(&0)));
+                        add_latest(
+                            own,
+                            bands,
+                            (strip, time_of, passing),
+                            (flip, is_float(ty)),
+                            numbers_of,
+                        );
                     }
                     Column::Members(own) => {
                         add_members(own, bands, (strip, passing), resolved.members(at));
@@ -544,12 +546,12 @@ fn add_digits(
             own.add_digits_to_extremes(flip, (digits, portions), arithmetic);
         }
         Column::Latest(all) => {
-            let key_of = |row: usize, lanes: u16, _| {
+            let numbers_of = |row: usize| {
                 let mut numbers = [Row::default()];
                 isa.compute_from_digits(arithmetic, digits.only(row..row + 1), &mut numbers);
-                Some(isa.greatest_in(Order::new(true), flip, &numbers[0], lanes))
+                Some((numbers[0], 0))
             };
-            add_latest(all, bands, (strip, time_of, portions.masks), flip, key_of);
+            add_latest(all, bands, (strip, time_of, portions.masks), (flip, true), numbers_of);
         }
         _ => return false,
     }
@@ -618,15 +620,15 @@ fn any_in(masks: &[u16], rows: &Range<u32>) -> u16 {
 }
 
 /// `flip` has all its bits set for a first value, and none for a last. Only the last reading of each lane
-/// in a band is looked at, and only if its row is late enough for its set. `key_of` gives the greatest key of some lanes
-/// of a row, which all have one time. Both are flipped.
+/// in a band is looked at, and only if its row is late enough for its set. `numbers_of` gives a row's numbers and its null lanes,
+/// unless the operand is the time.
 #[inline(never)]
 fn add_latest(
     all: &mut [Latest],
     bands: &Bands,
     (strip, time_of, masks): (&Strip, TimeOf, &[u16]),
-    flip: i64,
-    key_of: impl Fn(usize, u16, i64) -> Option<i64>,
+    (flip, are_floats): (i64, bool),
+    numbers_of: impl Fn(usize) -> Option<(Row, u16)>,
 ) {
     let (isa, mut sets, mut times) = (Isa::chosen(), [0; LANES], Row::default());
     for &set in &bands.sets {
@@ -649,7 +651,7 @@ fn add_latest(
             if only_cell.is_some_and(|cell| bound < all[cell].0) {
                 continue;
             }
-            let (present, mut has_times) = (left, false);
+            let (present, mut has_times, mut numbers) = (left, false, None);
             while let Some(lane) = lanes_in(left).next() {
                 let (best, mut lanes) =
                     (&mut all[first + bands.groups[lane] as usize], left & sets[lane]);
@@ -666,9 +668,30 @@ fn add_latest(
                         lanes = lanes_within(&times, lanes, instant);
                     }
                 }
-                if latest >= best.0 {
-                    *best = (*best).max((latest, key_of(row, lanes, latest)));
+                if latest < best.0 {
+                    continue;
                 }
+                let key = match numbers.get_or_insert_with(|| numbers_of(row)) {
+                    None => Some(latest),
+                    Some((_, nulls)) if lanes & !*nulls == 0 => None,
+                    Some((numbers, _)) if lanes.is_power_of_two() => {
+                        let bits = numbers.0[lanes.trailing_zeros() as usize % LANES];
+                        Some(
+                            flip ^ if are_floats {
+                                rank(f64::from_bits(bits))
+                            } else {
+                                bits as i64
+                            },
+                        )
+                    }
+                    Some((numbers, nulls)) => Some(isa.greatest_in(
+                        Order::new(are_floats),
+                        flip,
+                        numbers,
+                        lanes & !*nulls,
+                    )),
+                };
+                *best = (*best).max((latest, key));
             }
         }
     }
