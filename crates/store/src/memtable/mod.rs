@@ -404,6 +404,9 @@ impl WithReplacements<Chunk> {
             predicate.time.contains(instant.time) && instant.visibility.covers(predicate.stamp)
         };
         list.select(values, series, passes, out, |_, _| {});
+        if out.len() == start {
+            return;
+        }
         let mut hidden = Vec::new();
         let marks = Absorber::new(&self.replacements, predicate);
         marks.for_each((&out.series, &out.times), start, |row, _| hidden.push(row));

@@ -107,8 +107,17 @@ impl Packed {
 
 /// The least range of some frames that has all those with rows in `time`.
 pub fn ticks_in(ticks: &[Tick], time: TimeRange) -> Range<usize> {
-    let start = ticks.iter().position(|it| it.time.overlaps(time)).unwrap_or(0);
-    start..ticks.iter().rposition(|it| it.time.overlaps(time)).map_or(0, |last| last + 1)
+    spans_in(ticks.iter().map(|it| it.time), time)
+}
+
+/// The same, given only their times.
+#[inline]
+pub fn spans_in(
+    spans: impl DoubleEndedIterator<Item = TimeRange> + ExactSizeIterator + Clone,
+    time: TimeRange,
+) -> Range<usize> {
+    let start = spans.clone().position(|it| it.overlaps(time)).unwrap_or(0);
+    start..spans.into_iter().rposition(|it| it.overlaps(time)).map_or(0, |last| last + 1)
 }
 
 impl Chunk {

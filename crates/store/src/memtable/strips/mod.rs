@@ -7,9 +7,10 @@ use std::ops::Range;
 
 use stack::{Layer, Stack};
 use trefoil_kernels::lanes::LANES;
+use trefoil_kernels::prefetch::prefetch;
 use trefoil_model::{Result, Stamp};
 
-use super::packed::ticks_in;
+use super::packed::spans_in;
 use super::{Chunk, MADE_FROM_ITS_ROWS, Roster};
 use crate::predicate::Predicate;
 use crate::replacements::WithReplacements;
@@ -28,6 +29,8 @@ type Memtable = [WithReplacements<Chunk>];
 /// Takes the frames and the packed chunks out of some positions in a memtable. Returns those that a predicate may want,
 /// in lists that can be read together: of one roster and one kind, and about in order of time.
 pub fn take_frames(all: &Memtable, chunks: &mut Vec<usize>, wanted: &Predicate) -> Vec<Vec<usize>> {
+    // Each is in other memory, and is read from here on.
+    chunks.iter().for_each(|&at| prefetch(std::slice::from_ref(&*all[at].data)));
     let mut taken = Vec::with_capacity(chunks.len());
     chunks.retain(|&at| {
         let Some((roster, ticks)) = all[at].data.ticks() else { return true };
@@ -180,7 +183,11 @@ impl Frames {
                 None => (std::slice::from_ref(time), ticks[0].stamp),
             };
             let is_whole = time.intersect(wanted.time) == *time;
-            let rows = if is_whole { 0..spans.len() } else { ticks_in(ticks, wanted.time) };
+            let rows = if is_whole {
+                0..spans.len()
+            } else {
+                spans_in(spans.iter().copied(), wanted.time)
+            };
             if rows.is_empty() {
                 continue;
             }
