@@ -278,7 +278,7 @@ mod tests {
         #[test]
         fn codes_are_counted_however_far_apart_they_lie(
             codes in prop::collection::vec(-300..300, 1..3000),
-            spacing in prop::sample::select(&[1, 7, 100_000][..]),
+            spacing in prop::sample::select(&[1, 7, 200, 100_000][..]),
         ) {
             let mut codes = Vec::from_iter(codes.into_iter().map(|code| code * spacing));
             let mut counted = Decimals::of_codes(1, &codes).unwrap();

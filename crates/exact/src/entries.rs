@@ -11,7 +11,9 @@ use serde::{Deserialize, Deserializer, Serializer};
 
 /// Codes are joined in an array if they span no more than this, in all and for each.
 const MAX_SPAN: usize = 1 << 17;
-const MAX_SPARSENESS: usize = 64;
+const MAX_SPARSENESS: usize = 512;
+/// If they span more than this for each, a bit says which are there, and the rest of the array is never looked at.
+const MARKED_SPARSENESS: usize = 8;
 /// That array is searched so many words at a time.
 const STRIDE: usize = 64;
 /// Codes that are further apart are sorted by their digits, unless they are so few.
@@ -27,8 +29,8 @@ pub trait Join: Fn(u32, u32) -> u32 + Copy {}
 impl<F: Fn(u32, u32) -> u32 + Copy> Join for F {}
 
 thread_local! {
-    /// All zeros, between calls.
-    static WORDS: RefCell<Vec<u32>> = const { RefCell::new(Vec::new()) };
+    /// The words and their marks. All are zeros, between calls.
+    static ARRAYS: RefCell<(Vec<u32>, Vec<u64>)> = const { RefCell::new((Vec::new(), Vec::new())) };
 }
 
 /// Tidies a list, of which the first so many are `tidy` already.
@@ -61,10 +63,9 @@ pub fn of_each<T: Copy>(
     if least == most {
         return Some(vec![(least, items.iter().map(|&it| entry(it).1).fold(0, join))]);
     }
-    in_array(ends, items.len(), |words| {
+    in_array(ends, items.len(), |mut array| {
         for (code, word) in items.iter().map(|&it| entry(it)) {
-            let own = &mut words[code.wrapping_sub(least) as u32 as usize];
-            *own = join(*own, word);
+            array.join(code.wrapping_sub(least) as u32 as usize, word, join);
         }
     })
 }
@@ -74,32 +75,65 @@ pub fn of_each<T: Copy>(
 pub fn of_encoded(all: &[Encoded], join: impl Join) -> Option<Vec<Entry>> {
     let least = all.iter().map(|it| it.first).min()?;
     let most = all.iter().try_fold(least, |most, it| Some(most.max(it.last()?)))?;
-    in_array([least, most], all.iter().map(|it| it.len()).sum(), |words| {
+    in_array([least, most], all.iter().map(|it| it.len()).sum(), |mut array| {
         for list in all {
             list.fold(list.first.wrapping_sub(least) as u32 as usize, |before, step, word| {
                 let at = before + step as usize;
-                words[at] = join(words[at], word);
+                array.join(at, word, join);
                 at
             });
         }
     })
 }
 
+/// A word for each code, and perhaps a mark for each that is not zero.
+struct Array<'a> {
+    words: &'a mut [u32],
+    marks: Option<&'a mut [u64]>,
+}
+
+impl Array<'_> {
+    #[inline(always)]
+    fn join(&mut self, at: usize, word: u32, join: impl Join) {
+        self.words[at] = join(self.words[at], word);
+        if let Some(marks) = &mut self.marks {
+            marks[at / STRIDE] |= 1 << (at % STRIDE);
+        }
+    }
+}
+
 /// Has `fill` put so many entries into a word for each code between two ends, unless those are too far apart.
 #[inline]
-fn in_array(
-    [least, most]: [i32; 2],
-    len: usize,
-    fill: impl FnOnce(&mut [u32]),
-) -> Option<Vec<Entry>> {
+fn in_array([least, most]: [i32; 2], len: usize, fill: impl FnOnce(Array)) -> Option<Vec<Entry>> {
     let span = most.abs_diff(least) as usize + 1;
     (span <= MAX_SPAN.min(MAX_SPARSENESS * len)).then_some(())?;
-    WORDS.with_borrow_mut(|words| {
-        words.resize(words.len().max(span.next_multiple_of(STRIDE)), 0);
-        let words = &mut words[..span.next_multiple_of(STRIDE)];
-        fill(words);
-        Some(take_counted(words.as_chunks_mut().0, least))
+    ARRAYS.with_borrow_mut(|(words, marks)| {
+        let strides = span.div_ceil(STRIDE);
+        words.resize(words.len().max(strides * STRIDE), 0);
+        marks.resize(marks.len().max(strides), 0);
+        let (words, marks) = (&mut words[..strides * STRIDE], &mut marks[..strides]);
+        let is_sparse = span > MARKED_SPARSENESS * len;
+        fill(Array { words, marks: is_sparse.then_some(&mut *marks) });
+        let words = words.as_chunks_mut().0;
+        Some(if is_sparse { take_marked(words, marks, least) } else { take_counted(words, least) })
     })
+}
+
+/// Lists the words that are marked, which are of the codes from the `first` on, and leaves zeros.
+#[multiversion(targets("x86_64+avx2+bmi1+popcnt"))]
+fn take_marked(words: &mut [[u32; STRIDE]], marks: &mut [u64], first: i32) -> Vec<Entry> {
+    let mut all = Vec::with_capacity(marks.iter().map(|it| it.count_ones() as usize).sum());
+    let mut code = first;
+    for (some, marks) in words.iter_mut().zip(marks) {
+        let mut found = std::mem::take(marks);
+        while found != 0 {
+            let at = found.trailing_zeros() as usize % STRIDE;
+            all.push((code + at as i32, std::mem::take(&mut some[at])));
+            found &= found - 1;
+        }
+        code = code.wrapping_add(STRIDE as i32);
+    }
+    all
 }
 
 /// A radix sort of codes that lie between two ends, whose digits are the longer the more codes there are.

@@ -108,8 +108,19 @@ impl Sketch {
     ///
     /// The decimals of most are counted in one array, and are never listed by themselves.
     pub fn merge_all(&mut self, others: &[EncodedSketch]) -> Option<()> {
+        let mut lists = Vec::new();
         for other in others.iter().filter(|it| it.has_buckets()) {
-            self.merge(other.of_buckets()?);
+            lists.push(other.buckets()?);
+        }
+        // Once it has the widest buckets, nearly all others lie in one of its own.
+        lists.sort_by_key(|it| (it.0, it.1.len()));
+        while let Some((shift, buckets)) = lists.pop_if(|it| self.shift < it.0.max(1)) {
+            self.merge(Self { shift, buckets: buckets.collect(), ..Self::default() });
+        }
+        if lists.iter().map(|it| it.1.len()).sum::<usize>() >= MANY {
+            self.bin(lists.into_iter().flat_map(|it| it.1));
+        } else {
+            lists.into_iter().for_each(|it| self.take_in(it.1.collect()));
         }
         let counted = || others.iter().filter_map(|it| it.counted.as_ref());
         let Some((steps, longest)) = counted().max_by_key(|it| it.1.len()) else { return Some(()) };
@@ -253,7 +264,7 @@ impl Sketch {
         match self.counted.take() {
             Some(counted) if self.shift > 0 && counted.decimals.len() >= MANY => {
                 let keys = counted.values().into_iter().map(key);
-                self.bin(keys.zip(counted.decimals.counts()));
+                self.bin(keys.zip(counted.decimals.counts()).map(Bucket::of));
             }
             Some(counted) => self.take_in(counted.buckets()),
             None => {}
@@ -264,18 +275,18 @@ impl Sketch {
         if !values.is_empty() {
             let keys = Vec::from_iter(values.iter().map(|&value| key(value)));
             match self.shift > 0 && keys.len() >= MANY {
-                true => self.bin(keys.into_iter().map(|key| (key, 1))),
+                true => self.bin(keys.into_iter().map(|key| Bucket::of((key, 1)))),
                 false => self.take_in(tally(&keys).into_iter().map(Bucket::of).collect()),
             }
         }
     }
 
-    /// Adds ranks in any order, each with its count. Most of them find their bucket by one look in a table.
-    fn bin(&mut self, ranks: impl Iterator<Item = (i64, u32)>) {
+    /// Adds buckets in any order, which are no wider than its own. Most of them find theirs by one look in a table.
+    fn bin(&mut self, others: impl Iterator<Item = Bucket>) {
         const SLOTS: usize = 4 * Sketch::BUCKETS;
         const VACANT: u16 = u16::MAX;
-        let mut ranks = ranks.peekable();
-        while ranks.peek().is_some() {
+        let mut others = others.peekable();
+        while others.peek().is_some() {
             let (shift, known, mut table) = (self.shift, self.buckets.len(), [VACANT; SLOTS]);
             let mut keys = Vec::from_iter(self.buckets.iter().map(|it| it.key(shift)));
             let slot_of = |key: i64, table: &[u16; SLOTS], keys: &[i64]| {
@@ -289,12 +300,12 @@ impl Sketch {
             for (at, &key) in keys.iter().enumerate() {
                 table[slot_of(key, &table, &keys)] = at as u16;
             }
-            for new in ranks.by_ref().map(Bucket::of) {
+            for new in others.by_ref() {
                 let slot = slot_of(new.key(shift), &table, &keys);
                 if let Some(own) = self.buckets.get_mut(usize::from(table[slot])) {
                     own.count += new.count;
                     (own.least, own.greatest) =
-                        (own.least.min(new.least), own.greatest.max(new.least));
+                        (own.least.min(new.least), own.greatest.max(new.greatest));
                     continue;
                 }
                 table[slot] = keys.len() as u16;
@@ -503,17 +514,16 @@ impl EncodedSketch<'_> {
         !matches!(self.buckets, [0, 1..=8])
     }
 
-    /// The sketch without what it has only counted, unless it is malformed.
-    fn of_buckets(&self) -> Option<Sketch> {
+    /// Its shift and its buckets, unless it is malformed.
+    fn buckets(&self) -> Option<(u8, impl ExactSizeIterator<Item = Bucket>)> {
         let &[shift @ ..64, width @ 1..=8, ref bytes @ ..] = self.buckets else { return None };
         let (greatest, width) = (if shift > 0 { 8 } else { 0 }, usize::from(width));
-        let bucket = |bytes: &[u8]| {
+        let bucket = move |bytes: &[u8]| {
             let word = |at: usize| u64::from_le_bytes(*bytes[at..].first_chunk().expect("it fits"));
             let count = word(greatest + width) >> (64 - 8 * width);
             Bucket { count, least: word(0) as i64, greatest: word(greatest) as i64 }
         };
-        let buckets = bytes.chunks_exact(8 + greatest + width).map(bucket).collect();
-        Some(Sketch { shift, buckets, counted: None, waiting: Vec::new() })
+        Some((shift, bytes.chunks_exact(8 + greatest + width).map(bucket)))
     }
 }
 
@@ -521,8 +531,9 @@ impl<'de> Deserialize<'de> for Sketch {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         let encoded = EncodedSketch::deserialize(from)?;
         let decode = || {
-            let mut sketch = encoded.of_buckets()?;
-            if let Some((steps, list)) = encoded.counted {
+            let (shift, buckets) = encoded.buckets()?;
+            let mut sketch = Self { shift, buckets: buckets.collect(), ..Self::default() };
+            if let Some((steps, list)) = encoded.counted.clone() {
                 sketch.counted = Some(Counted { steps, decimals: Decimals::decode(list)? }.into());
             }
             Some(sketch)

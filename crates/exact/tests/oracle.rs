@@ -301,6 +301,27 @@ fn a_value_inside_a_joined_bucket_can_be_taken_out_and_leaves_the_sketch_of_the_
     assert!((50..100).contains(&taken), "{taken}");
 }
 
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    #[test]
+    fn sketches_of_any_shifts_merge_at_once_as_they_do_in_turn(
+        parts in vec((vec(any::<u32>(), 0..6000), 0..30u32), 1..9),
+    ) {
+        let odd = [f64::NAN, f64::INFINITY, f64::NEG_INFINITY];
+        let (mut in_turn, mut at_once, mut states) = (Sketch::default(), Sketch::default(), Vec::new());
+        for (words, shift) in parts {
+            let value = |&it: &u32| odd.get(it as usize % 5000).copied().unwrap_or(f64::from(it >> shift).sqrt() - 99.1);
+            let own = sketch_of(&Vec::from_iter(words.iter().map(value)));
+            states.push(postcard::to_stdvec(&own).unwrap());
+            in_turn.merge(own);
+        }
+        states.chunks(5).for_each(|some| at_once.merge_all(&encoded(some)).unwrap());
+        let bits = |sketch: &Sketch| Vec::from_iter((0..=40).map(|it| sketch.percentile(f64::from(it) / 40.0).map(f64::to_bits)));
+        prop_assert_eq!(bits(&at_once), bits(&in_turn));
+    }
+}
+
 #[test]
 fn counts_that_would_overflow_a_word_are_merged_all_the_same() {
     let mut sketch = sketch_of(&[1.5, 2.5, 2.5]);
