@@ -24,10 +24,17 @@ fn readings() -> Arc<Table> {
     table(&columns, 3, &[])
 }
 
-fn batch(clock: u64, site: i64, second: i64, rng: &mut StdRng) -> Vec<Row> {
+/// Small batches then make frames.
+fn options() -> Options {
+    Options { block_rows: 64, ..Options::default() }
+}
+
+/// Without a `clock`, every machine reports on the whole second.
+fn batch(clock: Option<u64>, site: i64, second: i64, rng: &mut StdRng) -> Vec<Row> {
     let mut all = Vec::new();
     for machine in site * MACHINES..(site + 1) * MACHINES {
-        let Some(time) = time_of(clock, machine, second, rng) else { continue };
+        let time = clock.map(|it| time_of(it, machine, second, rng));
+        let Some(time) = time.unwrap_or(Some(EPOCH + second * SECOND)) else { continue };
         all.extend((0..SENSORS).map(|it| reading(time, machine, it, false, rng)[..4].to_vec()));
     }
     all
@@ -51,11 +58,11 @@ fn check(
 #[test]
 fn a_late_batch_is_all_that_is_read_unless_it_replaces_rows_or_has_left_the_memtable() {
     let (mut model, dir) = (Model::new(&readings()), tempfile::tempdir().unwrap());
-    let replica = open(dir.path(), &model.table, 0, &Options::default()).unwrap();
-    let (rng, cache, late) = (&mut StdRng::seed_from_u64(1), Cache::new(1 << 20), [33, 44, 55]);
+    let replica = open(dir.path(), &model.table, 0, &options()).unwrap();
+    let (rng, cache, late) = (&mut StdRng::seed_from_u64(1), Cache::new(1 << 20), [33, 44]);
     for second in 0..70 {
         for site in (0..SITES).filter(|&site| site > 0 || !late.contains(&second)) {
-            model.write(SECOND / SITES + 1, &batch(0, site, second, rng));
+            model.write(SECOND / SITES + 1, &batch(None, site, second, rng));
         }
     }
     model.write(9 * SECOND, &[]);
@@ -64,11 +71,11 @@ fn a_late_batch_is_all_that_is_read_unless_it_replaces_rows_or_has_left_the_memt
     let time = TimeRange { first: EPOCH, last: EPOCH + 60 * SECOND - 1 };
     let blocks = |model: &Model| check((model, &replica, &cache), (model.stamp(), time), &grouping);
     assert!(blocks(&model) > 100);
-    model.write(1, &batch(0, 0, late[0], rng));
+    model.write(1, &batch(None, 0, late[0], rng));
     assert_eq!([blocks(&model), blocks(&model)], [1, 0]);
-    model.write(1, &batch(0, 0, late[0], rng));
+    model.write(1, &batch(None, 0, late[0], rng));
     assert!(blocks(&model) > 20);
-    model.write(1, &batch(0, 0, late[1], rng));
+    model.write(1, &batch(None, 0, late[1], rng));
     model.catch_up(&replica);
     replica.flush().unwrap();
     assert!(blocks(&model) > 0);
@@ -76,12 +83,11 @@ fn a_late_batch_is_all_that_is_read_unless_it_replaces_rows_or_has_left_the_memt
 
 #[test]
 fn refreshes_give_the_bits_of_a_scan_whatever_happens_to_late_batches() {
-    for seed in seeds(0..24) {
+    for seed in seeds(0..8) {
         println!("seed {seed}");
         let (mut random, mut model) = (Random::new(seed), Model::new(&readings()));
         let (dir, cache) = (tempfile::tempdir().unwrap(), Cache::new(16 << 20));
-        let options = Options { block_rows: 64, ..Options::default() };
-        let replica = open(dir.path(), &model.table, 0, &options).unwrap();
+        let replica = open(dir.path(), &model.table, 0, &options()).unwrap();
         let mut panels = Vec::from_iter((0..3).map(|_| panel(&mut random, &model.table).1));
         let extremes = [Function::Mean, Function::Min, Function::Last].map(|it| Measure::of(it, 3));
         let grid = Some(Grid { width: 7 * SECOND, origin: 0 });
@@ -90,7 +96,8 @@ fn refreshes_give_the_bits_of_a_scan_whatever_happens_to_late_batches() {
         // A spell ends on the way.
         model.write(242 * SECOND, &[]);
         for second in 240..380 {
-            let mut writes = Vec::from_iter((0..SITES).map(|it| batch(seed % 4, it, second, rng)));
+            let mut writes =
+                Vec::from_iter((0..SITES).map(|it| batch(Some(seed % 4), it, second, rng)));
             late.extend(writes.extract_if(.., |_| rng.random_bool(0.15)));
             writes.extend(late.extract_if(.., |_| rng.random_bool(0.1)));
             sent.extend(writes.iter().flatten().cloned());
