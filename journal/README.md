@@ -69,6 +69,7 @@ Why things are as they are, with what was tried and what failed.
 - [What is pushed down, and what tiles keep](what-tiles-keep.md)
 - [Who should keep a panel's states](who-keeps-the-states.md)
 - [What a refresh costs](what-a-refresh-costs.md)
+- [Late batches, and the states of percentiles and distinct values](late-batches-and-large-states.md)
 - [What replicas send at a refresh](what-replicas-send.md)
 - [Aggregates of aggregates](outer-aggregates.md)
 - [The first and last rows](first-and-last-rows.md)

@@ -55,7 +55,7 @@ These are single runs of 500 s on a busy host, seed 79001, scaled to the fleet.
 | a sketch | 0.24 | 0.41 |
 
 Charts and rankings could not be compared, since they passed the limit of 64 MiB. The likely cause is one that the model left out: 1% of batches come 2 to 30 s late, and each spoils a tile for all eleven partitions.
-So **it is not built, and a partition's refresh still costs 130 to 170 µs,** half of it reading. The aim is 25. Late batches must first be added to a tile in place of spoiling it, which by our estimate saves 0.35 to 0.5 cores by itself.
+So **it is not built, and a partition's refresh still costs 130 to 170 µs,** half of it reading. The aim is 25. Late batches must first be [added to a tile](late-batches-and-large-states.md) in place of spoiling it, which by our estimate saves 0.35 to 0.5 cores by itself.
 
 ## Routing does not warm panels twice
 
