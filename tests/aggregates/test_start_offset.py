@@ -258,3 +258,26 @@ def test_a_block_that_has_deleted_many_kept_buckets_stores_others(db, storing):
     run(db, POLICY, f"DELETE FROM r WHERE time < {old}", LATE, "SET statement_timeout = '60 s'", "BEGIN")
     run(db, f"DELETE FROM daily WHERE day < {old}", storing, "COMMIT")
     assert rows(db, f"SELECT 1 FROM daily WHERE day < {old}") == []
+
+
+CORRECTIONS = ["UPDATE daily SET total = -1 WHERE {}", "UPDATE daily SET turbine = 'T9' WHERE {}", "DELETE FROM daily WHERE {}"]
+THINNED = "turbine = 'T2' AND day < now() - interval '6 days'"
+
+
+@pytest.mark.parametrize("correction", CORRECTIONS)
+def test_a_block_thins_rows_and_corrects_their_buckets(db, correction):
+    before = create(db)
+    run(db, POLICY, "BEGIN", THIN, correction.format(THINNED))
+    corrected = rows(db)
+    run(db, "COMMIT", "REFRESH MATERIALIZED VIEW daily")
+    assert rows(db) == corrected != before
+
+
+@pytest.mark.parametrize("correction", CORRECTIONS)
+def test_such_a_correction_hides_no_late_row(db, node, correction):
+    create(db)
+    run(db, POLICY, "BEGIN", THIN, correction.format(THINNED))
+    node.sql("INSERT INTO r VALUES (now() - interval '7 days', 'T2', 1)")
+    shown = sorted(node.sql("TABLE daily"))
+    assert_refused(db, "COMMIT", "40001")
+    assert rows(db) == shown == rows(db, DAYS)

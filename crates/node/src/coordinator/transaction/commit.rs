@@ -149,7 +149,7 @@ impl Coordinator {
             return Err(statement_has_ended());
         }
         check_is_there(self.sender.as_ref())?;
-        let (record, partitions, mends) = {
+        let (mut record, partitions, mends) = {
             let changes = self.changes.lock();
             let keys = changes
                 .live_shares()
@@ -164,6 +164,7 @@ impl Coordinator {
             let partitions = Vec::from_iter(changes.live_shares().map(|it| it.partition.clone()));
             (record, partitions, changes.mends())
         };
+        commit.change.iter().for_each(|change| record.pass_buckets_kept_by(change));
         let oldest = record.premises.iter().map(|it| it.seen).fold(transaction.began, Stamp::min);
         let answer = self.writer.catalog.commit(record.into(), commit.change.clone(), guards).await;
         if let Ok(CommitAnswer::CheckAgain) = answer {
