@@ -12,6 +12,7 @@ use rand::{RngCore, SeedableRng};
 
 use super::{Context, Member};
 use crate::election::{CONTEST_TICKS, HEARTBEAT_TICKS};
+use crate::health::Condition;
 
 impl Member {
     pub(super) fn follows(&self, peer: u64) -> bool {
@@ -71,11 +72,15 @@ impl Member {
     }
 
     /// Gives up on a leader that has stalled, unless this member may be the reason.
+    ///
+    /// One in doubt that has its floor takes entries, and may be waiting for just those that the leader cannot send.
+    /// It does not stand, but no other member could be elected without its vote.
     pub(super) fn challenge(&mut self, leader: u64, is_choked: bool, context: &Context) {
         let health = &context.health;
         let may_be_reason =
             if is_choked { health.is_choked() } else { health.has_just_been_slow() };
-        if self.condition(context).suits_a_leader() && !may_be_reason {
+        let condition = Condition { is_in_doubt: self.is_silent(), ..self.condition(context) };
+        if condition.suits_a_leader() && !may_be_reason {
             self.give_up_on(leader);
         }
     }

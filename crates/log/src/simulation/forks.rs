@@ -2,11 +2,12 @@
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use raft::eraftpb::Entry;
 use rand::Rng;
 use rand::seq::SliceRandom;
-use trefoil_model::{Result, Term};
+use trefoil_model::{LogIndex, LogPosition, Result, Term};
 
 use super::checker::{Checker, ProposalId, violation};
 use super::weather::Weather;
@@ -48,7 +49,10 @@ enum Outcome {
 }
 
 /// One node is away while another is copied, and the third while that copy is resumed.
-fn fork(seed: u64) -> Result<Outcome> {
+///
+/// With `forgets_flushes`, the holder's state machine cannot say that it had got beyond the log's saved commit, as after
+/// damage to its files. That counts how often it had.
+fn fork(seed: u64, forgets_flushes: Option<&AtomicUsize>) -> Result<Outcome> {
     let weather = Weather { fault_gap: None, peers_remember: false, ..Weather::stormy(seed) };
     let (mut world, for_ever, mut nodes) = (World::new(seed, weather), 3600 * SECOND, [0, 1, 2]);
     world.nodes.iter_mut().for_each(|node| node.replicas.retain(|group, _| *group == THREE));
@@ -83,6 +87,13 @@ fn fork(seed: u64) -> Result<Outcome> {
 
     let lost = std::mem::take(&mut world.checker);
     let (record, held) = world.nodes[holder].disk.groups[&THREE].clone();
+    let replica = world.nodes[holder].replicas.get_mut(&THREE).unwrap();
+    if let Some(count) = forgets_flushes.filter(|_| replica.flushed.index.0 > record.commit) {
+        let position = |it: &Entry| LogPosition { index: LogIndex(it.index), term: Term(it.term) };
+        replica.flushed = held.get(&record.commit).map_or(record.base, position);
+        replica.applied = replica.flushed;
+        count.fetch_add(1, Relaxed);
+    }
     let committed = record.commit.max(world.nodes[holder].replicas[&THREE].flushed.index.0);
     let given_up_before = world.nodes[holder].disk.given_up.len();
     world.checker.outsider = Some(holder);
@@ -143,7 +154,8 @@ fn fork(seed: u64) -> Result<Outcome> {
 
 #[test]
 fn the_promises_about_forks_hold_in_every_storm() {
-    let run = |seed| without_panic(|| fork(seed)).map_err(|it| it.context(format!("seed {seed}")));
+    let run =
+        |seed| without_panic(|| fork(seed, None)).map_err(|it| it.context(format!("seed {seed}")));
     let outcomes = on_all_cores(chosen_seeds().unwrap_or(0..2000), run);
     let failures = Vec::from_iter(outcomes.iter().filter_map(|outcome| outcome.as_ref().err()));
     failures.iter().take(10).for_each(|failure| println!("{failure}"));
@@ -154,4 +166,13 @@ fn the_promises_about_forks_hold_in_every_storm() {
     }
     let losses = kinds.iter().filter(|it| ***it != Outcome::NothingLost).count();
     assert!(losses == 5 || chosen_seeds().is_some(), "the storms were too mild");
+}
+
+#[test]
+fn no_last_copy_is_lost_with_a_flush_that_was_ahead_of_the_saved_commit() {
+    let forgotten = AtomicUsize::new(0);
+    on_all_cores(0..2000, |seed| {
+        fork(seed, Some(&forgotten)).map_err(|it| it.context(format!("seed {seed}"))).unwrap()
+    });
+    assert!(forgotten.load(Relaxed) > 20, "only {forgotten:?} flushes were ahead");
 }

@@ -340,7 +340,7 @@ fn a_former_leader_waits_under_two_seconds_for_a_longer_log_whose_node_is_killed
 /// That follower is elected again and again, and its entry never arrives.
 #[test]
 fn a_former_leader_gives_up_a_longer_log_whose_links_lose_every_entry() {
-    on_all_cores(0..50, |seed| {
+    on_all_cores(0..1000, |seed| {
         let mut world = World::new(seed, Weather { peers_remember: true, ..Weather::fair() });
         world.run_for(SECOND).unwrap();
         world.cut(0, 2, FOR_EVER);
