@@ -16,6 +16,7 @@ mod machine;
 pub mod metrics;
 mod pressure;
 mod priority;
+mod spare_time;
 mod usage;
 
 pub use budget::{Budget, Share};
@@ -25,4 +26,5 @@ pub use ceiling::{exit_above, free_memory_of_killed};
 pub use machine::{available_memory, open_files_limit, page_bytes, resident_memory};
 pub use pressure::{Governor, is_exhausted, is_short, note_worker_bytes};
 pub use priority::{Priority, before_stepping_aside};
+pub use spare_time::{give_way, in_spare_time, note_cores_wanted};
 pub use usage::usage;

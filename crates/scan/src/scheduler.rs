@@ -26,7 +26,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::runtime::Handle;
 use trefoil_model::{Error, ErrorKind, Result};
 use trefoil_resources::Priority;
-use trefoil_router::{Account, Class, Load, Queue, RequestId, Starvation, Tier, Turn};
+use trefoil_router::{Account, Class, Load, Queue, RequestId, SMALL, Starvation, Tier, Turn};
 use trefoil_sql::failure::contain;
 
 use crate::meter::Meter;
@@ -414,7 +414,11 @@ impl Request {
             return Default::default();
         };
         if self.class == Class::Panel {
-            state.starvation.note(self.meter.total(), self.meter.took() + waited, now);
+            let (work, took) = (self.meter.total(), self.meter.took() + waited);
+            state.starvation.note(work, took, now);
+            if took > work + work.max(SMALL) {
+                trefoil_resources::note_cores_wanted();
+            }
         }
         state.unwanted.extend(tasks);
         self.scheduler.wake_missing(state);

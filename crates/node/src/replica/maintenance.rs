@@ -291,7 +291,8 @@ impl Replica {
     ) -> Result<bool> {
         let sort = |_| {
             let (replica, turn) = (self.clone(), turn());
-            async move { pool.run_in_turn(turn.await, move || replica.store.sort()).await }
+            let job = move || trefoil_resources::in_spare_time(|| replica.store.sort());
+            async move { pool.run_in_turn(turn.await, job).await }
         };
         let unsorted = self.store.stats().foreign_segments as usize;
         let outcomes = join_all((0..unsorted.clamp(1, most.min(pool.width))).map(sort)).await;

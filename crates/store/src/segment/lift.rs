@@ -48,6 +48,7 @@ impl WithReplacements<Segment> {
         let may_lift = are_all_numbers(&out.rows, index.values);
         let mut lifter = Lifter::default();
         while reader.next_keys(index, predicate, STORED)? {
+            trefoil_resources::give_way();
             lifter.is_lifted.clear();
             let keys = reader.keys();
             if may_lift && !keys.runs.is_empty() && keys.rows() >= MIN_MEAN_ROWS * keys.runs.len() {

@@ -50,6 +50,7 @@ impl Survey<'_> {
                 }
             }
             rows.clear();
+            trefoil_resources::give_way();
         }
         Ok(digest)
     }

@@ -198,6 +198,7 @@ impl<'a> Writer<'a> {
         runs: &[&Planned],
         has_pages: bool,
     ) -> Result<()> {
+        trefoil_resources::give_way();
         let mut parts = vec![Vec::new(); parts_of(self.index.values)];
         if has_pages {
             let (encoder, planner) =
