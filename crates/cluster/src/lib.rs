@@ -24,7 +24,7 @@ pub use audit::Audit;
 pub use cluster::{Cluster, Counted, Snapshot, StaleReadLease, StaleSnapshot, find_table};
 pub use monitor::{MonitorRequest, QueriesRequest, QueryReport, Selection, Signal};
 pub use phase::{Phase, PhaseTimes, Stopwatch};
-pub use problems::find_problems;
+pub use problems::{COLD_CACHES, cold_caches, find_problems};
 pub use recency::Recency;
 pub use report::{NodeReport, NodeStatus, ReplicaStatus};
 pub use rights::{Clearance, holder, require, require_on, require_on_columns};

@@ -8,6 +8,11 @@ use trefoil_model::{NodeId, Problem, ReplicaState, Result, Severity};
 
 use crate::{Cluster, NodeReport, clocks};
 
+/// The kind of the one warning that delays the next restart, although no data is at risk.
+pub const COLD_CACHES: &str = "cold_caches";
+/// By when a node has opened its replicas and caught up, as a rule.
+const NEW_FOR_SECONDS: f64 = 300.0;
+
 /// Asks every node how it is, and lists the cluster's problems, the gravest last. It needs no majority.
 pub async fn find_problems(cluster: &dyn Cluster) -> Vec<Problem> {
     let reports = cluster.reports().await;
@@ -36,6 +41,7 @@ fn problems(catalog: &Catalog, reports: &[(NodeId, Result<NodeReport>)]) -> Vec<
             "an upgrade is under way: once every node runs the new release, run FINISH UPGRADE";
         problems.push(Severity::Warning.problem("upgrade_unfinished", unfinished.to_owned()));
     }
+    keep_cold_caches_of_new(&mut problems, answered().map(|(node, it)| (node, it.uptime_seconds)));
     problems.extend(catalog.aggregate_problems());
     problems.extend(catalog.filling_problems());
     problems.extend(catalog.users.problem());
@@ -44,6 +50,22 @@ fn problems(catalog: &Catalog, reports: &[(NodeId, Result<NodeReport>)]) -> Vec<
     problems.extend(catalog.usage().problem());
     problems.sort_by_key(|problem| problem.severity);
     problems
+}
+
+/// What a node says of another that its dashboards have lately had to go round.
+pub fn cold_caches(node: NodeId) -> Problem {
+    let message = format!("node {node} has just started, and dashboards are filling its caches");
+    Severity::Warning.problem(COLD_CACHES, message)
+}
+
+/// Keeps one such warning for each node that has indeed started lately. So a node that keeps failing delays no restart for ever.
+fn keep_cold_caches_of_new(
+    problems: &mut Vec<Problem>,
+    uptimes: impl Iterator<Item = (NodeId, f64)>,
+) {
+    let claimed = Vec::from_iter(problems.extract_if(.., |it| it.kind == COLD_CACHES));
+    let new = uptimes.filter(|&(_, seconds)| seconds < NEW_FOR_SECONDS);
+    problems.extend(new.map(|(node, _)| cold_caches(node)).filter(|it| claimed.contains(it)));
 }
 
 fn failed_replicas(node: NodeId, report: &NodeReport) -> Option<Problem> {
@@ -58,4 +80,19 @@ fn failed_replicas(node: NodeId, report: &NodeReport) -> Option<Problem> {
          it from a backup"
     );
     Some(Severity::Unhealthy.problem("replica_failed", message))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn cold_caches_are_told_once_and_only_of_nodes_that_answer_and_have_just_started() {
+        let other = Severity::Warning.problem("other", String::new());
+        let mut problems = Vec::from([1, 2, 1, 3].map(|node| cold_caches(NodeId(node))));
+        problems.push(other.clone());
+        let uptimes = [(NodeId(1), 5.0), (NodeId(2), 900.0), (NodeId(4), 5.0)];
+        keep_cold_caches_of_new(&mut problems, uptimes.into_iter());
+        assert_eq!(problems, [other, cold_caches(NodeId(1))]);
+    }
 }

@@ -9,7 +9,7 @@ use futures::future::BoxFuture;
 use tokio::runtime::Handle;
 use tonic::service::Routes;
 use trefoil_catalog::LossCosts;
-use trefoil_model::Result;
+use trefoil_model::{NodeId, Result};
 
 use crate::{Audit, MonitorRequest, QueriesRequest, QueryReport};
 
@@ -66,6 +66,9 @@ pub trait QueryService: Send + Sync + 'static {
 
     /// What the loss of each layout would have cost this node's recent queries.
     fn loss_costs(&self) -> LossCosts;
+
+    /// The nodes that have lately been away, and whose caches this node's dashboards may still be filling.
+    fn cold_nodes(&self) -> Vec<NodeId>;
 
     /// What its worker processes have used.
     fn worker_usage(&self) -> WorkerUsage;

@@ -4,7 +4,7 @@
 //! | --- | --- | --- |
 //! | `/live` | the process serves HTTP | deciding to restart it |
 //! | `/health` | this node serves, and has all its votes | deciding to send it clients |
-//! | `/ready` | the cluster can lose any one node | deciding to stop or replace the next node |
+//! | `/ready` | the cluster can lose any one node, and dashboards have filled the caches of the last that started | deciding to stop or replace the next node |
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -14,7 +14,7 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::routing::get;
 use tokio::sync::Mutex;
-use trefoil_cluster::find_problems;
+use trefoil_cluster::{COLD_CACHES, find_problems};
 use trefoil_model::Severity;
 use trefoil_query::Engine;
 
@@ -56,7 +56,7 @@ async fn ready(State(probes): State<Arc<Probes>>) -> Reply {
     }
     let asked = Instant::now();
     let mut problems = find_problems(&**probes.engine.cluster()).await;
-    problems.retain(|problem| problem.severity >= Severity::AtRisk);
+    problems.retain(|problem| problem.severity >= Severity::AtRisk || problem.kind == COLD_CACHES);
     let reply = reply(problems.into_iter().map(|problem| problem.message));
     last.insert((asked, reply)).1.clone()
 }

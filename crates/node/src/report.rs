@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::{MemberReport, Memberships};
-use trefoil_cluster::{NodeReport, NodeStatus};
+use trefoil_cluster::{NodeReport, NodeStatus, cold_caches};
 use trefoil_log::{Group, Log};
 use trefoil_model::{PartitionId, Problem, Severity};
 use trefoil_resources::Budget;
@@ -144,6 +144,7 @@ impl Reporter {
         let (catalog_voter, catalog_leader) = self.voter.role();
         let (clock, cluster_time) = self.voter.times();
         let usage = Usage::of(&self.engine);
+        let engine = self.engine.get().and_then(Weak::upgrade);
         // Before the catalog's version is read, so that one which takes effect meanwhile shows in either.
         let replacements = self.voter.pending_replacements();
         NodeReport {
@@ -166,6 +167,7 @@ impl Reporter {
                 .chain(replacements)
                 .chain(self.findings.lock().held_back.problems())
                 .chain(self.notices.all())
+                .chain(engine.iter().flat_map(|it| it.cold_nodes()).map(cold_caches))
                 .collect(),
         }
     }

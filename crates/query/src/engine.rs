@@ -624,6 +624,10 @@ impl QueryService for Engine {
         }
     }
 
+    fn cold_nodes(&self) -> Vec<NodeId> {
+        self.dispatcher.cold_nodes()
+    }
+
     fn worker_usage(&self) -> WorkerUsage {
         self.workers.usage()
     }

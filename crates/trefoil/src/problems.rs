@@ -6,6 +6,9 @@ use trefoil_model::Severity;
 
 use crate::client::{self, Client};
 
+/// The kind of the warning about a node that has only just started.
+const COLD_CACHES: &str = "cold_caches";
+
 /// A row of `system.problems`.
 #[derive(Serialize, Deserialize)]
 pub struct Problem {
@@ -22,6 +25,11 @@ impl Problem {
     /// Whether it keeps the cluster from losing any one node.
     pub fn is_risk(&self) -> bool {
         self.severity() >= Severity::AtRisk
+    }
+
+    /// Whether the next node should not be stopped yet.
+    pub fn delays_a_restart(&self) -> bool {
+        self.is_risk() || self.kind == COLD_CACHES
     }
 }
 

@@ -98,7 +98,8 @@ async fn wait_until_safe(options: &client::Options, timeout: Option<Duration>) -
         let is_last = timeout.is_some_and(|timeout| began.elapsed() >= timeout);
         let look = async {
             let client = Client::connect(&options.url).await?;
-            match problems(&client).await?.pop().filter(|gravest| gravest.is_risk() && !is_last) {
+            let mut problems = problems(&client).await?.into_iter();
+            match problems.rfind(|it| it.delays_a_restart() && !is_last) {
                 Some(risk) => anyhow::bail!(risk.message),
                 None => Status::ask(&client).await,
             }

@@ -27,6 +27,7 @@ use super::savings::Savings;
 use super::sharing::Hints;
 use super::stats::StatsRegistry;
 use super::target::{Choice, Target};
+use super::warmth::Warmth;
 use crate::advice::Adviser;
 use crate::messages::{Piece, Read};
 use crate::serve::Scanner;
@@ -44,6 +45,7 @@ pub struct Dispatcher {
     pub(super) directory: Directory,
     pub(super) profiles: Profiles,
     repeats: Repeats,
+    warmth: Warmth,
     pub(super) health: ReplicaHealth,
     /// What each layout has been worth to this node's queries.
     pub savings: Savings,
@@ -67,6 +69,7 @@ impl Dispatcher {
             directory: Directory::default(),
             profiles: Profiles::default(),
             repeats: Repeats::default(),
+            warmth: Warmth::default(),
             health: ReplicaHealth::new(options),
             scanner: Arc::new(scanner),
             savings: Savings::default(),
@@ -88,6 +91,11 @@ impl Dispatcher {
     /// Whether this node's panels wait for its processors, and not for a disk that hangs.
     pub fn is_overworked(&self) -> bool {
         self.scanner.pools().scheduler.is_overworked()
+    }
+
+    /// The nodes that have lately been away, and whose tiles this node's dashboards need and may still be filling.
+    pub fn cold_nodes(&self) -> Vec<NodeId> {
+        self.warmth.cold_nodes(Instant::now())
     }
 
     /// Whether the cluster has lately had no processors to spare, as far as this node can tell.
@@ -200,6 +208,9 @@ impl Dispatcher {
         }
         late.into_iter().for_each(|(node, replicas)| self.probe(node, replicas));
         self.savings.note(entry.id, &candidates);
+        if is_refresh && grouping.is_some() {
+            self.warmth.note_refresh(&candidates, now);
+        }
         let turn = self.turns.fetch_add(1, Relaxed);
         let detours = rank(settings.routing, turn, (runs, is_busy), &mut candidates);
         if !is_busy && !is_explained && !detours.is_zero() && !self.health.pay_for_detours(detours)

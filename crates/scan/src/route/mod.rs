@@ -40,6 +40,7 @@ mod stats;
 mod steps;
 mod target;
 mod touched;
+mod warmth;
 
 pub use apart::Apart;
 pub use buckets::Buckets;
