@@ -114,7 +114,7 @@ impl CheckpointSource {
         };
         let pin = move || -> Result<_> {
             let store = &replica.store;
-            let checkpoint = if is_damaged { store.pin_files() } else { store.lend() }?;
+            let checkpoint = if is_damaged { store.pin_files() } else { store.checkpoint() }?;
             replica.flushes.send_replace(());
             let sized = |(name, path)| match fs::metadata::<PathBuf>(path) {
                 Err(_) if is_damaged => Ok((name, 0)),

@@ -991,17 +991,10 @@ impl Replica {
         self.commit(None, |version, _| version.add_rollup(Arc::clone(&data), plan))
     }
 
-    /// Flushes, and pins the files that make up the replica.
+    /// Flushes, and pins the files that make up the replica, for a peer to copy.
     pub fn checkpoint(&self) -> Result<Checkpoint> {
         self.flush()?;
         self.pin_files()
-    }
-
-    /// Makes all that has been applied durable, and pins the files, for a peer to copy. Packed chunks suit every
-    /// layout, so they go as they are, unless they would take more of the peer's memory than a full memtable does.
-    pub fn lend(&self) -> Result<Checkpoint> {
-        self.pack()?;
-        if self.packed_bytes() > self.full_bytes() { self.checkpoint() } else { self.pin_files() }
     }
 
     /// Pins the files as they are, without a flush, which a damaged replica must not attempt.

@@ -11,10 +11,9 @@ use trefoil_model::ColumnType::{Float32, Float64, Int32, Int64, Timestamp};
 use trefoil_model::{
     Deletion, ErrorKind, Filter, Function, Grouping, Measure, Stamp, Table, Tag, TagSet, TimeRange,
 };
-use trefoil_store::{Cache, MANIFEST_NAME, Options, Predecessor, Replica, View, inspect};
+use trefoil_store::{Cache, MANIFEST_NAME, Options, Replica, View, inspect};
 
 use crate::aggregates::{aggregate, rows};
-use crate::differences::take_what_differs;
 use crate::groupings::{expected, panel};
 use crate::histories::seeds;
 use crate::model::{Cell, EPOCH, Model, Row, SECOND, open, position, scan, stage, table};
@@ -329,55 +328,6 @@ fn damaged_packs_are_found_and_are_salvaged_from_peers_whose_other_packs_are_dam
     assert!(mended.packed_bytes() > 0, "only the damaged times are written again");
     assert_eq!(mended.view().audit().unwrap(), sound);
     site.model.check_all(&mended.view());
-}
-
-#[test]
-fn packed_rows_are_lent_as_they_are_to_a_new_replica_and_to_one_that_is_behind() {
-    for seed in seeds(0..6) {
-        let mut site = Site::new(seed, 8, false);
-        let (dirs, table) = ([(); 3].map(|()| tempfile::tempdir().unwrap()), readings());
-        let [donor, behind, new] =
-            [0, 1, 2].map(|at| open(dirs[at].path(), &table, at, &options()).unwrap());
-        for round in 0..24 {
-            site.report(30);
-            for replica in [&donor, &behind].into_iter().take(if round < 16 { 2 } else { 1 }) {
-                site.model.catch_up(replica);
-                replica.pack().unwrap();
-                replica.settle(PATIENCE).unwrap();
-            }
-        }
-        site.delete();
-        site.report(30);
-        site.model.catch_up(&donor);
-        let (packs, lent) = (files(&donor, "pack"), donor.lend().unwrap());
-        assert!(!packs.is_empty() && packs.iter().all(|it| files(&donor, "pack").contains(it)));
-        assert_eq!(lent.position(), donor.applied());
-        new.install_over(&Predecessor::Nothing, stage(&lent).path(), &drop).unwrap();
-        assert!(take_what_differs(&behind, &donor).is_some());
-        assert!(new.packed_bytes() > 0 && behind.packed_bytes() > 0);
-
-        site.report(30);
-        site.model.catch_up(&donor);
-        for replica in [new, behind] {
-            site.model.catch_up(&replica);
-            site.model.check_all(&replica.view());
-            while replica.settle(None).unwrap() || replica.merge().unwrap() {}
-            assert_eq!((replica.packed_bytes(), replica.stats().foreign_segments), (0, 0));
-            assert_eq!(replica.view().audit().unwrap(), donor.view().audit().unwrap());
-        }
-    }
-}
-
-#[test]
-fn packed_rows_that_would_take_much_of_a_peers_memory_are_lent_in_segments() {
-    let (mut site, dir) = (Site::new(2, 8, false), tempfile::tempdir().unwrap());
-    let options = Options { buffer_bytes: 16 << 10, ..options() };
-    let donor = open(dir.path(), &site.model.table, 0, &options).unwrap();
-    (0..20).for_each(|_| site.report(30));
-    site.model.catch_up(&donor);
-    donor.pack().unwrap();
-    assert!(donor.packed_bytes() > donor.full_bytes());
-    assert!(donor.lend().unwrap().files().iter().all(|(name, _)| !name.ends_with(".pack")));
 }
 
 #[test]
