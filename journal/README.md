@@ -147,6 +147,8 @@ Why things are as they are, with what was tried and what failed.
 
 - [Rebuilding](rebuilding.md)
 - [Who stands in for a lost node](partners.md)
+- [Cheap panels in a loss](cheap-panels-in-a-loss.md)
+- [Restarting in turn](restarting-in-turn.md)
 - [A replica that comes back late](returning-replicas.md)
 - [When can the next node go?](losing-a-node.md)
 - [Failed fsyncs, stuck replicas and forgetful founders](bad-disks.md)
@@ -177,6 +179,7 @@ Why things are as they are, with what was tried and what failed.
 - [Who gets the cores](who-gets-the-cores.md) (partly superseded by [one scheduler](one-scheduler.md))
 - [One scheduler](one-scheduler.md) (partly superseded by [tiers](tiers-of-threads.md))
 - [Tiers of threads, and places for all queries](tiers-of-threads.md)
+- [Prices before planning](prices-before-planning.md)
 
 ### Scale and zones
 

@@ -59,8 +59,22 @@ The model's 3 ns a row assumed runs that move coded, which pages do not.
 
 One copy also kept the node's turn until all its segments were done. One large segment left three of four threads idle for a minute. Each free thread now takes the most wanted segment of any copy. That was not timed by itself.
 
+## The distance to the roofline
+
+These are for the whole fleet with six minutes of history, in which a lost node had 32 replicas, with 1.1 billion rows in about 1 GB. The limits are reckoned, and not measured.
+
+| | the limit | ours | the distance |
+| --- | --- | --- | --- |
+| replicas built | 32 | 32 | none |
+| the most of a layout's 11 partitions on one stand-in | 3 | 3 or 4, in the model | up to a third |
+| copying | 1.6 s at five nodes' `copy_rate` of 128 MiB/s | not timed apart; on [a slice](cheap-panels-in-a-loss.md) the donors' flushes take 4 s first | at least 2.5 times |
+| sorting, ns a row | 3 if runs moved coded; 34 for a prototype's copy and sort | 31 to 82, and up to 67 for the donor's flush of its packed rows | 10 to 27 times the first, and up to 4 times the second |
+| from the end of the grace until rebuilt | 3 s at 34 ns a row, on the 12 cores that a loss leaves idle | [12 to 15 s](where-the-time-goes.md#the-table) | 4 to 5 times |
+
+Placement is at its limit. What is left is the writer of segments, which each recent row passes twice.
+
 ## What is left
 
-- A donor turns its packed rows into segments to lend them, and the new replica writes them again. Lending the packed files would save both for the last five to ten minutes.
+- A donor turns its packed rows into segments to lend them, and the new replica writes them again. Lending the packed files would save both for the last five to ten minutes, but [lost when it was tried](cheap-panels-in-a-loss.md#what-lost).
 - `verify` failed beside a move, since it asked the replicas of the moment at which it began. One that had moved by its turn gave "not compared". It now asks the successor. A test with a lagging node shows the old failure, and no digest differed in any run.
-- **A rolling restart is a cold start.** `/ready` let all six nodes restart within 7 s. On six cores with 12,000 turbines and 400 panels a second, the median panel then took 3 s, and 947 of 6,000 were missed (c3b6fcaa). Caches would have to outlive a clean stop.
+- **A rolling restart is a cold start.** `/ready` let all six nodes restart within 7 s. On six cores with 12,000 turbines and 400 panels a second, the median panel then took 3 s, and 947 of 6,000 were missed (c3b6fcaa). Restarts are now [paced](restarting-in-turn.md).
