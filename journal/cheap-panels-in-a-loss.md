@@ -5,7 +5,7 @@
 On the whole fleet a turbine's p99 in a loss had risen from 63 ms to over 100, and panels were refused beside six idle cores.
 
 The *slice* below is six nodes with 2.5 GiB each and the driver, on eight cores: 10,000 turbines in 16 partitions of full size, six minutes of history, varied panels in two pools, and 2 studies a second.
-**The host's other cores were full, and the slice's speed moved by a third between runs.** Each figure is one run, and no checked answer was wrong. A temporary patch (COMMIT_LAB) traced each panel, scan, route and tick of the shedder.
+**The host's other cores were full, and the slice's speed moved by a third between runs.** Each figure is one run, and no checked answer was wrong. A temporary patch traced each panel, scan, route and tick of the shedder.
 
 ## Where they wait
 
@@ -38,6 +38,18 @@ It sleeps at most seven times as long as it has worked, so it always ends. Fetch
 | rebuilt after, s | 21.6 | 22.6 |
 
 That is one pair, and its second run had the changes to the shedder too, which never acted in the loss. **It shows a gain while copies are sorted, and none beyond the noise over the whole loss.**
+
+## On the whole fleet
+
+One run each, on seed 81201 and a quiet host. The last row had sorting in spare time, prices by scope and the lending of packed rows below, but the old places. **What landed lacks the lending, and was not in this comparison.**
+
+| | panels missed in the loss | their p99, ms | a turbine's | rebuilt after, s | cores: flushes; sorting; other background work |
+| --- | ---: | ---: | ---: | ---: | --- |
+| d6f3834d | 238 | 2,718 | 122 | 23 | 1.4; 2.3; 1.2 |
+| with cheaper refreshes, and none of this page | 3 | 1,251 | 87 | | |
+| with those three changes | 0 | 1,246 | 69 | 28 | 0; 0.85; 2.6 |
+
+The second row shows how far two runs can differ. So the lending may yet win there, where it left no flush ahead of the scans. That run also made two more replicas at 52 s, which we did not trace.
 
 ## What lost
 

@@ -18,7 +18,8 @@ This is `burst` on [the slice](cheap-panels-in-a-loss.md), with four minutes of 
 | missed | all | turbines | sites | regions | the fleet | in the next 10 s |
 | --- | ---: | ---: | ---: | ---: | ---: | ---: |
 | **300 to 900 a second, seed 506:** before | 29% | 11.4% | 20.5% | 55% | 66% | 0.1% |
-C2ROW| scopes, places for 150 ms, and the refused holding theirs | 27% | **3.4%** | 15.7% | 57% | 87% | 2.1% |
+| scopes alone; 0.4 cores stolen | 30% | 8.7% | 21.7% | 55% | 76% | 0.8% |
+| scopes, places for 150 ms, and the refused holding theirs | 27% | **3.4%** | 15.7% | 57% | 87% | 2.1% |
 | **400 to 1,200, seed 502:** before | 40% | 25% | 34% | 59% | 75% | 0% |
 | scopes, places for 150 ms, and an overload as soon as the dear fill them; 0.3 cores stolen | 44% | 21% | 35% | 74% | 85% | 0.1% |
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-`/ready` let six nodes restart within 7 s. Each lost its tiles and its plans, so every panel was a first sight at once, and a slice [missed 16% of them](partners.md#what-is-left).
+`/ready` let six nodes restart within 7 s. Each lost its tiles and its plans, so every panel was a first sight at once, and a slice [missed 16% of them](partners.md#what-is-left). The whole fleet took 25 s, and missed 17% (d6f3834d, one run).
 
 ## The change
 
@@ -21,4 +21,7 @@ If that is over a tenth of a core, it reports `cold_caches` for 12 s. The warnin
 
 An earlier form, in which each node reported its own caches, ran once on [the slice](cheap-panels-in-a-loss.md), at 450 panels a second on seed 503. The six restarts took 79 s, and 5.7% of the panels were missed.
 **That shows the pace, and not the gain:** 1.6 of the host's cores were stolen, and 1.1% were missed before any restart. The bar is that none is.
-RESTART2
+
+The final form ran twice with assertions, at 350 a second on seed 507. One run restarted a node every 15 s, with no wrong answer. It had 2.6 of its 8 cores stolen, and missed 20%.
+The other shared its cores with compilers. Its first restart was not paced, perhaps since three minutes of history made the refreshes too cheap. **Its fourth node then exited as it started again,** and that node's log was not kept.
+`fault.sh` starts a node as soon as the old process has lost its program, which may be before it has let go of its ports and its folder. That is a guess.
