@@ -39,6 +39,9 @@ A disk that goes back with its mark, survivors that reboot just after a loss, a 
 - A restore before `FINISH UPGRADE`. It needs a program that acts as its own successor, which 694bdd32 removed. **So nothing tests a rolling upgrade to the next format,** nor that refusal, until there is such a format.
 - A table of 9b22ba1 that is called `pg_stat_activity`. That program was not built. `test_the_catalog_hides_no_table_that_format_12_could_name` makes such a table with this release.
 
+A second reader found four adaptations that may be weaker than their stories, and none was shown to fail on a release with the bug. The one of aggregates computes buckets again before the query that showed the dropped column.
+The one of repairs creates its table after the restart. The one of operating gives up the lost partitions first, which may remove the trigger. The one of connectors asks for a `23505` that its control should not get.
+
 ## The regression: a leader whose links drop large packets
 
 Three nodes each have a client that sends 3,000 rows to six shards, again and again. The links of the catalog's leader then drop every packet of over 1,400 bytes, for about 3 s, and 2 s later the next leader's do.
