@@ -19,8 +19,15 @@ If that is over a tenth of a core, it reports `cold_caches` for 12 s. The warnin
 
 ## What it gained
 
-An earlier form, in which each node reported its own caches, ran once on [the slice](cheap-panels-in-a-loss.md), at 450 panels a second on seed 503. The six restarts took 79 s, and 5.7% of the panels were missed.
-**That shows the pace, and not the gain:** 1.6 of the host's cores were stolen, and 1.1% were missed before any restart. The bar is that none is.
+This is [the slice](cheap-panels-in-a-loss.md) with four minutes of history, at 380 panels a second on seed 508. It is one pair, with no steal and no wrong answer. The paced program was an earlier form,
+in which each node reported its own caches, and had the [changes to shedding](prices-before-planning.md) too.
+
+| | the stage, s | panels missed | over their target or missed | a turbine's p50, p99, ms | writes' p99 |
+| --- | ---: | ---: | ---: | --- | ---: |
+| d6f3834d | 12 | 180 of 4,489 | 3,590 | 527, missed | 572 |
+| paced | 76 | **0** of 28,881 | 1,360 | 9, 292 | 36 |
+
+**The bar of three times the target is still missed:** the worst class took 7.8 times its own in its worst 10 s. With 1.6 cores stolen, at 450 a second on seed 503, the same program missed 5.7%.
 
 The final form ran twice with assertions, at 350 a second on seed 507. One run restarted a node every 15 s, with no wrong answer. It had 2.6 of its 8 cores stolen, and missed 20%.
 The other shared its cores with compilers. Its first restart was not paced, perhaps since three minutes of history made the refreshes too cheap. **Its fourth node then exited as it started again,** and that node's log was not kept.
