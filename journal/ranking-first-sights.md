@@ -44,7 +44,7 @@ A width is compiled in, as a threshold is. Grafana's `floor(extract(epoch from t
 ## A wrong measure
 
 The comparison with the peers takes a first sight with `trefoil.plan_cache = off`, under which a worker plans and runs the query. No user's new panel goes that way: a site's cost 19 ms so, and 13 as a new text.
-The comparison now has the column `new text` too. The bar stays on the old one.
+The comparison now has the column `new text` too. The bar stays on the old one. **It has no figures yet:** three runs on a crowded host were stopped while the peers were being measured, one of them after 29 minutes.
 
 ## The distance to the roofline
 
