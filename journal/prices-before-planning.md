@@ -27,3 +27,9 @@ Two thirds of the wide panels that were refused now went at the door, where a fi
 
 **The bar of 1% is still missed.** By our estimate a new turbine's or site's panel takes 8 ms in all, half of it for planning. At 1,200 a second those alone are more than the slice has, and no order can mend that.
 An overload is also still noticed only after the pools are full, so in a burst's first 2 s a turbine's panel waits 0.6 s. Noticing it at once, as in the last row, halved that, but would refuse panels after each election. It was not kept.
+
+## A flood of which nothing was answered
+
+On a busy host, the test of 10,000 queries at once then had all of them refused. Most were refused before they had a price, so their claims were the cheapest.
+Those held every place, and each query that had stayed lost its own as soon as it was priced. A claim now counts only as far as queries of its cost are being answered, which those without a price never are.
+A unit test of that flood went from 0 admitted to all 256 places. The figures above are from before this bound. The model's tests of overloads pass unchanged.

@@ -49,18 +49,20 @@ def test_fuzzed_writes_harm_no_node_and_are_there_after_a_restart(small, seed):
     writes.attack(small, seed)
 
 
-def test_a_simple_panel_is_prepared_and_planned_without_a_worker_unless_it_names_a_view(up):
+def test_a_simple_panel_is_prepared_and_planned_without_a_worker_unless_its_view_is_not_simple(up):
     node = up(nodes=1).node(1)
     with node.connect() as connection:
         connection.execute(TABLE)
-        connection.execute("CREATE VIEW w AS SELECT * FROM r")
+        connection.execute("CREATE VIEW plain AS SELECT * FROM r")
+        connection.execute("CREATE VIEW w AS SELECT * FROM r WHERE k <> repeat('x', 100)")
         connection.execute("INSERT INTO r VALUES ('2001-01-01', 'a', 1), ('2001-01-01', 'b', 2)")
         for pid in node.workers():
             os.kill(pid, signal.SIGKILL)
         wait_until(lambda: not node.workers(), "the node has no worker")
         panel = "SELECT k, max(CASE WHEN v > 1 THEN v * 2 END) FROM {} WHERE k IN (%s, 'c') GROUP BY 1"
-        assert connection.execute(panel.format("r"), ["b"]).fetchall() == [("b", 4)]
-        assert not node.workers()
+        for simple in "r", "plain":
+            assert connection.execute(panel.format(simple), ["b"]).fetchall() == [("b", 4)]
+            assert not node.workers()
         assert connection.execute(panel.format("w"), ["b"]).fetchall() == [("b", 4)]
         assert node.workers()
 

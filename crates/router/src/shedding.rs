@@ -8,7 +8,7 @@
 //! that for a while on busy processors. There is then one rule: **the places go to the cheapest, with an equal share for each
 //! user, and the dear ones among the rest are refused,** whether they have just come or were waiting. The *dear* queries are
 //! those that make up the dearer half of its work. To refuse any other would not help. A query that has just been refused still
-//! counts against dearer ones, so that those do not slip in whenever the cheap ones happen to be few.
+//! counts against dearer ones while others of its cost are being answered, so that those do not slip in whenever the cheap ones happen to be few.
 //!
 //! A price can be wrong, and a query can be *stuck*. A node keeps only a few of those for its dashboards, overloaded or not.
 //!
@@ -263,6 +263,8 @@ impl Shedder {
         let claims = self.queries.iter().map(|(&id, (it, _))| (it.user, it.cost, id));
         let (places, dear) = ((self.places() as f64 * times) as usize, self.dear());
         let gone = self.recent.refused.iter().flat_map(|(&(user, cost), &count)| {
+            // A query may be refused before it has its price. Its claim must not keep the places empty.
+            let count = count.min(self.recent.answered[usize::from(cost.0)]);
             std::iter::repeat_n((user, cost, QueryId::GONE), places.min(count as usize))
         });
         let mut refused = beyond(places, claims.chain(gone).collect());

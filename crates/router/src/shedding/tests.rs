@@ -171,6 +171,21 @@ fn no_dear_query_gets_a_place_that_is_free_for_a_moment_while_its_users_cheaper_
 }
 
 #[test]
+fn queries_that_were_refused_before_they_had_a_price_take_no_place_from_those_that_stayed() {
+    let start = Instant::now();
+    let mut shedder = Shedder::new(THREADS, start);
+    let mut waiting =
+        Vec::from_iter((0..2_000).flat_map(|_| shedder.enter(Demand::default(), start)));
+    for ms in (0..1_000).step_by(10) {
+        let refused = shedder.tick(MS * 10, true, start + MS * ms);
+        waiting.retain(|id| !refused.contains(id));
+    }
+    assert!(waiting.len() < 500, "{}", waiting.len());
+    let priced = Demand { cost: Magnitude::of(MS), ..Demand::default() };
+    assert_eq!(waiting.into_iter().filter(|&id| shedder.revise(id, priced)).count(), PATIENT.0);
+}
+
+#[test]
 fn a_slight_overload_does_not_keep_ending_and_filling_the_pool() {
     for period in [45, 60] {
         let kinds =
