@@ -12,3 +12,5 @@ Four cores each make 256, where panels were expected to keep 55 to 75 busy. Load
 
 **For B it is set by the cores.** Three panels in ten span sites, and so most shards. One of those took 38 ms of CPU on 18 nodes and 94 on 54, with next to no rows. 3,000 a second then take 150 to 250 cores,
 and 48 machines of eight cores are the fewest that would be under two thirds busy. *Thin* means 4,000 sites of one turbine each: ten fleets' 4,000 writes a second, with a hundredth of their rows. Four more machines drive.
+
+B's cluster is needed once more: **does 47a67726 do better at 10,000 a second, and does dd95db5d mend the slow machine that spoilt 2,500?** Twenty nodes on eight cores of one host could not tell, since all were slow.
