@@ -16,7 +16,7 @@ six would take half an hour to load over this network.
 
 **The second is yes.** On two seeds, four times the machines answered 4.3 and 3.9 times the panels within their targets. But only one stage of 16 answered 99% of its panels so, and the capacities at that bar are unknown.
 
-No checked answer was wrong in any run. A full day and several fleets were not tried: an hour took ten minutes to load.
+No checked answer was wrong in any run. A full day and several fleets were not tried: an hour took ten minutes to load. [They were later.](a-day-and-ten-fleets.md)
 
 ## The machines
 
