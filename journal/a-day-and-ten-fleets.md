@@ -120,6 +120,7 @@ In the third, the leading driver began 15 s after the others. Each run had 400 t
 
 1. **47a67726 may refuse too much under overload.** It refused a quarter of the cheap panels with half of the cores idle, where 736e7d9b refused 1%. The two ran on different machines, and our attempt at a pair failed by a fault of its script.
    From reading the shedder: refusals now keep their places for a second, and *dear* is measured on answered work alone. So once the wide panels are all refused, a site's count as dear, and their refusals keep it so.
+   02802a1f has since changed the shedder, and was not run on many machines.
 2. **The slowest machine.** A wide panel waits for all 48, and nothing leaves a node that is slow but alive: its queue is excused, and a probe clears its lateness. Every other node then refuses panels.
 3. **The fixed cost of a partition,** about 100 µs for each wide panel. Planning its aggregate takes 10% of all CPU time, and finishing its tiles 5%. At that price 10,000 panels need about 380 cores before any slack.
    The lead is still one tile for all of a node's replicas, or shards that belong to a region.
@@ -131,7 +132,7 @@ dd95db5d compares nodes' whole waits each second. A node that has twice the wait
 
 - With a day, it took panels of over 250 ms from 600 to 650 a minute to 440 to 500, but cheap panels' p99 rose. That is within what two runs differ by.
 - With ten fleets, the node that we had slowed was last for 10% of the slowest panels instead of 27%. But several others were slow too, the cores rose, and no fewer were refused. Its caches and worker processes were colder.
-- On twenty nodes of a saturated host it missed 3 to 20 times as many panels, as the host's load doubled.
+- On twenty nodes of a saturated host it missed 9 to 20 times as many panels. Other work on that host was heavy and uneven.
 
 ## Wrong guesses
 
