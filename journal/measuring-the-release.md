@@ -51,5 +51,5 @@ With one or two of them, as many sites differed from the tape, over a few minute
 
 ## An hour on the release
 
-The crowded host ran it once nothing else did, [with these results](../docs/performance.md#an-hour-of-history). The p99 of each 10 s fell from 444 ms to between 147 and 269, and the backlog of merges went from 214 to 10. So the cold start had not quite ended after 80 s.
+The crowded host ran it once nothing else did, [with these results](figures-of-0.2.0.md#an-hour-of-history). The p99 of each 10 s fell from 444 ms to between 147 and 269, and the backlog of merges went from 214 to 10. So the cold start had not quite ended after 80 s.
 The peak was 6.63 GiB, and memory stood still over the last two thirds. 1,878 panels and 585 studies were checked.

@@ -4,15 +4,98 @@ The main job, with the whole fleet: 4.5 million rows, 1,200 varied panels and 5 
 so no panel's window is full, most rows are still packed in memory, and a lost node's cores go to the others. The host had 32 virtual cores of an AMD EPYC without AVX-512, 128 GiB and ext4.
 
 ```sh
-TREFOIL_MEMORY=8GiB scripts/time_spent.py record run --profile wide --panels varied --scenario loss --seed 79101 \
+TREFOIL_MEMORY=8GiB scripts/time_spent.py record run --profile wide --panels varied --scenario loss --seed 81301 \
     --history 6m --warmup 60s --duration 25s --timeout 5s --check-time 4s
 scripts/time_spent.py report run
 ```
 
-The script samples `/proc`, `perf`, the metrics, `system.queries` and `system.replicas`. Release builds of c3b6fcaa and 55618dd0 took turns on seeds 79101 to 79103.
-None of the 1,100 to 1,700 panels and 220 to 260 studies checked in each run was wrong, and `trefoil verify` passed after each. *Missed* in a p99 means that over 1% were refused or timed out.
+The script samples `/proc`, `perf`, the metrics, `system.queries` and `system.replicas`. *Missed* in a p99 means that over 1% were refused or timed out.
 
-## Old and new
+## The table
+
+This is 47a67726, whose changes to admission (4b939d10 and bf9b2823) were reverted afterwards. Three figures are those of seeds 81301 to 81303, and cores by kind are their mean.
+No core was stolen, no checked answer was wrong, and the replicas agreed. [performance.md](../docs/performance.md) has each class's waits, beside 72c7a752's.
+
+| | loading | steady panels | a node lost, until rebuilt |
+| --- | --- | --- | --- |
+| took | 32, 32, 33 s for 1.8 billion rows | 15.7, 14.0, 15.5 cores; p50 5.7, 5.7, 5.8 ms; p99 54, 41, 49 | 29, 29, 25 s; p50 10, 7.7, 8.3 ms; p99 334, 102, 161 |
+| the limit | 3 s of CPU; 15 s of this disk for the bytes that we write | about 2 cores; 0.25 to 0.44 ms | 13 s |
+| how it was counted | 50 ns a row, which a prototype takes for three replicas' arithmetic, on 32 cores; the disk's busy time | prototypes' prices: ingest 0.2 cores, bare messages 0.5, 16 million series refreshed at 45 ns 0.7, first sights at 0.4 ns a row at most 0.5; studies left out | the grace, and 1.1 billion rows copied and sorted at 34 ns on 12 idle cores |
+| **the distance** | 3.3 to 3.8 times the CPU | 7 to 8 times the cores | 1.9 to 2.2 times as long |
+| half, 90% and the last finished, s | nodes: 32/33/33, 32/33/33, 33/33/33 | it has no end; nodes use up to 2.9 cores each | replicas: 26/29/29, 20/24/28, 22/24/25 |
+| cores computing | 7.1 | 11.8 | 18.4 |
+| sending | 0.8, for 1,580 MB/s | 0.7, for 260 MB/s | 0.8 |
+| in the file system | 0.5, for 360 MB/s | 0.5, for 66 MB/s | 0.8, for 190 MB/s |
+| waking threads, and other kernel work | 1.3 | 1.7 | 1.9 |
+| the driver | 4 | 1 | 1 |
+| idle | 18 | 16 | 8 |
+| waiting for what | neither cores nor the disk (44 to 52% busy): probably the driver, which has few writes in flight | a core, in bursts: 10 to 12 scan threads are queued on average | a core: 21 to 31 scan threads are queued, while sorting and flushing take 3 to 3.6 cores |
+| why the last were last | no tail: the driver loads in rounds | more work: the slowest 1% need 77 to 116 ms of CPU at the median, and 33 to 44% are first sights | more work: most of the last replicas are larger than the median one. Panels' slowest 1% need 69 to 106 ms, and wait 0.14 to 0.52 s |
+
+A cached panel's mean 6.2 ms in the node are 0.6 for its stamp, 0.1 of planning, 0.3 of routing and 5.0 of running. A new one's 18 are 0.6, 4.1, 1.2 and 12.
+
+### What stands in the way
+
+Scan threads take 9.2 of the steady cores, query threads 2.4, and ingest with its merging 2.9. No function has over 0.8, so no one change is left that would halve them. A profile of 736e7d9b with frame pointers (seed 81102) divides its 11.1 cores of scans:
+
+| | cores, steady | in a loss (seed 81103) |
+| --- | ---: | ---: |
+| reading and adding packed rows in memory (`FrameReader::read`) | 2.6 | 2.7 |
+| the same from segments (`StripReader::read`) | 0.3 | 2.0 |
+| planning each partition's part, before any row is read | 1.7 | 1.8 |
+| compacting states | 1.2 | 0.8 |
+| copying memory | 0.7 | 0.7 |
+| waking threads | 0.5 | 0.5 |
+
+- **A wide panel pays for each partition:** a plan, tiles, a state and a merge. Keeping one state for all of a node's replicas would end that, and was not built.
+- **A loss makes the donors flush,** so rows that were read from memory are read from files, while the stand-ins fill their tiles.
+- **Work comes in bursts.** Threads queue while half of the cores are idle on average.
+
+## The last changes
+
+Single runs on seed 81201, one after another, with no steal and no wrong answer. The later two are drafts of what landed. The changes to plans were not timed by themselves.
+
+| | steady: cores; those of scans | p99, ms | a node lost: missed | p99; a turbine's |
+| --- | --- | ---: | ---: | --- |
+| 736e7d9b | 16.2; 9.7 | 58 | 238 | 2,718; 122 |
+| with [cheaper refreshes](late-batches-and-large-states.md) | 15.5; 9.7 | 53 | 3 | 1,251; 87 |
+| with [three changes for a loss](cheap-panels-in-a-loss.md#on-the-whole-fleet) | 17.8; 10.8 | 75 | 0 | 1,246; 69 |
+
+**None of this is beyond the noise:** on seed 81103, 736e7d9b itself missed only 2 in a loss, at a p99 of 1,648 ms.
+
+**One codegen unit with thin LTO gained nothing that shows, and is not used.** These are three pairs in turns, on 736e7d9b with frame pointers and seeds 81101 to 81103. Their waits were lost to a fault in our script.
+
+| | the default | one unit, thin LTO |
+| --- | --- | --- |
+| steady cores | 20.3, 17.1, 16.7 | 20.3, 18.2, 17.3 |
+| loading, ns of CPU a row | 223, 199, 177 | 192, 189, 179 |
+| the build, beside the other, on 32 cores | 9 minutes; 123 of CPU | 14 minutes; 108 of CPU |
+| the program, MB | 299 | 202 |
+
+Profile-guided optimisation was not tried. `cargo install` would need a stored profile, which each change of the code or the compiler outdates.
+
+## Other scenarios
+
+Single runs of 736e7d9b, with no steal and no wrong answer. The first three shared a cluster (seed 81203, with 45 s of warm-up for each), and so did the last two (81202, `ZONES=3`). `skew` and `capacity` were not run.
+
+| | panels missed | p99 before, and during, ms | a turbine's; a region's | cores |
+| --- | ---: | --- | --- | ---: |
+| `hot` | none | 66, 28 | 13; 71 | 10.3 |
+| `shift` | **2.5%** | 56, missed | 141; missed | 24.9 |
+| `lag` | none | 75, **279** | 37; 655 | 20.2 |
+| `restart`, before it was [paced](restarting-in-turn.md) | **17%** | 109, missed | missed; missed | 25.7 |
+| `zone` | **3.8%** | 83, missed | 206; missed | 27.4 |
+
+One run of d8f517a1, on seed 79201, was steady for nine minutes after its six of history. Its p50 was 6.7 ms and its p99 78.7, a region's **186**, on 18.5 cores. It missed 2 panels of 648,000.
+**Its last windows of 10 s had a p99 of 116 to 157 ms,** so stages of 25 s flatter too.
+
+**6e7019f is much later than the *v0.1.0* of [earlier comparisons](figures-of-0.2.0.md#against-v010),** which took ten times its cores. It runs under today's driver as `TREFOIL_BIN`, as 72c7a752 does.
+Its fixed panels were compared only at the size of `shard`, though it once carried the whole fleet's.
+
+## From c3b6fcaa to 55618dd0
+
+Release builds of c3b6fcaa and 55618dd0 took turns on seeds 79101 to 79103.
+None of the 1,100 to 1,700 panels and 220 to 260 studies checked in each run was wrong, and `trefoil verify` passed after each.
 
 **The second run of 55618dd0 had 2.2 cores stolen** while steady and 0.9 in the loss. The third of c3b6fcaa had 0.4 and 1.1. No other had over 0.1 in those stages.
 
@@ -37,7 +120,7 @@ None of the 1,100 to 1,700 panels and 220 to 260 studies checked in each run was
 
 Every steady target holds in the two undisturbed runs. Two stolen cores were enough to break that. A loss is shorter and refuses less, but **cheap panels wait longer in it,** in all three pairs.
 
-## The table
+### The table of 55618dd0
 
 This is 55618dd0. Three figures are those of the three seeds. Cores by kind are their mean, and other single figures the first seed's.
 
@@ -99,7 +182,6 @@ In a burst about half of the plans are new, and planning one takes 36 ms.
 - **No setting of the scheduler's priorities beat that commit's own** beyond the noise: of seven, which took turns for 170 s, from 0.60 to 1.06% of the panels took over 100 ms, and with its own 0.63%.
 - **No other change was measured by itself on the whole fleet.** Their own entries have smaller measurements. We meant to compare six programs side by side, among them 72c7a752 and one with one codegen unit and thin LTO.
   Seven builds at once did not end in the 14 minutes that we gave them, so there are no figures. The libraries alone take 6 minutes of 32 cores, and two programs 4 more.
-- Also not measured: profile-guided optimisation, the capacity, `zone`, `restart`, `lag`, `skew` and `hot`.
 
 **`trefoil verify` once failed after two losses at 59645a67,** on seeds 78501 and 78503, and its message was not kept. In just those runs a 45th replica appeared about when it ran, and a replica with no result fails it.
 It has passed after all 12 losses since, three of them on those seeds, so the cause is still not known. No digests were seen to differ. It now asks the replica that has taken a moved one's place (8b664c97).
