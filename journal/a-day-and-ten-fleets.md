@@ -140,3 +140,7 @@ dd95db5d compares nodes' whole waits each second. A node that has twice the wait
 - That the driver would see the rebuild end. It waits for as many replicas as it first saw, and six were being moved then. So that stage lasted 15 minutes. It still does that.
 - That `--check-time` bounds the checking. A study of hours that has begun is finished, which took four minutes and up to 15 GB.
 - We once ran `--duty check` while the leader still wrote. It then calls every site wrong, for having the newer rows.
+
+## The shedder, in pairs
+
+**The question: on the same 48 machines, does 02802a1f refuse more cheap panels than 736e7d9b?** One host cannot tell, since its cores do not idle under overload. If it does, bf9b2823 goes.
