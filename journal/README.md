@@ -179,7 +179,7 @@ Why things are as they are, with what was tried and what failed.
 - [Who gets the cores](who-gets-the-cores.md) (partly superseded by [one scheduler](one-scheduler.md))
 - [One scheduler](one-scheduler.md) (partly superseded by [tiers](tiers-of-threads.md))
 - [Tiers of threads, and places for all queries](tiers-of-threads.md)
-- [Prices before planning](prices-before-planning.md)
+- [Prices before planning](prices-before-planning.md) (taken out again)
 
 ### Scale and zones
 

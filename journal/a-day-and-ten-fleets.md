@@ -120,7 +120,7 @@ In the third, the leading driver began 15 s after the others. Each run had 400 t
 
 1. **47a67726 may refuse too much under overload.** It refused a quarter of the cheap panels with half of the cores idle, where 736e7d9b refused 1%. The two ran on different machines, and our attempt at a pair failed by a fault of its script.
    From reading the shedder: refusals now keep their places for a second, and *dear* is measured on answered work alone. So once the wide panels are all refused, a site's count as dear, and their refusals keep it so.
-   02802a1f has since changed the shedder, and was not run on many machines.
+   [Pairs confirmed it](#the-shedder-in-pairs), and those changes were taken out.
 2. **The slowest machine.** A wide panel waits for all 48, and nothing leaves a node that is slow but alive: its queue is excused, and a probe clears its lateness. Every other node then refuses panels.
 3. **The fixed cost of a partition,** about 100 µs for each wide panel. Planning its aggregate takes 10% of all CPU time, and finishing its tiles 5%. At that price 10,000 panels need about 380 cores before any slack.
    The lead is still one tile for all of a node's replicas, or shards that belong to a region.
@@ -144,3 +144,18 @@ dd95db5d compares nodes' whole waits each second. A node that has twice the wait
 ## The shedder, in pairs
 
 **The question: on the same 48 machines, does 02802a1f refuse more cheap panels than 736e7d9b?** One host cannot tell, since its cores do not idle under overload. If it does, bf9b2823 goes.
+
+It does. Each program had a cluster of its own on those machines, with B's sizes, half an hour of history and seed 91417. They took turns under 10,000 panels a second, for 40 s of warming and 25 s of measuring.
+These are the leading driver's 67,500 panels of each run. None of the 460 to 570 that were checked in each was wrong.
+
+| refused | 02802a1f | 736e7d9b |
+| --- | --- | --- |
+| all panels | 32%, 35% | 25%, 27% |
+| a turbine's | **20%, 22%** | 2.9%, 4.8% |
+| a site's | **18%, 20%** | 3.3%, 4.8% |
+| a region's | 67%, 72% | 77%, 85% |
+| the nodes' cores, of 384 | 147, 136 | 174, 159 |
+
+More of the regions' panels got in while cheap ones were refused, so the reading above, that all wide ones go first, was at best half right. A guessed price that is too low for some wide panels and too high for some narrow ones would do that too.
+There was no build that parts the two, so both bf9b2823 and the [scopes](prices-before-planning.md) of 4b939d10 went, and admission is again that of 736e7d9b. Their gain in a burst had been one run on eight cores.
+The lesson: a rule for overload that is tuned on one saturated host may do the opposite where cores idle and queries wait for the network.

@@ -1,5 +1,7 @@
 # Prices before planning
 
+**None of this is in the product.** It is the commits 4b939d10, bf9b2823 and 02802a1f, which were taken out because [on 48 machines](a-day-and-ten-fleets.md#the-shedder-in-pairs) they refused four to seven times as many cheap panels.
+
 ## The problem
 
 In a burst most panels are new. Each counted as 1.5 ms until it had been planned, so a node planned the fleet's panels only to refuse them, and refused turbines' at the door.

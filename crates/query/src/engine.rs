@@ -382,7 +382,7 @@ impl Engine {
         contain(async {
             let fingerprint =
                 QueryFingerprint::of(&query.text, (settings.shortcuts, &settings.layout));
-            let run = Some((running, self.admission.enter((fingerprint, &query.text), None)?));
+            let run = Some((running, self.admission.enter(fingerprint, None)?));
             let statement = Arc::new(Statement::new(self.clone(), settings.clone(), run));
             let task = Task::PlanDeletion { parameters: worker::encode_scalars(parameters)? };
             let order = Order::Query(query.text.clone(), settings.clone().into(), task);
@@ -585,7 +585,7 @@ impl Engine {
 
     fn admit(&self, query: &Query, settings: &Settings) -> Result<Permit> {
         let fingerprint = QueryFingerprint::of(&query.text, (settings.shortcuts, &settings.layout));
-        self.admission.enter((fingerprint, &query.text), settings.client.as_deref())
+        self.admission.enter(fingerprint, settings.client.as_deref())
     }
 
     async fn snapshot(&self, settings: &Settings) -> Result<Snapshot> {

@@ -17,7 +17,6 @@ mod lateness;
 mod pricing;
 mod queue;
 mod rank;
-mod scope;
 mod shedding;
 mod starvation;
 
@@ -30,6 +29,5 @@ pub use lateness::{RecentWait, UsualWait, wait_in};
 pub use pricing::{Pricer, Selectivity, Wish};
 pub use queue::{Account, Load, Queue, RequestId, SMALL, Tier, Turn};
 pub use rank::{BUSY_PATIENCE, Candidate, Policy, Reason, rank};
-pub use scope::{Scope, UsualPrice};
 pub use shedding::{Demand, Magnitude, QueryId, Shedder};
 pub use starvation::Starvation;

@@ -7,8 +7,7 @@
 //! So a node has *places* for about half as many queries as such pools hold, and is *overloaded* once it has had more than
 //! that for a while on busy processors. There is then one rule: **the places go to the cheapest, with an equal share for each
 //! user, and the dear ones among the rest are refused,** whether they have just come or were waiting. The *dear* queries are
-//! those that make up the dearer half of its work. To refuse any other would not help. A query that has just been refused still
-//! counts against dearer ones while others of its cost are being answered, so that those do not slip in whenever the cheap ones happen to be few.
+//! those that make up the dearer half of its work. To refuse any other would not help.
 //!
 //! A price can be wrong, and a query can be *stuck*. A node keeps only a few of those for its dashboards, overloaded or not.
 //!
@@ -26,6 +25,8 @@ use trefoil_model::UserId;
 const PLACES: (Duration, RangeInclusive<usize>) = (Duration::from_millis(150), 12..=36);
 /// ...since a burst brings no more connections. But there are always places for those that are answered in this time.
 const SHORT_WAIT: Duration = Duration::from_millis(40);
+/// An overloaded node gives out only those for this time, so that the panels which it admits are not late.
+const ON_TIME: Duration = Duration::from_millis(80);
 /// A query that is waiting loses its place only if there are so many times too many, since a refusal is best given at once.
 const SLACK: f64 = 1.4;
 /// A node is overloaded after so long with twice as many queries as places, and sooner or later in proportion.
@@ -75,11 +76,6 @@ impl Magnitude {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct QueryId(u64);
 
-impl QueryId {
-    /// Stands for a query that has been refused, and so comes after all others of its cost.
-    const GONE: Self = Self(u64::MAX);
-}
-
 /// Who wants a query answered, and what that costs as far as is known.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Demand {
@@ -96,15 +92,8 @@ pub struct Demand {
 struct Recent {
     /// For each cost.
     answered: [f64; Magnitude::COUNT],
-    /// For each user and cost.
-    refused: BTreeMap<(UserId, Magnitude), f64>,
+    refused: f64,
     abandoned: f64,
-}
-
-impl Recent {
-    fn refused(&self) -> f64 {
-        self.refused.values().sum()
-    }
 }
 
 /// The queries on one node that have yet to begin their answers.
@@ -192,7 +181,8 @@ impl Shedder {
         let silent_from = oldest.max(self.last_answer);
         let silence = now.saturating_duration_since(silent_from);
         // Those that were refused count as if they had stayed, or refusing would end the overload.
-        let excess = (self.queries.len() as f64 + self.recent.refused()) / self.places() as f64;
+        let excess =
+            (self.queries.len() as f64 + self.recent.refused) / self.places(PLACES.0) as f64;
         self.stall = self.stall.filter(|_| excess > 1.0);
         let is_excused = self.stall.is_none_or(|began| self.last_answer <= began);
         if !is_busy && silence > RECENT && self.arrears < BURST && is_excused {
@@ -208,7 +198,8 @@ impl Shedder {
         self.arrears = arrears.saturating_sub(period).min(2 * BURST);
 
         let mut refused = self.without_places(SLACK);
-        refused.iter().for_each(|&id| self.refuse(id));
+        self.recent.refused += refused.len() as f64;
+        refused.iter().for_each(|id| _ = self.queries.remove(id));
         for id in self.too_many_stuck() {
             self.queries.remove(&id);
             refused.push(id);
@@ -221,15 +212,10 @@ impl Shedder {
         self.queries.insert(id, (demand, came));
         let is_refused = self.without_places(1.0).contains(&id);
         if is_refused {
-            self.refuse(id);
+            self.queries.remove(&id);
+            self.recent.refused += 1.0;
         }
         !is_refused
-    }
-
-    fn refuse(&mut self, id: QueryId) {
-        if let Some((Demand { user, cost, .. }, _)) = self.queries.remove(&id) {
-            *self.recent.refused.entry((user, cost)).or_default() += 1.0;
-        }
     }
 
     /// How many queries it has lately answered in so long.
@@ -237,12 +223,8 @@ impl Shedder {
         (self.recent.answered.iter().sum::<f64>() * time.div_duration_f64(RECENT)) as usize
     }
 
-    /// They shrink with the share that is refused. If that is large, common panels are competing for them, and those
-    /// that are admitted should not be late. If it is small, a few dear ones are, and had better wait than be refused.
-    fn places(&self) -> usize {
+    fn places(&self, wait: Duration) -> usize {
         let is_patient = self.last_impatient.is_none_or(|last| self.now - last > PATIENT.1);
-        let answered = 1.0 + self.recent.answered.iter().sum::<f64>();
-        let wait = PLACES.0.mul_f64(answered / (answered + self.recent.refused()));
         let usual = self.answered_in(wait).clamp(*PLACES.1.start(), *PLACES.1.end());
         self.answered_in(SHORT_WAIT).max(if is_patient { PATIENT.0 } else { usual })
     }
@@ -261,14 +243,9 @@ impl Shedder {
             return Vec::new();
         }
         let claims = self.queries.iter().map(|(&id, (it, _))| (it.user, it.cost, id));
-        let (places, dear) = ((self.places() as f64 * times) as usize, self.dear());
-        let gone = self.recent.refused.iter().flat_map(|(&(user, cost), &count)| {
-            // A query may be refused before it has its price. Its claim must not keep the places empty.
-            let count = count.min(self.recent.answered[usize::from(cost.0)]);
-            std::iter::repeat_n((user, cost, QueryId::GONE), places.min(count as usize))
-        });
-        let mut refused = beyond(places, claims.chain(gone).collect());
-        refused.retain(|id| self.queries.get(id).is_some_and(|(it, _)| it.cost >= dear));
+        let (mut refused, dear) =
+            (beyond((self.places(ON_TIME) as f64 * times) as usize, claims.collect()), self.dear());
+        refused.retain(|id| self.queries[id].0.cost >= dear);
         refused
     }
 
@@ -286,9 +263,7 @@ impl Shedder {
         self.now += elapsed;
         let kept = (-elapsed.div_duration_f64(RECENT)).exp();
         let Recent { answered, refused, abandoned } = &mut self.recent;
-        let counts = answered.iter_mut().chain(refused.values_mut()).chain([abandoned]);
-        counts.for_each(|count| *count *= kept);
-        refused.retain(|_, count| *count > 0.01);
+        answered.iter_mut().chain([refused, abandoned]).for_each(|count| *count *= kept);
     }
 }
 

@@ -17,9 +17,7 @@ use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 use trefoil_model::{Client, Error, ErrorKind, Result, UserId};
 use trefoil_resources::{Cache, Share};
-use trefoil_router::{
-    Class, Demand, Kind, Magnitude, QueryFingerprint, QueryId, Scope, UsualPrice,
-};
+use trefoil_router::{Class, Demand, Kind, Magnitude, QueryFingerprint, QueryId};
 use trefoil_scan::route::{Dispatcher, Route};
 
 use self::analysts::{Analysts, Place};
@@ -29,7 +27,7 @@ use crate::Running;
 
 /// About what a query that scans takes besides its scans.
 const SMALL_QUERY: Duration = Duration::from_micros(500);
-/// What a new statement of a new [`Scope`] costs until it has a price. Planning takes longer, but its refreshes share that.
+/// What a new statement costs until it has a price. Planning takes longer, but its refreshes share that.
 /// At its full cost, a new panel of one series would be refused before a refresh of all of them.
 const PLANNING: Duration = Duration::from_micros(1500);
 /// So many queries may hold a worker each while they wait at the analysts' gate.
@@ -45,7 +43,6 @@ pub(crate) struct Admission {
     analysts: Arc<Analysts>,
     dashboards: Dashboards,
     expectations: Cache<QueryFingerprint, Expectation>,
-    scopes: Cache<Scope, UsualPrice>,
 }
 
 /// What statements with one fingerprint have lately been like.
@@ -62,8 +59,6 @@ pub(crate) struct Permit {
     admission: Arc<Admission>,
     fingerprint: QueryFingerprint,
     expected: Option<Expectation>,
-    /// If no statement like it has been priced: its scope, and what that has usually cost.
-    scope: Option<(Scope, Option<Duration>)>,
     user: UserId,
     connection: Option<SocketAddr>,
     refusal: CancellationToken,
@@ -90,25 +85,19 @@ impl Admission {
             analysts: Analysts::new(threads, dispatcher.clone()),
             dashboards: Dashboards::new(),
             expectations: Cache::new("expected_costs", Share::Plans, bytes, FINGERPRINT_BYTES),
-            scopes: Cache::new("usual_prices", Share::Plans, bytes / 4, FINGERPRINT_BYTES),
         }
     }
 
     /// Lets a client's statement be planned, or refuses it.
     pub fn enter(
         self: &Arc<Self>,
-        (fingerprint, sql): (QueryFingerprint, &str),
+        fingerprint: QueryFingerprint,
         client: Option<&Client>,
     ) -> Result<Permit> {
         let (user, connection) = client.map(|it| (it.user_id, it.address)).unzip();
         let (user, expected) = (user.unwrap_or_default(), self.expectations.get(&fingerprint));
         let is_dashboards = connection.is_some_and(|it| self.dashboards.has(it));
-        let is_new = expected.is_none() && !fingerprint.may_be_monitoring();
-        let scope = is_new.then(|| Scope::of(sql));
-        let scope = scope.map(|it| (it, self.scopes.get(&it).map(UsualPrice::get)));
-        let usual = scope.and_then(|(_, usual)| usual).map(Magnitude::of);
-        let cost = usual.unwrap_or(expected.unwrap_or_default().cost);
-        let refusal = CancellationToken::new();
+        let (cost, refusal) = (expected.unwrap_or_default().cost, CancellationToken::new());
         let id =
             self.shedding.enter(Demand { user, is_dashboards, cost }, &refusal).ok_or_else(shed)?;
         let state = Mutex::new(PermitState {
@@ -117,7 +106,7 @@ impl Admission {
             ..PermitState::default()
         });
         let admission = self.clone();
-        Ok(Permit { admission, fingerprint, expected, scope, user, connection, refusal, state })
+        Ok(Permit { admission, fingerprint, expected, user, connection, refusal, state })
     }
 }
 
@@ -182,32 +171,19 @@ impl Permit {
     /// Notes that its answer has begun, or that it has ended. It is not refused from now on.
     pub fn note_answer(&self) {
         let mut state = self.state.lock();
-        if state.scans.is_none() && self.scope.is_some() {
-            // It has only been described, or has failed. So it has not cost what its scope usually does.
-            let _ = self.revise(&state, PLANNING.min(self.guess()));
-        }
         if let Some(id) = state.sheddable.take() {
             self.admission.shedding.leave(id, true);
         }
-        let Some(scans) = state.scans.take() else { return };
-        let cost = Magnitude::of(scans);
-        self.expect(|last| Expectation { cost: last.cost.expected_after(cost), ..last });
-        if let Some((scope, _)) = self.scope {
-            let usual = UsualPrice::after(self.admission.scopes.peek(&scope), scans);
-            self.admission.scopes.insert(scope, usual, FINGERPRINT_BYTES);
+        if let Some(scans) = state.scans.take().map(Magnitude::of) {
+            self.expect(|last| Expectation { cost: last.cost.expected_after(scans), ..last });
         }
-    }
-
-    /// What it is taken to cost while it is being planned.
-    fn guess(&self) -> Duration {
-        self.scope.and_then(|(_, usual)| usual).unwrap_or(PLANNING)
     }
 
     /// Notes that it needs a worker, and fails if it is then refused.
     pub fn turn_to_worker(&self) -> Result<()> {
         let reads_no_table = (self.expected)
             .map_or(self.fingerprint.may_be_monitoring(), |it| it.cost == Magnitude::default());
-        if reads_no_table { Ok(()) } else { self.revise(&self.state.lock(), self.guess()) }
+        if reads_no_table { Ok(()) } else { self.revise(&self.state.lock(), PLANNING) }
     }
 
     /// Gives up any place among the analysts.

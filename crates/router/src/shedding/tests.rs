@@ -154,23 +154,6 @@ fn an_overload_refuses_only_the_dearest_and_at_once_whatever_the_scale_of_the_pr
 }
 
 #[test]
-fn no_dear_query_gets_a_place_that_is_free_for_a_moment_while_its_users_cheaper_ones_are_refused() {
-    let start = Instant::now();
-    let mut shedder = Shedder::new(THREADS, start);
-    let demand = |user, ms| Demand { user, is_dashboards: true, cost: Magnitude::of(MS * ms) };
-    let (user, other, mut open) = (UserId(1), UserId(2), Vec::new());
-    for ms in (0..3_000).step_by(10) {
-        open.extend(shedder.enter(demand(user, 2), start + MS * ms));
-        shedder.tick(MS * 10, true, start + MS * ms);
-    }
-    let now = start + MS * 3_000;
-    open.into_iter().for_each(|id| shedder.leave(id, true, now));
-    let demands = [demand(user, 50), demand(user, 2), demand(other, 50)];
-    assert_eq!(demands.map(|it| shedder.enter(it, now).is_some()), [false, true, true]);
-    assert!(shedder.enter(demand(user, 50), now + MS * 3_000).is_some());
-}
-
-#[test]
 fn queries_that_were_refused_before_they_had_a_price_take_no_place_from_those_that_stayed() {
     let start = Instant::now();
     let mut shedder = Shedder::new(THREADS, start);
