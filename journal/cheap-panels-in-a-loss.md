@@ -58,7 +58,7 @@ The second row shows how far two runs can differ. So the lending may yet win the
 | **Lending packed rows as they are** (891f016f), which spares the donor its flush and the copy its sort | The new replica's node had no memory for them, and wrote them to segments at once, at the priority of flushes. A copy with nothing to sort is also audited. In two runs those took 2 to 2.5 cores for 10 s, and the rebuild ended after 26 and 28 s, where others took 22 to 24. It would need room for those rows, and both jobs in spare time. |
 | Sorting as `SCHED_IDLE` | It took 0.2 to 0.4 cores while they were full, as wanted. But a thread that is preempted in the allocator or in a commit could hold its lock for seconds. That was reasoned, and not seen. |
 | Lower priorities for large scans, huge ones and merges: 12, 16, 16; 9, 14, 16; and 13, 13, 16 | They took turns with 9, 14, 10 every 2 s. A turbine's p90 was 54, 50 and 70 ms, against 49. |
-| The same 32 places whether overloaded or not | In the model, cheap panels that wait for something else then pushed out the dear ones, the processors idled, and the overload kept ending. The places now [shrink with the share that is refused](prices-before-planning.md). |
+| The same 32 places whether overloaded or not | In the model, cheap panels that wait for something else then pushed out the dear ones, the processors idled, and the overload kept ending. [Places that shrink with the share that is refused](prices-before-planning.md) were taken out too. |
 
 ## What is left
 

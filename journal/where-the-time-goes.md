@@ -153,6 +153,29 @@ Scan threads take 9.3 cores, query threads 2.3, and the threads of ingest and me
 
 **Refreshes of wide panels are two thirds of the replicas' work, and became only 8 to 15% cheaper.** Percentiles are 7% of the panels and 21% of that work.
 
+## An hour of history
+
+One run of 02802a1f, on seed 83417 and an Intel host with AVX-512. Its disk was too small for the table, so nodes 1 to 3 had their files on ext4 and nodes 4 to 6 in memory.
+1.7 cores were stolen while loading, and 0.2 later. None of 1,979 panels and 809 studies was wrong, nor the totals of 22 billion rows. We stopped `trefoil verify` after two minutes, so digests were not compared.
+
+| | loading | steady panels | a node lost, until rebuilt |
+| --- | --- | --- | --- |
+| took | 411 s for 18.2 billion rows, 397 ns of CPU each | 27 cores; p50 18 ms; **4.6% missed** | 597 s; **4.5% missed** |
+| the limit | 28 s of CPU, at 50 ns a row; 240 s of this disk's busy time | about 2 cores, counted as above for six minutes | 14 billion rows at 34 ns on 12 idle cores: 40 s, after the grace |
+| half, 90% and the last finished, s | 410, 410, 411 | it has no end | replicas: 193, 488, 598 |
+| cores computing; sending; in the file system; idle | 15.4; 1.1; 0.8; 7.8 | 23.1; 0.8; 1.6; 3.6 | 22.8; 0.7; 1.6; 3.8 |
+| waiting for what | the disk was 58% busy | a core: 56 scan threads queued, beside 19 that ran | a core: 41 scan threads queued, and 6 of the sort |
+| why the last were last | no tail | more work, at the lowest rank: the slowest 1% need 141 ms of CPU at the median, and take 2.6 s | the sort had only 1.3 cores; the last were `by_time`, on the disk |
+
+**This is far worse than earlier runs, and we do not know why.** 27786b8d had 0.08% time out [with an hour](figures-of-0.2.0.md), on 29.5 cores with all files in memory, and c3b6fcaa missed 11 of 72,000 with forty minutes. There was no time for a second run. The suspects:
+
+- **The split of the files.** The three nodes on the disk took 5.3 cores each and the others 3.7, and one of the three was last for every one of the slowest 1%. They read only 2.6 MB/s from it, so the cost would lie in the file system and the cache.
+- **The rules for overload** that [were then taken out](prices-before-planning.md). Nine in ten of the misses were refusals, beside 3.6 idle cores, and a refused panel never gets the tiles that would make it cheap.
+- **The scheduler** serves the shortest first, so on a nearly full host the dear panels get almost nothing. That is by design, and a turbine's p99 stayed at 73 ms.
+
+**Sorting in spare time has a price here.** There is never spare time, so the sort slept for most of ten minutes, where forty minutes of history had been sorted in three. But the loss refused no larger share than the steady stage, and no write.
+Studies paid: 23% were missed, against 12%.
+
 ## Forty minutes of history
 
 One run of c3b6fcaa, on seed 79001 and an Intel host with AVX-512, with at most 0.3 cores stolen. **It was not repeated on later commits, and shows how much six minutes flatter.** No answer was wrong, and the replicas agreed.
