@@ -5,6 +5,7 @@ import itertools
 import re
 import time
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import psycopg
 import pytest
@@ -107,13 +108,20 @@ def test_a_replica_that_is_evicted_in_the_middle_of_a_large_write_lets_another_a
     cluster.sql("CHECKPOINT")
     # There is room for the series of one day, and one turn at large writes.
     restart(cluster.node(1), "--buffer", "1MiB", env=fsyncs.env)
-    with fsyncs.hanging("*.segment") as calls:
-        for day in 1, 2:
-            select = f"SELECT timestamptz '2026-06-0{day}' + g * interval '1 ms', '', random() FROM generate_series(1, {rows}) g"
-            eventually(lambda: cluster.sql(f"INSERT INTO t {select}"))
-            wait_until(calls, "the first day's flush hangs")
+
+    def write(day):
+        select = f"SELECT timestamptz '2026-06-0{day}' + g * interval '1 ms', '', random() FROM generate_series(1, {rows}) g"
+        eventually(lambda: cluster.sql(f"INSERT INTO t {select}"))
+
+    with ThreadPoolExecutor(1) as thread, fsyncs.hanging("*.segment") as calls:
+        write(1)
+        wait_until(calls, "the first day's flush hangs")
+        # If its first part fills the buffer before its second is logged, it can be saved only once flushes go on.
+        second = thread.submit(write, 2)
+        wait([second], timeout=30)
         # The first has a second to catch up before it is evicted.
         time.sleep(3)
+    second.result()
     assert eventually(lambda: cluster.value("SELECT count(*) FROM t")) == 2 * (series + rows)
 
 

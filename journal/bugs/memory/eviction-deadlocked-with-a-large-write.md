@@ -13,3 +13,6 @@ in between, took the room for series, and waited for the turn. The first kept th
 **The cost.** The evicted replica reads its entry from the log again.
 
 **Review.** An independent review tried large writes and overwrites to four such partitions at once, on a node of 512 MiB whose flushes were not slowed. All were applied, and the totals were right.
+
+**The test had a race.** It wanted the second write saved while the flush still hung. Such a write is now staged in two parts, and if the first fills the buffer before the second is logged, that is refused with `53000` until a flush ends, as documented.
+One full run failed so. That cause was read from its files and the code. The test now gives that write 30 s under the hanging flush, and then wants it saved once the flush goes on. Its rows, limits and last check are the same.
