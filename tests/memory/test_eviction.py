@@ -100,8 +100,9 @@ def test_late_rows_and_deletions_for_all_of_them_at_once_are_replayed_a_few_at_a
     check_peak(cluster, 600 * MIB)
 
 
-def test_a_replica_that_is_evicted_in_the_middle_of_a_large_write_lets_another_apply_its_own(up, tmp_path):
-    cluster, fsyncs, rows, series = up(1, memory="8GiB"), Fsyncs(tmp_path), 1_000_000, 28_000
+def write_two_days_while_a_flush_hangs(cluster, fsyncs):
+    """Checks that every row is applied, and says whether both writes were saved before the flush went on."""
+    rows, series = 1_000_000, 28_000
     cluster.sql("CREATE TABLE t (time timestamptz, k text, v float8, PRIMARY KEY (time, k)) WITH (shards = 1)")
     for day in 1, 2:
         cluster.sql(f"INSERT INTO t SELECT '2026-06-0{day}', lpad(g::text, 2000) FROM generate_series(1, {series}) g")
@@ -118,11 +119,18 @@ def test_a_replica_that_is_evicted_in_the_middle_of_a_large_write_lets_another_a
         wait_until(calls, "the first day's flush hangs")
         # If its first part fills the buffer before its second is logged, it can be saved only once flushes go on.
         second = thread.submit(write, 2)
-        wait([second], timeout=30)
+        were_both_saved = not wait([second], timeout=30).not_done
         # The first has a second to catch up before it is evicted.
         time.sleep(3)
     second.result()
     assert eventually(lambda: cluster.value("SELECT count(*) FROM t")) == 2 * (series + rows)
+    return were_both_saved
+
+
+def test_a_replica_that_is_evicted_in_the_middle_of_a_large_write_lets_another_apply_its_own(up, tmp_path):
+    fsyncs = Fsyncs(tmp_path)
+    rounds = (write_two_days_while_a_flush_hangs(up(1, memory="8GiB"), fsyncs) for _ in range(8))
+    assert any(rounds), "the second write was never saved while the first was being applied"
 
 
 @pytest.mark.peak_memory

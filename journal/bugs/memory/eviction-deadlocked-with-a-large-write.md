@@ -15,4 +15,5 @@ in between, took the room for series, and waited for the turn. The first kept th
 **Review.** An independent review tried large writes and overwrites to four such partitions at once, on a node of 512 MiB whose flushes were not slowed. All were applied, and the totals were right.
 
 **The test had a race.** It wanted the second write saved while the flush still hung. Such a write is now staged in two parts, and if the first fills the buffer before the second is logged, that is refused with `53000` until a flush ends, as documented.
-One full run failed so. That cause was read from its files and the code. The test now gives that write 30 s under the hanging flush, and then wants it saved once the flush goes on. Its rows, limits and last check are the same.
+It failed so in one full run, and in 4 of 16 on a busy host. That cause was read from its files and the code.
+A round whose second write has to wait must now still end with every row, and is then repeated, up to eight times, until one has both writes saved under the hanging flush. Its rows and limits are the same.
