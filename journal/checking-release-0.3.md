@@ -113,3 +113,8 @@ No small change meets 2 s, so it is [a known issue](../docs/known-issues.md). It
 - Policies that keep an aggregate's buckets through a deletion, and transactions of millions of rows.
 - Real power cuts and failing fsyncs, clones, and forks. A `kill -9` leaves the page cache, and the disks were in memory.
 - Prometheus' remote write and OTLP. Only *everyday* used TLS.
+
+## On the final code
+
+The check was repeated on c9ab7c4f with assertions, on the new seeds 941701 to 941718, on a busy host. Its 238 faults, with 290,619 saved writes and 273,513 checked answers, broke no promise about data.
+Of the six cases of everyday failures, the same two failed: slow reads, and a loss during a reboot.

@@ -35,3 +35,8 @@ An overload is also still noticed only after the pools are full, so in a burst's
 On a busy host, the test of 10,000 queries at once then had all of them refused. Most were refused before they had a price, so their claims were the cheapest.
 Those held every place, and each query that had stayed lost its own as soon as it was priced. A claim now counts only as far as queries of its cost are being answered, which those without a price never are.
 A unit test of that flood went from 0 admitted to all 256 places. The figures above are from before this bound. The model's tests of overloads pass unchanged.
+
+## The whole fleet, with and without
+
+On seeds 81301 to 81303, 47a67726 had these changes and c9ab7c4f did not. They did not take turns. Neither refused a panel, so the rules may never have acted.
+The p99 was 54, 41 and 49 ms against 50, 54 and 51, and in a loss 334, 102 and 161 against 219, 248 and 180. A region's in a loss was 582, 188 and 277 against 340, 886 and 304.
