@@ -8,7 +8,7 @@ from unittest.mock import patch
 from . import command
 from .waiting import wait_until
 
-PREVIOUS_FORMAT, FORMAT = 17, 18
+PREVIOUS_FORMAT, FORMAT = 18, 20
 
 current = contextlib.nullcontext
 

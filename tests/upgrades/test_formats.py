@@ -10,7 +10,7 @@ from harness.readings import grid
 from harness.steps.corruption import assert_repaired, file_of, until_copied
 from harness.steps.verify import ROWS, load
 
-NEXT_VERSION = 20
+NEXT_VERSION = 23
 
 
 def set_version(file, at, version=NEXT_VERSION):

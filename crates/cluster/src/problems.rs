@@ -40,6 +40,7 @@ fn problems(catalog: &Catalog, reports: &[(NodeId, Result<NodeReport>)]) -> Vec<
         let unfinished =
             "an upgrade is under way: once every node runs the new release, run FINISH UPGRADE";
         problems.push(Severity::Warning.problem("upgrade_unfinished", unfinished.to_owned()));
+        problems.extend(catalog.waiting_fixes());
     }
     keep_cold_caches_of_new(&mut problems, answered().map(|(node, it)| (node, it.uptime_seconds)));
     problems.extend(catalog.aggregate_problems());

@@ -24,17 +24,17 @@ pub use self::old::{
 use crate::{ErrorKind, Result};
 
 /// This release's own version. It must have an even number of one bits, so the
-/// next are 20, 23 and 24.
-pub const VERSION: u8 = 18;
+/// next are 23, 24 and 27.
+pub const VERSION: u8 = 20;
 const _: () = assert!(VERSION.count_ones().is_multiple_of(2));
 
-/// The oldest version that this release can write, and so share a cluster with. No earlier release has one, so far.
+/// The oldest version that this release can write, and so share a cluster with.
 pub const PREVIOUS: u8 = 18;
 
 /// The oldest version whose files can be read.
 pub const OLDEST: u8 = 12;
 
-const READABLE: [u8; 4] = [OLDEST, 15, 17, VERSION];
+const READABLE: [u8; 5] = [OLDEST, 15, 17, PREVIOUS, VERSION];
 
 /// What a file begins with. Its version follows.
 pub const NAME: [u8; 7] = *b"trefoil";

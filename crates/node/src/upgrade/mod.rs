@@ -53,9 +53,9 @@ impl Call for Prepare {
 /// Reads what an earlier process has prepared for. It must come before any peer is spoken to.
 pub(crate) fn recall(disk: &Disk) -> Result<()> {
     // The log is about to get entries that an older program would take for damage. This file stops that
-    // program before it reads them.
+    // program before it reads them. There is no way back from here, so the previous format is passed over.
     if is_of_old_format(disk.root())? {
-        disk.save_as(format::PREVIOUS, FILE, &format::PREVIOUS)?;
+        disk.save_as(format::VERSION, FILE, &format::VERSION)?;
     }
     PREPARED.fetch_max(disk.load(FILE)?.unwrap_or(0), SeqCst);
     Ok(())
@@ -68,8 +68,14 @@ fn is_of_old_format(root: &Path) -> Result<bool> {
 }
 
 /// The change that a leader must make before it serves, if its catalog is new or of a format that no node writes.
+///
+/// The latter gets the version that this node has prepared for, which shuts out any peer that does not know it.
 pub(crate) fn raising(catalog: &Catalog) -> Option<Change> {
-    let format = if catalog.founder.is_none() { format::VERSION } else { format::PREVIOUS };
+    let format = match catalog.founder {
+        None => format::VERSION,
+        Some(_) if catalog.format < format::PREVIOUS => oldest_allowed(),
+        Some(_) => return None,
+    };
     let nodes_version = catalog.nodes_version;
     (catalog.format < format).then_some(Change::SetFormat { format, nodes_version })
 }

@@ -1,0 +1,74 @@
+//! The fixes that need a new format, and so wait for `FINISH UPGRADE`.
+//!
+//! Until then any node may run the previous release, which could not read what they send or store.
+
+use trefoil_model::{ErrorKind, Problem, Result, Severity};
+
+use crate::Catalog;
+
+/// A change of behaviour that begins with a format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Fix {
+    format: u8,
+    /// What holds from then on, for an operator.
+    gain: &'static str,
+}
+
+impl Fix {
+    const ALL: &[Self] = &[];
+}
+
+impl Catalog {
+    /// Whether the fix is in force. If so, every node runs a release that knows it.
+    pub fn has(&self, fix: Fix) -> bool {
+        self.format >= fix.format
+    }
+
+    /// Refuses a statement that would do harm without the fix. [`apply`](Self::apply) must not call it.
+    pub fn require(&self, fix: Fix, statement: &str) -> Result<()> {
+        let message = || format!("{statement} must wait until the upgrade is finished");
+        let hint = "Once every node runs the new release, run FINISH UPGRADE.";
+        self.has(fix)
+            .then_some(())
+            .ok_or_else(|| ErrorKind::NotPopulated.error(message()).with_hint(hint))
+    }
+
+    /// A warning for each fix that is not yet in force.
+    pub fn waiting_fixes(&self) -> Vec<Problem> {
+        self.waiting_among(Fix::ALL)
+    }
+
+    fn waiting_among(&self, fixes: &[Fix]) -> Vec<Problem> {
+        let warning = |fix: &Fix| {
+            Severity::Warning
+                .problem("fix_waits", format!("only after FINISH UPGRADE: {}", fix.gain))
+        };
+        fixes.iter().filter(|it| !self.has(**it)).map(warning).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use trefoil_model::format::{PREVIOUS, VERSION};
+
+    use super::*;
+
+    #[test]
+    fn a_fix_is_listed_and_its_statement_refused_until_the_catalog_has_its_format() {
+        let fix = Fix { format: VERSION, gain: "rows are kept" };
+        let [before, after] =
+            [PREVIOUS, VERSION].map(|format| Catalog { format, ..Catalog::default() });
+
+        let refusal = before.require(fix, "DELETE").unwrap_err();
+        assert_eq!(refusal.kind.sqlstate(), "55000");
+        assert_eq!(refusal.message, "DELETE must wait until the upgrade is finished");
+        assert_eq!(
+            before.waiting_among(&[fix])[0].message,
+            "only after FINISH UPGRADE: rows are kept"
+        );
+
+        assert_eq!(after.require(fix, "DELETE"), Ok(()));
+        assert_eq!(after.waiting_among(&[fix]), []);
+        assert_eq!(after.waiting_fixes(), []);
+    }
+}
