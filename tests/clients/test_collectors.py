@@ -67,9 +67,12 @@ def test_a_field_that_began_as_an_integer_takes_fractions(node):
 
 def test_no_integer_is_rounded_into_a_field_that_has_got_a_fraction(node):
     assert send(node, "counter,k=a n=1i 1")[0] == 204
+    assert send(node, "counter,k=a n=1.5 3")[0] == 204
     status, error = send(node, f"counter,k=a n={2**53 + 1}i 2", "counter,k=a n=1.5 3", f"counter,k=a n={2**60}i 4")
     assert (status, error["saved"]) == (422, 2) and "would round this integer" in error["message"]
     assert node.sql("SELECT n FROM counter ORDER BY time") == [(1,), (1.5,), (2**60,)]
+    assert send(node, "total n=1i 1")[0] == send(node, f"total n={2**53 + 1}i 2", "total n=1.5 3")[0] == 204
+    assert node.sql("SELECT n FROM total ORDER BY time") == [(1,), (2**53 + 1,), (1.5,)]
 
 
 def test_collectors_that_start_together_lose_no_field(shared_cluster):
@@ -82,8 +85,7 @@ def test_collectors_that_start_together_lose_no_field(shared_cluster):
 
 
 def test_lines_beyond_a_limit_are_refused_by_themselves(node):
-    status, error = send(node, *(f"many_{number} n=1 60" for number in range(33)))
-    assert (status, error["saved"], error["lines"][0]["line"]) == (422, 32, 33) and "at most 32" in error["message"]
+    assert send(node, *(f"many_{number} n=1 60" for number in range(33))) == (204, {})
     status, error = send(node, *(f"wide f{number}=1 60" for number in range(1700)))
     assert (status, error["saved"]) == (422, 1599) and "at most 1600 columns" in error["message"]
     status, error = send(node, "nul\0name n=1 60", "many_0 n=2 60")

@@ -54,8 +54,9 @@ def attribute(number, key, text):
     return field(number, field(1, key), field(2, field(1, text)))
 
 
-def export(node, table, *metrics):
-    body = field(1, field(1, attribute(1, "service.name", "scada")), field(2, *(field(2, it) for it in metrics)))
+def export(node, table, *metrics, service="scada", version=""):
+    scope = field(2, field(1, field(2, version)), *(field(2, it) for it in metrics))
+    body = field(1, field(1, attribute(1, "service.name", service)), scope)
     return post(node, f"/v1/metrics?table={table}", body, Content_Type=PROTOBUF)
 
 
@@ -77,7 +78,7 @@ def test_a_bad_series_costs_no_other(node):
     status, body = remote_write(node, "partly", series("a", 1), series("b", 1, job="x" * 5000), series("c", 1))
     assert status == 400 and b"2 of 3" in body
     status, body = remote_write(node, "partly", series("d", 1), series("e", more=field(4, "")))
-    assert status == 400 and b"1 native" in body
+    assert status == 400 and b"1 of the points were left out: native" in body
     assert node.sql("SELECT metric FROM partly ORDER BY 1") == [("a",), ("c",), ("d",)]
 
 
@@ -95,6 +96,45 @@ def test_otlp_histograms_become_the_series_that_prometheus_has(node):
     ]
     status, body = export(node, "exported", gauge, field(1, "lag") + field(10, field(1, "")))
     assert status == 200 and b"exponential" in body
+
+
+def calls(count, unit="", more=b""):
+    point = field(1, fixed(3, MINUTE), fixed(6, struct.pack("<q", count)), more)
+    return field(1, "calls") + field(3, unit) + field(7, point)
+
+
+def test_streams_with_the_same_labels_stay_apart_through_any_node(shared_cluster, node):
+    peer = attribute(7, "service.name", "database")
+    streams = [
+        (calls(0), {"version": "1.0"}),
+        (calls(1), {"version": "2.0", "service": "other"}),
+        (calls(2, more=peer), {"service": "shop"}),
+        (calls(3, more=peer), {"service": "billing"}),
+        (calls(4), {"version": "2.0"}),
+        (calls(5, unit="s"), {"version": "1.0"}),
+        (calls(6, more=attribute(7, "path", "")), {"version": "1.0"}),
+    ]
+    for at, (metric, options) in enumerate(streams + streams[::-1]):
+        assert export(shared_cluster.node(1 + at % 3), "apart", metric, **options) == (200, b"")
+    assert node.sql("SELECT value, split_part(trefoil_stream, ' #', 1) FROM apart ORDER BY 1") == [
+        *[(count, "") for count in range(3)],
+        (3, "sum, service.name=billing"),
+        (4, 'sum, version "2.0"'),
+        (5, 'sum, unit "s", version "1.0"'),
+        (6, 'sum, version "1.0", path='),
+    ]
+    for labels in {"value": "x"}, {"label_value": "x"}, {"value": "x", "label_value": "y"}:
+        assert remote_write(node, "renamed", series("m", 1, **labels))[0] == 204
+    assert node.value("SELECT count(*) FROM renamed") == 3
+
+
+def test_an_integer_is_not_rounded_in_silence(node):
+    points = [calls(2**53 + n, more=attribute(7, "n", str(n))) for n in (1, 2)]
+    status, body = export(node, "counted", *points)
+    assert status == 200 and b"would round this integer" in body
+    node.sql("TRUNCATE counted; ALTER TABLE counted ALTER value TYPE numeric")
+    assert export(node, "counted", *points) == (200, b"")
+    assert node.sql("SELECT value FROM counted ORDER BY 1") == [(2**53 + 1,), (2**53 + 2,)]
 
 
 @pytest.mark.parametrize("path", ["/api/v1/write", "/v1/metrics"])

@@ -12,6 +12,7 @@ import pytest
 
 from harness import flight, programs, releases, wait_until
 from harness.clients import Refused, User
+from harness.steps.collectors import send
 from harness.steps.conversions import post
 
 NOON = 1767268800 * 10**9
@@ -285,10 +286,15 @@ def test_a_line_whose_time_is_refused_gives_no_new_field_its_type(node):
     assert node.sql("SELECT angle FROM pitch") == [(4.5,)]
 
 
-def test_a_line_changes_a_row_of_an_ordinary_table(node):
+def test_a_line_changes_a_row_of_an_ordinary_table_only_if_it_asks_to(node):
     node.sql("CREATE TABLE assets (turbine text PRIMARY KEY, time timestamptz, kw int, site text)")
     node.sql("INSERT INTO assets VALUES ('T1', NULL, 2000, 'north')")
-    assert post(node, f"assets,turbine=T1 kw=3000i {NOON + 1}") == 204
+    line, new = f"assets,turbine=T1 kw=3000i {NOON + 1}", f"assets,turbine=T2 kw=1i {NOON}"
+    status, error = send(node, line, new, new, path="/api/v2/write")
+    assert (status, [(it["line"], it["sqlstate"]) for it in error["lines"]]) == (422, [(1, "23505")])
+    assert node.sql("SELECT kw FROM assets ORDER BY turbine") == [(2000,), (1,)]
+    node.sql("DELETE FROM assets WHERE turbine = 'T2'")
+    assert send(node, line, path="/api/v2/write?on_duplicate=replace")[0] == 204
     assert node.sql("SELECT time = '2026-01-01 12:00Z', kw, site FROM assets") == [(True, 3000, "north")]
 
 

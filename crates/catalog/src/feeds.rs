@@ -21,7 +21,8 @@ const MOST_VALUES: usize = 16;
 pub struct Feeds {
     /// In the order in which they came.
     pub buckets: Vec<Feed>,
-    /// For each name that others may be cut to, the one whole name that lines may use for it.
+    /// The first use of each name that could mean several things: the whole name that a long one was cut from, the stream
+    /// that has a series' key, or a field that has given a tag its value.
     pub names: BTreeMap<ShardKey, ShardKey>,
 }
 

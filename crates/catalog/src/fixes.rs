@@ -15,7 +15,16 @@ pub struct Fix {
 }
 
 impl Fix {
-    const ALL: &[Self] = &[];
+    /// A node asks a replica which series it has, by a new call.
+    pub const NEW_SERIES_REFUSED_ALONE: Self = Self {
+        format: 20,
+        gain: "new series that have no room do not hold up a collector's other points",
+    };
+    /// A node tells the others of a failed request, by a new call.
+    pub const UNDATED_LINES: Self =
+        Self { format: 20, gain: "lines without a time can be sent again through another node" };
+
+    const ALL: &[Self] = &[Self::NEW_SERIES_REFUSED_ALONE, Self::UNDATED_LINES];
 }
 
 impl Catalog {

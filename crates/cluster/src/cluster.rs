@@ -86,6 +86,9 @@ impl Counted {
     }
 }
 
+/// The words that mark the error of a write whose new series do not fit, also where other partitions have saved theirs.
+pub const NO_ROOM_FOR_SERIES: &str = "has no room for more series";
+
 /// Has the node keep its [`Cluster::stale_snapshot`] recent, until this is dropped.
 pub type StaleReadLease = Arc<()>;
 
@@ -189,6 +192,27 @@ pub trait Cluster: Send + Sync + 'static {
         _: &'a trefoil_model::Rows,
     ) -> BoxFuture<'a, Result<Vec<bool>>> {
         Box::pin(async { Err(ErrorKind::Unsupported.error("keys cannot be looked up here")) })
+    }
+
+    /// For each row, whether its partition has its series. It fails until the upgrade to format 20 is finished.
+    fn find_series<'a>(
+        &'a self,
+        _: Stamp,
+        _: TableId,
+        _: &'a trefoil_model::Rows,
+    ) -> BoxFuture<'a, Result<Vec<bool>>> {
+        Box::pin(async { Err(ErrorKind::Unsupported.error("series cannot be looked up here")) })
+    }
+
+    /// Has all nodes remember for some minutes which time a request's undated lines have got, or else forget that.
+    /// It goes on if the future is dropped.
+    fn note_undated(&self, _request: u128, _time: Option<i64>) -> BoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
+
+    /// The time that has been [noted](Self::note_undated) for a request. This node then forgets it.
+    fn take_undated(&self, _request: u128) -> Option<i64> {
+        None
     }
 
     /// Where this node's writers wait for the transactions that redefine their tables.

@@ -21,7 +21,9 @@ pub mod turnstile;
 
 pub use answer::Answer;
 pub use audit::Audit;
-pub use cluster::{Cluster, Counted, Snapshot, StaleReadLease, StaleSnapshot, find_table};
+pub use cluster::{
+    Cluster, Counted, NO_ROOM_FOR_SERIES, Snapshot, StaleReadLease, StaleSnapshot, find_table,
+};
 pub use monitor::{MonitorRequest, QueriesRequest, QueryReport, Selection, Signal};
 pub use phase::{Phase, PhaseTimes, Stopwatch};
 pub use problems::{COLD_CACHES, cold_caches, find_problems};

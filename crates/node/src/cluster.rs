@@ -9,7 +9,7 @@ use futures::future::{BoxFuture, join_all};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use tonic::transport::Channel;
-use trefoil_catalog::{Catalog, Change, Partition, own_shortcoming};
+use trefoil_catalog::{Catalog, Change, Fix, Partition, own_shortcoming};
 use trefoil_cluster::turnstile::{Hold, Turnstile};
 use trefoil_cluster::{
     Cluster, MonitorRequest, NodeReport, NodeStatus, QueriesRequest, QueryReport, Snapshot,
@@ -27,6 +27,7 @@ use crate::catalog::client::CatalogClient;
 use crate::coordinator::fence::fence_all;
 use crate::coordinator::stale_snapshots::StaleSnapshots;
 use crate::coordinator::transaction::Transactions;
+use crate::coordinator::undated;
 use crate::coordinator::verify::verify;
 use crate::coordinator::write::{Writer, counted};
 use crate::net::connection::TrafficClass;
@@ -36,6 +37,7 @@ use crate::recovery::Recovery;
 use crate::replica::lead::Firmness;
 use crate::replica::local::LocalReplicas;
 use crate::replica::maintenance::Tidy;
+use crate::replica::questions::{FindSeries, FindStored};
 use crate::report::{Report, Reporter};
 use crate::upgrade;
 
@@ -52,6 +54,7 @@ pub(crate) struct ClusterHandle {
     pub writer: Arc<Writer>,
     pub transactions: Arc<Transactions>,
     pub turnstile: Arc<Turnstile>,
+    pub undated: Arc<undated::Times>,
     pub stale_snapshots: Arc<StaleSnapshots>,
     pub engine: Arc<LateEngine>,
     pub reporter: Arc<Reporter>,
@@ -234,7 +237,27 @@ impl Cluster for ClusterHandle {
         table: TableId,
         rows: &'a trefoil_model::Rows,
     ) -> BoxFuture<'a, Result<Vec<bool>>> {
-        Box::pin(self.writer.find_stored(stamp, table, rows))
+        Box::pin(self.writer.find((stamp, table, rows), FindStored))
+    }
+
+    fn find_series<'a>(
+        &'a self,
+        stamp: Stamp,
+        table: TableId,
+        rows: &'a trefoil_model::Rows,
+    ) -> BoxFuture<'a, Result<Vec<bool>>> {
+        Box::pin(async move {
+            self.catalog().require(Fix::NEW_SERIES_REFUSED_ALONE, "a lookup of series")?;
+            self.writer.find((stamp, table, rows), FindSeries).await
+        })
+    }
+
+    fn note_undated(&self, request: u128, time: Option<i64>) -> BoxFuture<'static, ()> {
+        self.spread_undated(undated::Note { request, time })
+    }
+
+    fn take_undated(&self, request: u128) -> Option<i64> {
+        self.undated.take(request)
     }
 
     fn may_lose<'a>(

@@ -402,6 +402,7 @@ async fn start_services(
     };
     let recovery = Recovery::serve(parts, suspension, &mut handlers);
     let turnstile = coordinator::turnstile::serve(&mut handlers);
+    let undated = coordinator::undated::serve(&mut handlers);
     upgrade::serve(&disk, &mut handlers);
     supervisor.spawn("the format", upgrade::follow(copy.watch(), disk.clone()));
     rejoin::serve(&log, &mut handlers);
@@ -488,6 +489,7 @@ async fn start_services(
             writer,
             transactions,
             turnstile,
+            undated,
             stale_snapshots,
             reporter,
             recovery,

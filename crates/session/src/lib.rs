@@ -48,8 +48,8 @@ use trefoil_sql::variables::Variables;
 pub use upkeep::keep_aggregates;
 use write::Batch;
 pub use write::{
-    Argument, BATCH_BYTES, BatchOutcome, Budget, CopyIn, Labels, Points, Precision, Refusals,
-    Repeat, Reservation, RoundedOff, Sample, Upload, convert, nanoseconds_in,
+    Argument, BATCH_BYTES, BatchOutcome, Budget, CopyIn, Label, Labels, Points, Precision,
+    Refusals, Repeat, Reservation, RoundedOff, Sample, Unsaved, Upload, convert, nanoseconds_in,
 };
 
 /// One client's connection.

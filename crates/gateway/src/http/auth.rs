@@ -13,7 +13,8 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use trefoil_model::{Error, ErrorKind, Protocol};
 
-use super::Failure;
+use super::rejection::Rejection;
+use super::{COLLECTORS, Failure};
 use crate::accept::Origin;
 use crate::login::Logins;
 
@@ -35,6 +36,11 @@ pub(super) async fn authenticate(
         }
         return (response.status(), "not ok; ask with a password to be told why\n").into_response();
     }
+    let is_collector = COLLECTORS.iter().any(|it| it.0 == request.uri().path());
+    let refusal = |error: Error| match is_collector {
+        true => Rejection::at_the_door(error).into_response(),
+        false => Failure(error).into_response(),
+    };
     if is_from_another_site(request.headers(), logins.security.tls.is_some()) {
         return refusal(ErrorKind::Forbidden.error("requests from other web sites are refused"));
     }
@@ -77,8 +83,4 @@ fn names_loopback(headers: &HeaderMap) -> bool {
 
 fn host(headers: &HeaderMap) -> &str {
     headers.get(header::HOST).and_then(|host| host.to_str().ok()).unwrap_or_default()
-}
-
-fn refusal(error: Error) -> Response {
-    Failure(error).into_response()
 }

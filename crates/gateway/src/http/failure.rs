@@ -16,16 +16,17 @@ impl From<Error> for Failure {
 
 impl Failure {
     pub fn body(&self) -> Value {
-        let (Self(error), (_, code)) = (self, classify(self.0.kind));
-        let (sqlstate, hint) = (error.kind.sqlstate(), error.advice());
-        json!({"code": code, "sqlstate": sqlstate, "message": error.message, "hint": hint})
+        self.body_with(status_of(self.0.kind))
     }
-}
 
-impl IntoResponse for Failure {
-    fn into_response(self) -> Response {
-        let (status, _) = classify(self.0.kind);
-        let mut response = (status, Json(self.body())).into_response();
+    pub fn body_with(&self, status: StatusCode) -> Value {
+        let Self(error) = self;
+        let (sqlstate, hint) = (error.kind.sqlstate(), error.advice());
+        json!({"code": code(status), "sqlstate": sqlstate, "message": error.message, "hint": hint})
+    }
+
+    pub fn with_status(self, status: StatusCode) -> Response {
+        let mut response = (status, Json(self.body_with(status))).into_response();
         if status == StatusCode::UNAUTHORIZED {
             let challenge = HeaderValue::from_static("Basic realm=\"Trefoil\", charset=\"UTF-8\"");
             response.headers_mut().insert(header::WWW_AUTHENTICATE, challenge);
@@ -34,24 +35,45 @@ impl IntoResponse for Failure {
     }
 }
 
-/// InfluxDB's clients send a batch again after 429 or 5xx, and Telegraf also after 401, 403 and 413. Any other status
-/// has them drop it, so only bad input may get one. There is no `Retry-After`: the clients would use up their five
-/// retries at that pace, where their own last three minutes.
-fn classify(kind: ErrorKind) -> (StatusCode, &'static str) {
+impl IntoResponse for Failure {
+    fn into_response(self) -> Response {
+        let status = status_of(self.0.kind);
+        self.with_status(status)
+    }
+}
+
+/// For SQL and the console. A collector's request gets the status of its [rejection](super::rejection).
+fn status_of(kind: ErrorKind) -> StatusCode {
     use ErrorKind::*;
     match kind {
-        WrongPassword | LoginRefused => (StatusCode::UNAUTHORIZED, "unauthorized"),
-        Forbidden | ReadOnly => (StatusCode::FORBIDDEN, "forbidden"),
-        UndefinedTable => (StatusCode::NOT_FOUND, "not found"),
-        TooLarge => (StatusCode::PAYLOAD_TOO_LARGE, "request too large"),
-        TooManyLogins | Overloaded => (StatusCode::TOO_MANY_REQUESTS, "too many requests"),
-        Cancelled => (StatusCode::GATEWAY_TIMEOUT, "timeout"),
+        WrongPassword | LoginRefused => StatusCode::UNAUTHORIZED,
+        Forbidden | ReadOnly => StatusCode::FORBIDDEN,
+        UndefinedTable => StatusCode::NOT_FOUND,
+        TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
+        TooManyLogins | Overloaded => StatusCode::TOO_MANY_REQUESTS,
+        Cancelled => StatusCode::GATEWAY_TIMEOUT,
         Unavailable | Restart | OutcomeUnknown | DiskFull | OutOfMemory | TooManyConnections => {
-            (StatusCode::SERVICE_UNAVAILABLE, "unavailable")
+            StatusCode::SERVICE_UNAVAILABLE
         }
         Corrupt | Mismatch | StaleDisk | UnknownFormat | Io | Internal => {
-            (StatusCode::INTERNAL_SERVER_ERROR, "internal error")
+            StatusCode::INTERNAL_SERVER_ERROR
         }
-        _ => (StatusCode::BAD_REQUEST, "invalid"),
+        _ => StatusCode::BAD_REQUEST,
+    }
+}
+
+/// InfluxDB's word for a status.
+fn code(status: StatusCode) -> &'static str {
+    match status {
+        StatusCode::UNAUTHORIZED => "unauthorized",
+        StatusCode::FORBIDDEN => "forbidden",
+        StatusCode::NOT_FOUND => "not found",
+        StatusCode::PAYLOAD_TOO_LARGE => "request too large",
+        StatusCode::UNPROCESSABLE_ENTITY => "unprocessable entity",
+        StatusCode::TOO_MANY_REQUESTS => "too many requests",
+        StatusCode::INTERNAL_SERVER_ERROR => "internal error",
+        StatusCode::SERVICE_UNAVAILABLE => "unavailable",
+        StatusCode::GATEWAY_TIMEOUT => "timeout",
+        _ => "invalid",
     }
 }

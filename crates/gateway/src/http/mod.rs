@@ -5,17 +5,20 @@ mod body;
 mod console;
 mod failure;
 mod metrics;
+mod rejection;
 pub(crate) mod results;
 mod sql;
+mod stalls;
 mod write;
 
 use axum::http::{HeaderMap, StatusCode};
-use axum::routing::{get, post};
+use axum::routing::{MethodRouter, get, post};
 use axum::{Extension, Router, middleware};
 use futures::StreamExt;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use tokio_util::task::AbortOnDropHandle;
 use tower::Layer;
 use trefoil_auth::Listener;
 use trefoil_model::{Protocol, Result};
@@ -27,15 +30,27 @@ use failure::Failure;
 /// All that a connection holds of a request before its client has logged in, and so the limit on headers.
 const BUFFER_BYTES: usize = 64 << 10;
 
+type Handler = fn() -> MethodRouter<Shared>;
+
+/// The paths that collectors send points to, each with its handler.
+const COLLECTORS: [(&str, Handler); 5] = [
+    ("/api/v2/write", || post(write::write)),
+    (write::PATH_OF_1, || post(write::write_as_1)),
+    ("/api/v3/write_lp", || post(write::write_as_3)),
+    ("/api/v1/write", || post(metrics::remote_write)),
+    ("/v1/metrics", || post(metrics::export)),
+];
+
 /// Every route but those in [`auth::OPEN_PATHS`] needs a login, and can take an `Extension<Arc<Client>>`.
 pub(crate) async fn serve(shared: Shared, listener: Listener) -> Result<()> {
-    let routes = Router::new()
+    let cluster = shared.engine.cluster().clone();
+    let stalls = stalls::Stalls::new(move |problem| cluster.list_problem(problem));
+    let _sweeping = AbortOnDropHandle::new(tokio::spawn(stalls.clone().keep_sweeping()));
+    let routes = COLLECTORS
+        .into_iter()
+        .fold(Router::new(), |routes, (path, handler)| routes.route(path, handler()))
+        .route_layer(middleware::from_fn_with_state(stalls, stalls::watch))
         .route("/sql", post(sql::run))
-        .route("/api/v2/write", post(write::write))
-        .route(write::PATH_OF_1, post(write::write_as_1))
-        .route("/api/v3/write_lp", post(write::write_as_3))
-        .route("/api/v1/write", post(metrics::remote_write))
-        .route("/v1/metrics", post(metrics::export))
         .route("/ping", get(async || StatusCode::NO_CONTENT))
         .merge(console::routes())
         .with_state(shared.clone())

@@ -7,15 +7,17 @@ use std::sync::Arc;
 
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, Request, State};
-use axum::http::{HeaderMap, HeaderValue, StatusCode, Uri};
+use axum::http::request::Parts;
+use axum::http::{HeaderValue, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use trefoil_model::{Client, Error, ErrorKind};
-use trefoil_session::{Points, Precision, Refusals, Session};
+use trefoil_model::{Client, Error, ErrorKind, OnDuplicate};
+use trefoil_session::{Points, Precision, Refusals, Session, Unsaved};
 
-use super::{Failure, body, check_cluster};
+use super::rejection::{Rejection, with_advice};
+use super::{body, check_cluster};
 use crate::{Shared, supervise};
 
 pub(super) const PATH_OF_1: &str = "/write";
@@ -53,9 +55,8 @@ pub(super) async fn write(
     Extension(client): Extension<Arc<Client>>,
     options: Result<Query<Options>, QueryRejection>,
     request: Request,
-) -> Result<Response, Failure> {
-    let invalid = |_| ErrorKind::InvalidParameter.error("the precision must be ns, us, ms or s");
-    let Query(options) = options.map_err(invalid)?;
+) -> Result<Response, Rejection> {
+    let Query(options) = options.map_err(|_| invalid("the precision must be ns, us, ms or s"))?;
     Ok(answer(save(shared, client, options, request).await?))
 }
 
@@ -65,8 +66,8 @@ pub(super) async fn write_as_1(
     Extension(client): Extension<Arc<Client>>,
     options: Result<Query<OptionsOf1>, QueryRejection>,
     request: Request,
-) -> Result<Response, Failure> {
-    let invalid = || ErrorKind::InvalidParameter.error("the precision must be n, u, ms, s, m or h");
+) -> Result<Response, Rejection> {
+    let invalid = || invalid("the precision must be n, u, ms, s, m or h");
     let Query(OptionsOf1 { precision, cluster, db, rp, .. }) = options.map_err(|_| invalid())?;
     let precision = match &*precision {
         "" | "n" | "ns" => Precision::Nanoseconds,
@@ -75,7 +76,7 @@ pub(super) async fn write_as_1(
         "s" => Precision::Seconds,
         "m" => Precision::Minutes,
         "h" => Precision::Hours,
-        _ => return Err(invalid().into()),
+        _ => return Err(invalid()),
     };
     // As InfluxDB names such a bucket.
     let bucket = if rp.is_empty() { db } else { format!("{db}/{rp}") };
@@ -104,8 +105,7 @@ pub(super) async fn write_as_3(
     Extension(client): Extension<Arc<Client>>,
     options: Result<Query<OptionsOf3>, QueryRejection>,
     request: Request,
-) -> Result<Response, Failure> {
-    let invalid = |why: String| ErrorKind::InvalidParameter.error(why);
+) -> Result<Response, Rejection> {
     let Query(OptionsOf3 { db, precision, accept_partial, cluster }) =
         options.map_err(|it| invalid(it.body_text()))?;
     let precision = match precision.as_deref().unwrap_or("auto") {
@@ -114,15 +114,12 @@ pub(super) async fn write_as_3(
         "microsecond" | "us" => Precision::Microseconds,
         "millisecond" | "ms" => Precision::Milliseconds,
         "second" | "s" => Precision::Seconds,
-        _ => {
-            return Err(
-                invalid("the precision must be auto, or from second to nanosecond".into()).into()
-            );
-        }
+        _ => return Err(invalid("the precision must be auto, or from second to nanosecond")),
     };
     if accept_partial == Some(false) {
         let error = ErrorKind::Unsupported.error("accept_partial=false is not supported");
-        return Err(error.with_hint("The good lines of a request are always saved.").into());
+        let error = error.with_hint("The good lines of a request are always saved.");
+        return Err(Rejection::at_the_door(error));
     }
     let options = Options { precision, cluster, org: None, org_id: None, bucket: db };
     Ok(answer(save(shared, client, options, request).await?.map(|(_, mut body)| {
@@ -140,6 +137,11 @@ pub(super) fn credentials_of_1(address: &Uri) -> Option<HeaderValue> {
     HeaderValue::from_bytes(format!("Token {}:{p}", u?).as_bytes()).ok()
 }
 
+/// For a parameter that cannot be read.
+pub(super) fn invalid(why: impl Into<String>) -> Rejection {
+    Rejection::at_the_door(ErrorKind::InvalidParameter.error(why))
+}
+
 fn answer(refused: Option<(StatusCode, Value)>) -> Response {
     refused.map_or(StatusCode::NO_CONTENT.into_response(), |(status, body)| {
         (status, Json(body)).into_response()
@@ -152,21 +154,20 @@ async fn save(
     client: Arc<Client>,
     Options { precision, cluster, org, org_id, bucket }: Options,
     request: Request,
-) -> Result<Option<(StatusCode, Value)>, Failure> {
+) -> Result<Option<(StatusCode, Value)>, Rejection> {
     let ((head, body), mut memory) = (request.into_parts(), shared.messages.reservation());
-    let text = body::read(&head, body, &mut memory).await?;
+    let text = body::read(&head, body, &mut memory).await.map_err(Rejection::at_the_door)?;
 
     // InfluxDB 2's clients give a dash where a server has no organisations.
     let org = org.or(org_id).filter(|it| it != "-" && !bucket.is_empty()).unwrap_or_default();
     let bucket = [&*org, bucket.trim_end_matches("/autogen").trim_end_matches('/')];
     let (session, points) = (shared.session(client), (Points::Lines(&text), precision));
-    let refusals = save_points(session, (&head.headers, cluster), points, &bucket).await?;
+    let refusals = save_points(session, (&head, cluster), points, &bucket).await?;
     let Some(error) = refusals.error() else { return Ok(None) };
 
-    let mut body = with_advice(error).body();
-    let (status, code) = classify(&refusals);
+    let status = status_of(&refusals);
+    let mut body = with_advice(error).body_with(status);
     let line = |(line, error): &(usize, Error)| json!({"line": line, "sqlstate": error.kind.sqlstate(), "message": error.message});
-    body["code"] = code.into();
     body["saved"] = refusals.saved.into();
     body["refused"] = refusals.refused.into();
     body["lines"] = refusals.lines.iter().map(line).collect();
@@ -176,33 +177,48 @@ async fn save(
 /// Saves the good ones of some points, unless the request's headers or its parameter name another `cluster`.
 pub(super) async fn save_points(
     mut session: Session,
-    (headers, cluster): (&HeaderMap, Option<String>),
+    (head, cluster): (&Parts, Option<String>),
     (points, precision): (Points<'_>, Precision),
     bucket: &[&str],
-) -> Result<Refusals, Failure> {
-    check_cluster(&mut session, headers).await?;
-    if let Some(cluster) = cluster {
-        session.configure("trefoil.cluster", &cluster).await?;
-    }
+) -> Result<Refusals, Rejection> {
+    let configuring = async {
+        check_cluster(&mut session, &head.headers).await?;
+        if let Some(cluster) = cluster {
+            session.configure("trefoil.cluster", &cluster).await?;
+        }
+        on_duplicate(head)
+    };
+    let rule = configuring.await.map_err(Rejection::at_the_door)?;
     let time_out = session.time_out();
-    let outcome = supervise(session.write_points(points, precision, bucket), time_out).await;
+    let writing = async { Ok(session.write_points(points, precision, bucket, rule).await) };
+    let outcome = supervise(writing, time_out).await.unwrap_or_else(|error| Err(error.into()));
     session.until_settled().await;
-    outcome.map_err(|error| with_advice(session.fail(error)))
+    outcome.map_err(|unsaved| match unsaved {
+        Unsaved::Refused(error) => Rejection(Unsaved::Refused(session.fail(error))),
+        Unsaved::Failed(error) => Rejection(Unsaved::Failed(session.fail(error))),
+    })
 }
 
-/// Collectors show only the message.
-pub(super) fn with_advice(error: Error) -> Failure {
-    Failure(Error { message: format!("{error}. {}", error.advice()), ..error })
+/// The rule that a request asks for in place of its tables' own, by a parameter or a header.
+fn on_duplicate(head: &Parts) -> Result<Option<OnDuplicate>, Error> {
+    #[derive(Deserialize)]
+    struct Asked {
+        on_duplicate: Option<String>,
+    }
+    let Query(Asked { on_duplicate }) = Query::try_from_uri(&head.uri)
+        .map_err(|it| ErrorKind::InvalidParameter.error(it.body_text()))?;
+    let header = head.headers.get("on_duplicate").map(|it| String::from_utf8_lossy(it.as_bytes()));
+    on_duplicate.as_deref().or(header.as_deref()).map(str::parse).transpose()
 }
 
 /// Every good line is saved, so the client must drop the request. A line that is too long must not get 413, after
 /// which Telegraf would send it again for ever.
-fn classify(refusals: &Refusals) -> (StatusCode, &'static str) {
+fn status_of(refusals: &Refusals) -> StatusCode {
     if refusals.saved > 0 {
-        (StatusCode::UNPROCESSABLE_ENTITY, "unprocessable entity")
+        StatusCode::UNPROCESSABLE_ENTITY
     } else if refusals.lines.iter().all(|(_, error)| error.kind == ErrorKind::UndefinedTable) {
-        (StatusCode::NOT_FOUND, "not found")
+        StatusCode::NOT_FOUND
     } else {
-        (StatusCode::BAD_REQUEST, "invalid")
+        StatusCode::BAD_REQUEST
     }
 }

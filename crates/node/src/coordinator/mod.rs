@@ -7,6 +7,7 @@ mod replicas;
 pub(crate) mod stale_snapshots;
 pub(crate) mod transaction;
 pub(crate) mod turnstile;
+pub(crate) mod undated;
 pub(crate) mod verify;
 mod windows;
 pub(crate) mod write;

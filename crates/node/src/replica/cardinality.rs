@@ -18,6 +18,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
+use trefoil_cluster::NO_ROOM_FOR_SERIES;
 use trefoil_model::{Error, ErrorKind, PartitionId, Parts, Result, TransactionId};
 use trefoil_resources::Budget;
 use trefoil_store::{CountedSeries, written_series_bytes};
@@ -244,12 +245,12 @@ impl Replica {
 
 pub(crate) fn no_room_for_series(partition: PartitionId) -> Error {
     ErrorKind::OutOfMemory
-            .error(format!(
-                "a node of partition {partition} has no room for more series: those of the partitions that \
+        .error(format!(
+            "a node of partition {partition} {NO_ROOM_FOR_SERIES}: those of the partitions that \
                  are being written may take a third of its --memory"
-            ))
-            .with_hint(
-                "Keep ids that are new in each row out of the primary key, or give the nodes more \
+        ))
+        .with_hint(
+            "Keep ids that are new in each row out of the primary key, or give the nodes more \
                  memory. A partition stops counting a minute after its last write.",
-            )
+        )
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use trefoil_model::{PartitionId, Parts, Result, Stamp, Threshold};
+use trefoil_model::{PartitionId, Parts, Result, Rows, Stamp, Threshold};
 use trefoil_store::View;
 
 use super::delete::Count;
@@ -36,23 +36,48 @@ impl Call for FindStored {
     const TIMEOUT: Duration = Count::TIMEOUT;
 }
 
+/// The same for the rows whose series it has. Since format 20.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FindSeries(pub PartitionId, pub Threshold, pub Parts);
+
+impl Call for FindSeries {
+    type Reply = Result<Vec<u32>>;
+    const NAME: &'static str = "find-series";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Bulk;
+    const TIMEOUT: Duration = Count::TIMEOUT;
+}
+
 pub(crate) fn serve(local: &Arc<LocalReplicas>, leaders: &Arc<Leaders>, handlers: &mut Handlers) {
     let both = Arc::new((local.clone(), leaders.clone()));
     handlers.serve(&both, |both, LastWrite(partition, threshold)| async move {
         Ok(view(&both, partition, threshold).await?.last_write())
     });
     handlers.serve(&both, |both, FindStored(partition, threshold, parts)| async move {
-        let view = view(&both, partition, threshold).await?;
-        let find = move || {
-            let mut numbers = Vec::new();
-            for part in parts {
-                let rows = part.decode()?;
-                numbers.extend(view.stored_among(&rows)?.map(|row| rows.rounded.numbers[row]));
-            }
-            Ok(numbers)
-        };
-        both.0.context.comparisons.run(find).await
+        let find = |view: &View, rows: &Rows| Ok(view.stored_among(rows)?.collect());
+        numbers(&both, (partition, threshold), parts, find).await
     });
+    handlers.serve(&both, |both, FindSeries(partition, threshold, parts)| async move {
+        numbers(&both, (partition, threshold), parts, View::known_among).await
+    });
+}
+
+/// The numbers of the rows whose positions `find` gives.
+async fn numbers(
+    both: &(Arc<LocalReplicas>, Arc<Leaders>),
+    (partition, threshold): (PartitionId, Threshold),
+    parts: Parts,
+    find: fn(&View, &Rows) -> Result<Vec<usize>>,
+) -> Result<Vec<u32>> {
+    let view = view(both, partition, threshold).await?;
+    let find = move || {
+        let mut numbers = Vec::new();
+        for part in parts {
+            let rows = part.decode()?;
+            numbers.extend(find(&view, &rows)?.into_iter().map(|row| rows.rounded.numbers[row]));
+        }
+        Ok(numbers)
+    };
+    both.0.context.comparisons.run(find).await
 }
 
 async fn view(

@@ -50,6 +50,22 @@ impl<'a> Field<'a> {
         ErrorKind::BadData.error(format!("its type is {}, and this is {found}", ty.sql_name()))
     }
 
+    /// Fails unless a column of this type would take it, or else a tag of text.
+    pub fn check(self, ty: Option<ColumnType>) -> Result<()> {
+        use ColumnType::*;
+        match ty {
+            None => {
+                self.with_text(|it| Tag::check_length(it.len()).and(literal::text(it).map(drop)))
+            }
+            Some(Text) => self.with_text(|it| literal::text(it).map(drop)),
+            Some(ty @ (Int16 | Int32 | Int64)) => self.integer(ty).map(drop),
+            Some(Float32) => self.real().map(drop),
+            Some(Float64) => self.double().map(drop),
+            Some(Boolean) => self.boolean().map(drop),
+            Some(Timestamp) => Err(self.mismatch(Timestamp)),
+        }
+    }
+
     fn time(self, style: TimeStyle) -> Result<i64> {
         match self {
             Self::Time(time) => Ok(time),
@@ -372,6 +388,13 @@ impl RowsBuilder {
     #[inline]
     pub fn is_key(&self, position: usize) -> bool {
         !matches!(self.targets[position].1, ColumnRole::Value(_))
+    }
+
+    /// What the last row has in the tag at this position of the statement.
+    pub fn last_tag(&self, position: usize) -> &Tag {
+        let ColumnRole::Tag(tag) = self.targets[position].1 else { unreachable!("it is a tag") };
+        let TagColumn { dictionary, codes } = &self.tags[tag].column;
+        &dictionary[codes[codes.len() - 1] as usize]
     }
 
     /// Whether a text there can be [repeated](Self::repeat). That of a tag whose times are rounded must be noted for each row.

@@ -5,7 +5,7 @@
 //! A statement's own rows are held against one another here.
 
 use arrow::array::RecordBatch;
-use trefoil_model::{Error, ErrorKind, OnConflict, OnDuplicate, Result, Rows, Table};
+use trefoil_model::{Error, ErrorKind, OnConflict, OnDuplicate, Result, Rows, Table, TableKind};
 use trefoil_sql::failure::from_arrow;
 use trefoil_sql::statement::Target;
 use trefoil_sql::{Query, off_the_reactor};
@@ -64,6 +64,9 @@ impl Load {
         let error = ErrorKind::DuplicateKey.error(format!(
             "duplicate key value violates the table's primary key: {what} has its key and other values"
         ));
+        if self.table.declaration.kind == TableKind::Keyed {
+            return error.with_hint("Use UPDATE, or ask for on_duplicate=replace.");
+        }
         error.with_hint(format!(
             "Use UPDATE or ON CONFLICT. To have writes replace rows, create the table WITH (on_duplicate = 'replace'), or \
              run ALTER TABLE {} SET (on_duplicate = 'replace').",

@@ -83,6 +83,11 @@ impl Value<'_> {
             && digits.parse().is_ok_and(|it: i128| it as f64 as i128 != it))
     }
 
+    pub fn is_fraction(&self) -> bool {
+        matches!(self, Self::Number(digits)
+            if digits.parse().is_ok_and(|it: f64| it.is_finite() && it.fract() != 0.0))
+    }
+
     pub fn as_field(&self) -> Field<'_> {
         match self {
             Self::Text(text) => Field::Text(text.as_bytes()),

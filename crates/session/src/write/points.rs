@@ -5,49 +5,51 @@
 //! judged by itself, and the good ones are saved.
 
 mod defaults;
+#[cfg(test)]
+mod fake;
 mod feed;
+mod reading;
+mod room;
 mod source;
+mod streams;
+#[cfg(test)]
+mod tests;
+mod undated;
 
-use std::collections::BTreeMap;
-use std::fmt::Write;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
+use std::sync::Arc;
 
 use foldhash::HashMap;
-use trefoil_cluster::{Snapshot, find_table, recency};
+use trefoil_catalog::Feeds;
+use trefoil_cluster::recency;
 use trefoil_model::{
-    Collisions, ColumnType, EMPTY_TEXT, Error, ErrorKind, MAX_PART_BYTES, NAME_BYTES, Privilege,
-    Result, Rounded, Rows, ShardKey, SqlType, Table, TableKind,
+    Collisions, ColumnType, EMPTY_TEXT, Error, ErrorKind, NAME_BYTES, OnDuplicate, Result, Rounded,
+    Rows, Scope, ShardKey, SqlType, Table, TableKind,
 };
-use trefoil_resources::Budget;
 use trefoil_sql::literal::excerpt;
 use trefoil_sql::off_the_reactor;
-use trefoil_sql::statement::TableName;
 
 use self::defaults::Defaults;
-use self::feed::{is_long, long_name};
-use self::source::Source;
-pub use self::source::{Labels, Points, Sample};
+use self::feed::{field_in_key, is_long, long_name};
+use self::reading::Reading;
+use self::room::Saving;
+pub use self::source::Points;
+pub use self::streams::{Label, Labels, Sample};
+use self::undated::Undated;
 use super::builder::{Field, RowsBuilder, in_column};
 use super::collisions::{self, collision_with};
-use super::growth::Growth;
+use super::growth::{Growth, is_of_integers};
 use super::line_protocol::{Point, Precision, Value};
 use super::{
-    BATCH_BYTES, Load, Numbering, Refusals, Reservation, most_text_in_a_row, no_such_column,
-    too_much_text,
+    Load, Numbering, Refusals, Unsaved, most_text_in_a_row, no_such_column, too_much_text,
 };
 use crate::Session;
 
-/// Memory is reserved for this many lines at a time, or for fewer that make this much text.
-const LINES_AT_ONCE: usize = 2048;
-const TEXT_AT_ONCE: usize = 1 << 20;
-/// A request is read again once its tables have grown. Another may have made one of them first, with other columns.
-const MOST_READINGS: usize = 4;
-
-/// A short line makes a whole row however wide its table is, so the rows need a limit of their own. They
-/// are all held at once, and copied on their way, whatever the share of loads has left.
-fn max_row_bytes() -> usize {
-    (Budget::current().total() as usize / 8).clamp(MAX_PART_BYTES, 4 * BATCH_BYTES)
-}
+/// A request is read again each time that its tables have grown. Others may be changing them too.
+const MOST_READINGS: usize = 12;
+/// A table notes so many values that fields have given its key.
+const MOST_FIELDS_NOTED: usize = 2048;
 
 /// Where a row came from.
 #[derive(Clone, Copy)]
@@ -55,7 +57,8 @@ struct Origin {
     line: u32,
     /// What was rounded off its time.
     nanoseconds: i16,
-    /// Tells its tags that name value columns from those of other lines. It is 0 if it has none.
+    /// Tells it from other lines with its key whose tags differ, since a tag names a value or a field names a column of
+    /// the key. It is 0 if neither can be.
     loose_tags: i16,
     /// Whether one of its names was cut to a table's or a column's, as another name may be too.
     has_cut_name: bool,
@@ -75,8 +78,15 @@ struct Target {
     rows: RowsBuilder,
     /// The column of each tag and field of the line before, which the next most likely repeats.
     columns: Vec<usize>,
-    /// The [long names](trefoil_catalog::Feeds::names) of its good lines.
+    /// What the catalog has noted of the table's points, and what its good lines add to those [names](Feeds::names).
+    feeds: Arc<Feeds>,
     names: BTreeMap<ShardKey, ShardKey>,
+    /// The columns of the key that some line has had a field for.
+    fields_in_key: Vec<usize>,
+    /// The columns of integers for which a line has one that a double would round.
+    long_integers: BTreeSet<usize>,
+    /// Those that each of its rows must lie in.
+    scopes: Vec<Scope>,
     /// Which columns the current line has filled.
     filled: Vec<bool>,
     /// One for each of `rows`.
@@ -87,58 +97,79 @@ struct Target {
     defaults: Defaults,
 }
 
-/// A request that is being read.
-struct Request<'a> {
-    session: &'a Session,
-    snapshot: Snapshot,
-    precision: Precision,
-    source: Source<'a>,
-    /// The last point, if it waits for its table's defaults to be worked out.
-    waiting: Option<Point<'a>>,
-    targets: Vec<Target>,
-    /// The measurements whose tables the user may not write.
-    denied: Vec<(String, Error)>,
-    refusals: Refusals,
-    growth: &'a mut Growth,
+/// What has come of a point that nothing is wrong with.
+enum Pushed {
+    Whole,
+    /// It is left out with this error, since the table lacks a column for it, or a type that takes its fraction.
+    Lacking(Error),
 }
 
 impl Session {
     /// Saves the good points of one request, and returns the others. Those without a time get `now()`.
-    /// `bucket` has the parts of their bucket's name, which are empty if they have none.
-    ///
-    /// An error is about the request as a whole, and good points may then be unsaved.
+    /// `bucket` has the parts of their bucket's name, which are empty if they have none. A `rule` takes the place of
+    /// their tables' own.
     pub async fn write_points(
         &mut self,
         points: Points<'_>,
         precision: Precision,
         bucket: &[&str],
-    ) -> Result<Refusals> {
-        self.check_writable()?;
-        let bucket = bucket.iter().any(|it| !it.is_empty()).then(|| feed::hash(bucket));
-        let (mut growth, mut readings, mut passes) = (Growth::new(self, points), 0, Vec::new());
-        let (targets, mut refusals, mut memory) = loop {
-            let read = self.read_points(points, precision, &mut growth).await?;
-            if let Some(turn) = read.0.iter().find_map(|target| target.load.next_turn()) {
-                drop(read);
+        rule: Option<OnDuplicate>,
+    ) -> Result<Refusals, Unsaved> {
+        self.check_writable().map_err(Unsaved::Refused)?;
+        let text = if let Points::Lines(text) = points { text } else { &[] };
+        let cluster = self.engine.cluster().clone();
+        let mut undated = Undated::new(cluster, (self.client.user_id, bucket, text));
+        let outcome = async {
+            let reading = self.read_and_grow((points, precision, rule), &mut undated).await?;
+            let bucket = bucket.iter().any(|it| !it.is_empty()).then(|| feed::hash(bucket));
+            Ok(self.save_reading(reading, points.bytes(), bucket, &mut undated).await?)
+        };
+        let outcome = outcome.await;
+        undated.finish(outcome.is_err()).await;
+        outcome
+    }
+
+    /// Reads a request until its tables have all that they can be given for it.
+    async fn read_and_grow(
+        &self,
+        request: (Points<'_>, Precision, Option<OnDuplicate>),
+        undated: &mut Undated<'_>,
+    ) -> Result<Reading, Unsaved> {
+        let (mut growth, mut readings, mut passes) = (Growth::new(self, request.0), 0, Vec::new());
+        loop {
+            let mut reading = self.read_points(request, &mut growth, undated).await?;
+            if let Some(turn) = reading.targets.iter().find_map(|target| target.load.next_turn()) {
+                drop(reading);
                 passes.push(turn.await);
-                growth = Growth::new(self, points);
                 continue;
             }
             readings += 1;
-            if !growth.is_wanted() || readings == MOST_READINGS {
-                break read;
+            if !growth.is_wanted() {
+                return Ok(reading);
+            } else if readings == MOST_READINGS {
+                reading.postponed = Some(ErrorKind::Conflict.error("its tables keep changing"));
+                return Ok(reading);
             }
-            drop(read);
-            growth.carry_out(self).await.map_err(worth_resending)?;
-        };
+            let long_integers = reading.targets.iter().flat_map(Target::fields_with_long_integers);
+            let long_integers = long_integers.collect();
+            drop((reading, std::mem::take(&mut passes)));
+            Box::pin(growth.carry_out(self, long_integers)).await;
+        }
+    }
 
+    async fn save_reading(
+        &self,
+        Reading { targets, mut refusals, mut postponed, mut memory }: Reading,
+        bytes: usize,
+        bucket: Option<ShardKey>,
+        undated: &mut Undated<'_>,
+    ) -> Result<Refusals> {
         // Each load carries on the count of the one before, so that a failure reports all that was saved.
         for mut target in targets {
             let cut = Vec::from_iter(
                 target.origins.iter().filter(|it| it.has_cut_name).map(|it| it.line as usize),
             );
-            let (rows, origins) =
-                off_the_reactor(points.bytes() / 8, || target.take(&mut refusals))?;
+            let (rows, origins) = off_the_reactor(bytes / 8, || target.take(&mut refusals));
             // The rows of an ordinary table are there to be changed.
             let bucket = bucket.filter(|_| !target.is_ordinary());
             let mut load = target.load;
@@ -154,12 +185,23 @@ impl Session {
             (load.saved, load.numbering) = (refusals.saved, Numbering::Rows);
             // Or else the load could wait for an overdraft that this request holds.
             std::mem::swap(&mut load.memory, &mut memory);
-            let mut shared = Vec::new();
+            let mut saving = Saving {
+                bucket,
+                names: &target.names,
+                refusals: &mut refusals,
+                postponed: &mut postponed,
+                shared: Vec::new(),
+                is_full: false,
+            };
             for (rows, lines, rule) in target.defaults.writes(&load.table, rows, &origins) {
-                load.on_conflict = rule;
-                let saving = load.save_points(rows, &lines, bucket, &target.names);
-                shared.extend(saving.await.map_err(worth_resending)?);
+                (load.on_conflict, undated.may_have_saved) = (rule, true);
+                if let Err(error) = load.save_what_fits(rows, lines, &mut saving).await {
+                    undated.may_have_saved =
+                        load.saved > 0 || error.kind == ErrorKind::OutcomeUnknown;
+                    return Err(to_be_resent(recency::for_unpinned(error)));
+                }
             }
+            let mut shared = saving.shared;
             shared.sort_unstable();
             let Collisions { count, first } = load.collisions.take().unwrap_or_default();
             refusals.refused += count - first.len();
@@ -181,202 +223,58 @@ impl Session {
             (refusals.saved, memory) = (load.saved, load.memory);
         }
         self.progress.lock().unfinished = None;
+        undated.may_have_saved = refusals.saved > 0;
+        if let Some(mut error) = postponed {
+            error.message += &format!("; {} other points were saved", refusals.saved);
+            error.kind = if refusals.saved > 0 { ErrorKind::OutcomeUnknown } else { error.kind };
+            return Err(to_be_resent(error));
+        }
         if let Some((_, error)) = refusals.lines.iter().find(|it| it.1.kind == ErrorKind::Forbidden)
         {
             self.record_refusal(error);
         }
         Ok(refusals)
     }
-
-    async fn read_points(
-        &self,
-        points: Points<'_>,
-        precision: Precision,
-        growth: &mut Growth,
-    ) -> Result<(Vec<Target>, Refusals, Reservation)> {
-        let snapshot = self.engine.cluster().snapshot_to_write().await?;
-        let (source, (targets, denied, refusals)) = (Source::new(points), Default::default());
-        let mut request = Request {
-            session: self,
-            snapshot,
-            precision,
-            source,
-            waiting: None,
-            targets,
-            denied,
-            refusals,
-            growth,
-        };
-        let (mut memory, mut has_more) = (self.loads.reservation(), true);
-        while has_more {
-            has_more = off_the_reactor(points.bytes() / 8, || request.read_some())?;
-            if let Some(target) = request.targets.last_mut().filter(|_| request.waiting.is_some()) {
-                Box::pin(target.work_out_defaults(self)).await?;
-            }
-            let bytes: usize = request.targets.iter().map(|target| target.rows.bytes()).sum();
-            // Text that was sent as it is stored has the limit of the request.
-            let made: usize = request.targets.iter().map(|target| target.rows.made_bytes()).sum();
-            if bytes - made.min(points.bytes()) > max_row_bytes() {
-                let most = max_row_bytes() >> 20;
-                let message = format!("the request's rows take over {most} MiB in memory");
-                let error = ErrorKind::TooLarge.error(message);
-                return Err(error.with_hint("Send fewer lines at a time."));
-            }
-            memory.grow_to(bytes).await?;
-            // Bad lines take no memory, so nothing else here need wait, and a time-out must be seen.
-            tokio::task::consume_budget().await;
-        }
-
-        // A collector keeps a request that gets this error, and a grant may let it in.
-        if let (true, Some((_, error))) = (request.targets.is_empty(), request.denied.pop()) {
-            return Err(error);
-        }
-        Ok((request.targets, request.refusals, memory))
-    }
 }
 
-/// A line that was good when it was read may have expired since, or lost its table. If the request is sent again, that
+/// A line that was good when it was read may have expired since, or lost its table. When the request is sent again, that
 /// line is refused by itself.
-fn worth_resending(error: Error) -> Error {
-    match error.kind {
-        ErrorKind::TimeOutOfRange | ErrorKind::UndefinedTable | ErrorKind::Conflict => {
-            Error { kind: ErrorKind::Unavailable, ..error }.with_hint("Send it again.")
-        }
-        _ => recency::for_unpinned(error),
-    }
-}
-
-impl Request<'_> {
-    /// Says whether there may be more.
-    fn read_some(&mut self) -> Result<bool> {
-        // The target of the line above, if that was a good one.
-        let (mut point, mut made, mut above) = (Point::default(), 0, None);
-        for _ in 0..LINES_AT_ONCE {
-            if made > TEXT_AT_ONCE {
-                break;
-            }
-            let is_table = |name: &str| find_table(&self.snapshot, name).is_ok();
-            let alike = above.take().and_then(|at| Some((at, self.source.next_alike(&mut point)?)));
-            let has_point = alike.is_some() || self.waiting.take().map(|it| point = it).is_some();
-            let read = if has_point { Ok(true) } else { self.source.next(&mut point, &is_table) };
-            let outcome = match read {
-                Ok(false) => return Ok(false),
-                Ok(true) => match alike.map_or_else(|| self.target_of(&point), |(at, _)| Ok(at)) {
-                    Ok(at) if self.targets[at].defaults.are_unknown => {
-                        self.waiting = Some(point);
-                        return Ok(true);
-                    }
-                    Ok(at) => {
-                        let target = &mut self.targets[at];
-                        let before = target.rows.made_bytes();
-                        let same_tags = alike.map(|(_, tags)| tags);
-                        let outcome =
-                            target.push(&point, same_tags, self.precision, self.source.lines().0);
-                        above = outcome.is_ok().then_some(at);
-                        made += target.rows.made_bytes() - before;
-                        outcome
-                    }
-                    // A user who may write nothing is refused for any name, and each refusal is recorded.
-                    Err(error) if self.denied.len() > self.snapshot.catalog.tables.len() => {
-                        return Err(error);
-                    }
-                    Err(error)
-                        if matches!(
-                            error.kind,
-                            ErrorKind::UndefinedTable
-                                | ErrorKind::BadData
-                                | ErrorKind::Unsupported
-                                | ErrorKind::WrongObjectType
-                                | ErrorKind::Forbidden
-                        ) =>
-                    {
-                        Err(error)
-                    }
-                    Err(error) => return Err(error),
-                },
-                Err(error) => Err(error),
-            };
-            let (line, last_line) = self.source.lines();
-            if let Err(mut error) = outcome {
-                if matches!(error.kind, ErrorKind::UndefinedTable | ErrorKind::UndefinedColumn) {
-                    let target = self.targets.iter().find(|it| it.measurement == point.measurement);
-                    let time = point.timestamp.map_or(0, |it| self.precision.split(it).0);
-                    error = match target {
-                        None if !Table::default_times(self.snapshot.now()).contains(time) => {
-                            ErrorKind::TimeOutOfRange
-                                .error(format!(
-                                    "{}, and a new one would refuse this time",
-                                    error.message
-                                ))
-                                .with_hint("Check its clock, and the precision.")
-                        }
-                        _ => self.growth.note(&point, target.map(|it| &*it.load.table), error),
-                    };
-                } else if error.kind == ErrorKind::InvalidText
-                    && let Some(target) =
-                        self.targets.iter().find(|it| it.measurement == point.measurement)
-                {
-                    error = self.growth.note_fractions(&point, &target.load.table, error);
-                }
-                self.refusals.add(line, || {
-                    if last_line > line {
-                        let _ = write!(error.message, " (its quotes go on to line {last_line})");
-                    }
-                    at_line(error, line)
-                });
-            }
-        }
-        Ok(true)
-    }
-
-    fn target_of(&mut self, point: &Point) -> Result<usize> {
-        let known = self.targets.iter().position(|target| target.measurement == point.measurement);
-        if known.is_none() {
-            let name = TableName::new("public", &point.measurement);
-            if let Some((_, error)) = self.denied.iter().find(|it| it.0 == point.measurement) {
-                return Err(error.clone());
-            }
-            let load = self.session.load_at(self.snapshot.clone(), &name, Privilege::Insert);
-            let target = load.map(|load| Target::new(load, &point.measurement));
-            let target =
-                target.and_then(|it| it.load.scopes().map(|_| it)).inspect_err(|error| {
-                    if error.kind == ErrorKind::Forbidden {
-                        self.denied.push((point.measurement.to_string(), error.clone()));
-                    }
-                })?;
-            if target.load.is_keyless() {
-                let message = format!("table \"{name}\" has no key, which a point needs");
-                return Err(ErrorKind::Unsupported.error(message).with_hint("Use INSERT or COPY."));
-            }
-            if self.targets.iter().any(|it| it.load.id == target.load.id) {
-                return Err(shares_a_name("another line's"));
-            }
-            self.targets.push(target);
-        }
-        Ok(known.unwrap_or(self.targets.len() - 1))
+fn to_be_resent(error: Error) -> Error {
+    Error {
+        hint: error.hint.clone().or(Some("Send it again: that duplicates nothing.".into())),
+        ..error
     }
 }
 
 impl Target {
-    fn new(mut load: Load, measurement: &str) -> Self {
+    fn new(mut load: Load, measurement: &str, rule: Option<OnDuplicate>) -> Result<Self> {
         load.on_conflict = defaults::rule(&load.table, &[]);
         load.collisions = Some(Collisions::default());
+        // To SQL, a key that an ordinary table has is an error. A line may come twice, and so may repeat its row.
+        let is_ordinary = load.table.declaration.kind == TableKind::Keyed;
+        let usual = if is_ordinary { OnDuplicate::Match } else { load.duplicates.rule };
+        load.duplicates.rule = rule.unwrap_or(usual);
         let all = Vec::from_iter(0..load.table.columns.len());
-        let rows = load.builder(&all);
-        let (filled, most_text) = (vec![false; all.len()], most_text_in_a_row());
-        let measurement = measurement.into();
-        Self {
+        let feeds = load.snapshot.catalog.tables[&load.id].lineage.feeds.clone();
+        let has_had_field = |it: &usize| {
+            !feeds.names.is_empty() && feeds.names.contains_key(&field_in_key(*it, None))
+        };
+        Ok(Self {
             defaults: Defaults::of(&load.table),
-            measurement,
+            measurement: measurement.into(),
+            rows: load.builder(&all),
+            scopes: load.scopes()?,
+            fields_in_key: load.table.tags.iter().copied().filter(has_had_field).collect(),
             load,
-            rows,
+            feeds,
             columns: Vec::new(),
             names: BTreeMap::new(),
-            filled,
+            long_integers: BTreeSet::new(),
+            filled: vec![false; all.len()],
             origins: Vec::new(),
             loose_tags: HashMap::default(),
-            most_text,
-        }
+            most_text: most_text_in_a_row(),
+        })
     }
 
     /// With `same_tags`, the point has the names of the good one above, and so many of its first tags too.
@@ -384,11 +282,9 @@ impl Target {
         &mut self,
         point: &Point,
         same_tags: Option<usize>,
-        precision: Precision,
+        (time, nanoseconds): (i64, i16),
         line: usize,
-    ) -> Result<()> {
-        let now = || (self.load.snapshot.now(), 0);
-        let (time, nanoseconds) = point.timestamp.map_or_else(now, |ticks| precision.split(ticks));
+    ) -> Result<Pushed> {
         let (in_key, nanoseconds) = if self.is_ordinary() { (0, 0) } else { (time, nanoseconds) };
         let above = self.origins.last().filter(|_| same_tags.is_some()).copied();
         if above.is_none() || self.rows.times().last() != Some(&in_key) {
@@ -398,19 +294,23 @@ impl Target {
             return Err(too_much_text());
         }
         let names = above.is_none().then(|| self.long_names(point)).transpose()?;
-        let outcome = self.push_fields(point, same_tags, time, in_key);
-        if let (Ok(()), Some(names)) = (&outcome, names) {
-            self.names.extend(names);
-        } else if outcome.is_err() {
+        let mut outcome = self.push_fields(point, same_tags, time, in_key);
+        if outcome.is_err() {
             // A builder takes nothing back, so the row is completed and then left out.
             for column in (0..self.filled.len()).filter(|&column| !self.filled[column]) {
                 let any = if self.rows.is_key(column) { Field::Integer(0) } else { Field::Null };
                 self.rows.push_stored(column, any).expect("a tag of any type can be 0");
             }
+        } else if !self.scopes.iter().all(|it| it.contains(|tag| self.rows.last_tag(tag))) {
+            outcome = Err(self.load.violation());
         }
-        let (line, is_refused) = (line as u32, outcome.is_err());
-        let has_none =
-            is_refused || self.is_ordinary() || above.is_some_and(|it| it.loose_tags == 0);
+        let (line, is_refused) = (line as u32, !matches!(outcome, Ok(Pushed::Whole)));
+        if let Some(names) = names.filter(|_| !is_refused) {
+            self.names.extend(names);
+        }
+        let is_like_a_plain_one =
+            above.is_some_and(|it| it.loose_tags == 0) && self.fields_in_key.is_empty();
+        let has_none = is_refused || self.is_ordinary() || is_like_a_plain_one;
         let loose_tags = if has_none { 0 } else { self.number_loose_tags(point) };
         let names = point.pairs.iter().map(|it| &*it.0).zip(self.columns.iter().copied());
         let has_cut_name =
@@ -427,6 +327,12 @@ impl Target {
         outcome
     }
 
+    /// Each with the name of its table.
+    fn fields_with_long_integers(&self) -> impl Iterator<Item = [String; 2]> {
+        let table = &self.load.table;
+        self.long_integers.iter().map(|&at| [table.name.clone(), table.columns[at].name.clone()])
+    }
+
     /// Fails if other lines have had another name that is cut to the same.
     fn long_names(&self, point: &Point) -> Result<Vec<(ShardKey, ShardKey)>> {
         let table = &self.load.table;
@@ -438,8 +344,8 @@ impl Target {
         let own = is_long(&point.measurement).then_some((None, &point.measurement));
         let checked = columns.chain(own).map(|(column, name)| {
             let (cut, whole) = long_name(column, name);
-            let noted = &self.load.snapshot.catalog.tables[&self.load.id].lineage.feeds.names;
-            match noted.get(&cut).or(self.names.get(&cut)).is_none_or(|it| *it == whole) {
+            match self.feeds.names.get(&cut).or(self.names.get(&cut)).is_none_or(|it| *it == whole)
+            {
                 true => Ok((cut, whole)),
                 false => Err(shares_a_name("another line's")),
             }
@@ -458,22 +364,51 @@ impl Target {
         matches!(self.load.table.declaration.kind, TableKind::Keyed)
     }
 
-    /// For the point that was just pushed. To its sender those tags tell series apart, though the key does not.
+    /// For the point that was just pushed. To its sender, a tag that names a value tells series apart, though the key
+    /// does not. And a field that names a column of the key does not put the point in the series that has such a tag.
     fn number_loose_tags(&mut self, point: &Point) -> i16 {
-        let tags = point.pairs[..point.tags].iter().zip(&self.columns);
-        let hashes = tags.filter_map(|((_, value), &column)| match value {
-            Value::Text(text) if !self.rows.is_key(column) => {
-                Some(self.loose_tags.hasher().hash_one((column, text)))
+        for at in point.tags..point.pairs.len() {
+            if self.rows.is_key(self.columns[at]) {
+                self.note_field_in_key(self.columns[at]);
             }
-            _ => None,
+        }
+        let (hasher, pairs) = (self.loose_tags.hasher(), point.pairs.iter().zip(&self.columns));
+        let hashes = pairs.enumerate().filter_map(|(at, ((_, value), &column))| {
+            match (at < point.tags, self.rows.is_key(column), value) {
+                (true, false, Value::Text(text)) => Some(hasher.hash_one((column, text))),
+                (false, true, _) => Some(hasher.hash_one(column)),
+                (true, true, _) if self.fields_in_key.contains(&column) => {
+                    let entry = field_in_key(column, Some(self.rows.last_tag(column)));
+                    self.has_noted(entry).then(|| hasher.hash_one(entry))
+                }
+                _ => None,
+            }
         });
         let Some(hash) = hashes.reduce(u64::wrapping_add) else { return 0 };
         let next = (self.loose_tags.len() % usize::from(u16::MAX) + 1) as i16;
         *self.loose_tags.entry(hash).or_insert(next)
     }
 
+    fn has_noted(&self, entry: ShardKey) -> bool {
+        self.feeds.names.contains_key(&entry) || self.names.contains_key(&entry)
+    }
+
+    /// Keeps later lines that have the last row's value of this column as a tag from replacing that row.
+    fn note_field_in_key(&mut self, column: usize) {
+        if !self.fields_in_key.contains(&column) {
+            self.fields_in_key.push(column);
+        }
+        for entry in [None, Some(self.rows.last_tag(column))].map(|it| field_in_key(column, it)) {
+            if !self.has_noted(entry)
+                && self.feeds.names.len() + self.names.len() < MOST_FIELDS_NOTED
+            {
+                self.names.insert(entry, entry);
+            }
+        }
+    }
+
     /// Takes the rows of the good lines, and where each came from.
-    fn take(&mut self, refusals: &mut Refusals) -> Result<(Rows, Vec<Origin>)> {
+    fn take(&mut self, refusals: &mut Refusals) -> (Rows, Vec<Origin>) {
         let (mut rows, mut origins) = (self.rows.take(), std::mem::take(&mut self.origins));
         // Such a row may be another reading than the one that has its key, and so must change nothing of that.
         let is_doubtful =
@@ -513,19 +448,13 @@ impl Target {
                     .add(line, || at_line(self.load.mismatch_with(&format!("line {other}")), line));
             });
         }
-        for row in self.load.outside(&rows, &self.load.scopes()?) {
-            let line = origins[row].line as usize;
-            if !std::mem::replace(&mut origins[row].is_refused, true) {
-                refusals.add(line, || at_line(self.load.violation(), line));
-            }
-        }
         self.load.spare_stored_values(&mut rows, |row| origins[row].line);
         rows.rounded.skips_collisions = !rows.rounded.is_empty();
         if origins.iter().any(|origin| origin.is_refused) {
             rows = rows.select(good_rows(&origins).map(|row| row as u32).collect());
         }
         origins.retain(|it| !it.is_refused);
-        Ok((rows, origins))
+        (rows, origins)
     }
 
     fn push_fields(
@@ -534,8 +463,8 @@ impl Target {
         same_tags: Option<usize>,
         time: i64,
         in_key: i64,
-    ) -> Result<()> {
-        let table = &*self.load.table;
+    ) -> Result<Pushed> {
+        let (table, mut lack) = (&*self.load.table, None);
         self.filled.fill(false);
         match self.rows.times().last() == Some(&in_key) {
             true => self.rows.repeat(table.time),
@@ -545,23 +474,29 @@ impl Target {
         self.columns.resize(point.pairs.len(), 0);
         for (at, ((name, value), column)) in point.pairs.iter().zip(&mut self.columns).enumerate() {
             if same_tags.is_none() && table.columns[*column].name != *name {
-                *column = table
-                    .column(name)
-                    .ok_or_else(|| no_such_column(table, &excerpt(name.as_bytes())))?;
+                let Some(found) = table.column(name) else {
+                    lack.get_or_insert_with(|| no_such_column(table, &excerpt(name.as_bytes())));
+                    continue;
+                };
+                *column = found;
             }
             if self.filled[*column] {
                 return Err(in_column(ErrorKind::BadData.error("the line gives it twice"), name));
             }
-            if value.is_rounded_by_doubles()
-                && table.columns[*column].ty == ColumnType::Float64
-                && table.converted(*column).is_none()
-            {
-                let error = ErrorKind::BadData.error("a double precision would round this integer");
-                return Err(in_column(error, name).with_hint("Change its type to numeric."));
+            if value.is_rounded_by_doubles() && table.converted(*column).is_none() {
+                match table.columns[*column].ty {
+                    ColumnType::Float64 => return Err(would_round(name)),
+                    _ => self.long_integers.insert(*column),
+                };
             }
-            match Some(at) < same_tags && self.rows.is_key(*column) {
-                true => self.rows.repeat(*column),
-                false => self.rows.push(*column, value.as_field())?,
+            if Some(at) < same_tags && self.rows.is_key(*column) {
+                self.rows.repeat(*column);
+            } else if let Err(error) = self.rows.push(*column, value.as_field()) {
+                if !(value.is_fraction() && is_of_integers(table, *column)) {
+                    return Err(error);
+                }
+                lack.get_or_insert(error);
+                self.rows.push(*column, Field::Integer(0))?;
             }
             self.filled[*column] = true;
         }
@@ -585,7 +520,7 @@ impl Target {
             }
             *filled = true;
         }
-        Ok(())
+        Ok(lack.map_or(Pushed::Whole, Pushed::Lacking))
     }
 }
 
@@ -599,8 +534,15 @@ fn takes_any_text(table: &Table, column: usize) -> bool {
 
 fn would_replace(other: &str) -> Error {
     ErrorKind::BadData
-        .error(format!("it would replace {other}, since a tag is not in the table's key"))
-        .with_hint("Give the tag a name that no value has, or send it as a field.")
+        .error(format!(
+            "it would replace {other}, since a tag is not in the table's key, or a field is"
+        ))
+        .with_hint("Send the columns of the key as tags, and the others as fields.")
+}
+
+pub(super) fn would_round(column: &str) -> Error {
+    let error = ErrorKind::BadData.error("a double precision would round this integer");
+    in_column(error, column).with_hint("Change its type to numeric.")
 }
 
 fn shares_a_name(whose: &str) -> Error {

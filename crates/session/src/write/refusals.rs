@@ -8,6 +8,21 @@ use trefoil_model::{Error, ErrorKind};
 const KEPT: usize = 100;
 const IN_MESSAGE: usize = 10;
 
+/// Why a request has not had each of its points saved or refused.
+#[derive(Debug)]
+pub enum Unsaved {
+    /// It is refused as a whole, for its user, its size or its form, before any point was saved.
+    Refused(Error),
+    /// Any other failure, whatever its kind. The request must be sent again.
+    Failed(Error),
+}
+
+impl From<Error> for Unsaved {
+    fn from(error: Error) -> Self {
+        Self::Failed(error)
+    }
+}
+
 /// The points of a request in line protocol that were refused.
 #[derive(Debug, Default)]
 pub struct Refusals {

@@ -443,6 +443,12 @@ impl View {
         Ok(bytes)
     }
 
+    /// The positions of the rows whose series the replica has.
+    pub fn known_among(&self, rows: &Rows) -> Result<Vec<usize>> {
+        let (picked, _) = of_known_series(&*self.0.awake()?, rows);
+        Ok(picked.into_iter().map(|row| row as usize).collect())
+    }
+
     /// The positions of the rows that have the key of a live row. No key may come twice.
     pub fn stored_among(&self, rows: &Rows) -> Result<impl Iterator<Item = usize> + use<>> {
         let version = &self.0.awake()?;

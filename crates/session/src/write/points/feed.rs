@@ -30,6 +30,11 @@ pub(super) fn long_name(column: Option<usize>, name: &str) -> (ShardKey, ShardKe
     (hash(&[&column.map_or(String::new(), |at| at.to_string()), cut_name(name)]), hash(&[name]))
 }
 
+/// The entry in [`Feeds::names`] which says that a field has given a column of the key this value, or else any.
+pub(super) fn field_in_key(column: usize, value: Option<&Tag>) -> ShardKey {
+    ShardKey::of([&"field".into(), &Tag::Integer(column as i64)].into_iter().chain(value))
+}
+
 /// The tags by which feeds tell series apart, each with the hashes of its dictionary. They take no notice of added ones.
 fn tag_hashes(table: &Table, keys: &Keys) -> Vec<(usize, Vec<ShardKey>)> {
     let hashes =
@@ -123,7 +128,7 @@ impl Load {
     /// Saves the rows of these lines. Returns the lines that could change no value, because of another bucket.
     pub(super) async fn save_points(
         &mut self,
-        mut rows: Rows,
+        points: &Rows,
         lines: &[u32],
         bucket: Option<ShardKey>,
         names: &BTreeMap<ShardKey, ShardKey>,
@@ -131,17 +136,18 @@ impl Load {
         let mut in_doubt = None;
         let outcome = async {
             loop {
+                let mut rows = points.clone();
                 let shared = self.feed(&rows, bucket, names.clone()).await?;
                 for &row in &shared {
                     rows.rounded.numbers.resize(lines.len(), 0);
                     (rows.rounded.numbers[row], rows.rounded.skips_collisions) = (lines[row], true);
                 }
-                let again = self.held.bucket.map(|it| (it, rows.clone()));
+                let again = self.held.bucket;
                 let Err(error) = self.save_keeping_memory(rows, true).await else {
                     return Ok(shared.into_iter().map(|row| lines[row] as usize).collect());
                 };
                 // They are judged again if another bucket has come meanwhile.
-                let Some(((bucket, rivals), same)) = again else { return Err(error) };
+                let Some((bucket, rivals)) = again else { return Err(error) };
                 if !matches!(error.kind, ErrorKind::Conflict | ErrorKind::OutcomeUnknown)
                     || self.refresh().await.is_err()
                     || self.snapshot.catalog.tables[&self.id].lineage.feeds.rivals_of(bucket)
@@ -151,7 +157,6 @@ impl Load {
                 } else if error.kind == ErrorKind::OutcomeUnknown {
                     in_doubt = Some(error);
                 }
-                rows = same;
             }
         };
         outcome.await.map_err(|error| in_doubt.unwrap_or(error))

@@ -1,25 +1,9 @@
 //! What a request's points are read from: the text of line protocol, or the samples that a door has decoded.
 
-use std::sync::Arc;
-
 use trefoil_model::Result;
 
-use crate::write::line_protocol::{Parser, Point, Value};
-
-/// The names and the values of some labels.
-pub type Labels = Arc<[(String, String)]>;
-
-/// One value of a metric, as Prometheus and OpenTelemetry have them.
-pub struct Sample {
-    /// The metric's name.
-    pub metric: Arc<str>,
-    /// Of two with one name, the later counts. Each list may be shared with other samples.
-    pub labels: Arc<[Labels]>,
-    /// In the request's unit.
-    pub time: i64,
-    /// The number, in digits.
-    pub value: String,
-}
+use super::streams::{Sample, Stream};
+use crate::write::line_protocol::{Parser, Point};
 
 /// The points of one request.
 #[derive(Clone, Copy)]
@@ -43,14 +27,14 @@ impl Points<'_> {
 /// A place among those.
 pub(super) enum Source<'a> {
     Lines(Parser<'a>),
-    Samples { table: &'a str, all: &'a [Sample], read: usize },
+    Samples { table: &'a str, all: &'a [Sample], read: usize, stream: Option<Stream> },
 }
 
 impl<'a> Source<'a> {
     pub fn new(points: Points<'a>) -> Self {
         match points {
             Points::Lines(text) => Self::Lines(Parser::new(text)),
-            Points::Samples(table, all) => Self::Samples { table, all, read: 0 },
+            Points::Samples(table, all) => Self::Samples { table, all, read: 0, stream: None },
         }
     }
 
@@ -61,6 +45,12 @@ impl<'a> Source<'a> {
             Self::Lines(parser) => (parser.line, parser.last_line),
             Self::Samples { read, .. } => (*read, *read),
         }
+    }
+
+    /// That of the last point, if its tags alone do not tell it from others.
+    #[inline]
+    pub fn stream(&self) -> Option<&Stream> {
+        if let Self::Samples { stream, .. } = self { stream.as_ref() } else { None }
     }
 
     /// See [`Parser::next_alike`].
@@ -75,30 +65,15 @@ impl<'a> Source<'a> {
         point: &mut Point<'a>,
         is_table: &impl Fn(&str) -> bool,
     ) -> Result<bool> {
-        let (table, sample) = match self {
-            Self::Lines(parser) => return parser.next(point, is_table),
-            Self::Samples { table, all, read } => {
+        match self {
+            Self::Lines(parser) => parser.next(point, is_table),
+            Self::Samples { table, all, read, stream } => {
                 let Some(sample) = all.get(*read) else { return Ok(false) };
                 *read += 1;
-                (*table, sample)
+                (point.measurement, point.timestamp) = ((*table).into(), Some(sample.time));
+                *stream = sample.read(point)?;
+                Ok(true)
             }
-        };
-        (point.measurement, point.timestamp) = (table.into(), Some(sample.time));
-        point.pairs.clear();
-        point.pairs.extend(sample.labels.iter().rev().flat_map(|it| it.iter().rev()).map(
-            |(name, value)| {
-                let is_taken = ["time", "metric", "value"].contains(&&**name);
-                (
-                    if is_taken { format!("label_{name}").into() } else { name.into() },
-                    Value::Text(value.into()),
-                )
-            },
-        ));
-        point.pairs.sort_by(|one, other| one.0.cmp(&other.0));
-        point.pairs.dedup_by(|later, first| later.0 == first.0);
-        point.pairs.push(("metric".into(), Value::Text((*sample.metric).into())));
-        point.tags = point.pairs.len();
-        point.pairs.push(("value".into(), Value::Number(&sample.value)));
-        Ok(true)
+        }
     }
 }

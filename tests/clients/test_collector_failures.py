@@ -1,0 +1,124 @@
+"""A collector drops no good point, and one point never holds up its others for good."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.steps.collectors import send
+from harness.steps.http import post
+from harness.waiting import wait_until
+
+YEAR = 365 * 86400
+
+
+@pytest.fixture
+def shared(shared_cluster):
+    return shared_cluster.node(1)
+
+
+def answer(node, *lines):
+    """The first that does not have the collector send its lines again."""
+    return wait_until(lambda: (it := send(node, *lines))[0] != 503 and it, "the request is answered")
+
+
+@pytest.mark.parametrize("path", ["/api/v2/write", "/write", "/api/v3/write_lp", "/api/v1/write", "/v1/metrics"])
+def test_a_collector_whose_login_is_held_back_keeps_its_points(shared, path):
+    guess = {"Authorization": f"Token nobody{len(path)}:guess"}
+    assert wait_until(lambda: (it := post(shared, path, b"", **guess)[0]) != 401 and it, "guesses are held back") == 503
+
+
+def test_a_fraction_that_meets_a_lock_holds_up_nobody_else_and_its_resend_duplicates_nothing(shared_cluster, shared):
+    assert send(shared, 'locked,k=a kw=1i,note="new" 60')[0] == 204
+    request = "locked,k=b kw=7.5", "locked,k=c kw=3i", "beside_locked v=1"
+    with shared.connect() as analyst, analyst.transaction():
+        analyst.execute("UPDATE locked SET note = 'checked'")
+        for node in shared_cluster.nodes:
+            status, error = send(node, *request)
+            assert status == 503 and "has locked rows" in error["message"]
+        assert send(shared, "locked,k=d kw=4i")[0] == 204
+    assert answer(shared, *request)[0] == 204
+    assert shared.sql("SELECT k, kw FROM locked ORDER BY k") == [("a", 1), ("b", 7.5), ("c", 3), ("d", 4)]
+    assert shared.value("SELECT count(*) FROM beside_locked") == 1
+    assert answer(shared_cluster.node(2), *request)[0] == 204
+    assert shared.value("SELECT count(*) FROM beside_locked") == 2
+
+
+def test_a_collector_that_keeps_failing_is_a_problem_until_its_points_are_saved(node):
+    node, problems = node.node(1), "SELECT message FROM system.problems WHERE kind = 'collector_stalled'"
+    assert send(node, "power kw=1i 60")[0] == 204
+    with node.connect() as analyst, analyst.transaction():
+        analyst.execute("UPDATE power SET kw = 2")
+        [(message,)] = wait_until(lambda: send(node, "power kw=7.5 61")[0] == 503 and node.sql(problems), "it is listed")
+        assert 'column "kw" of table "power"' in message
+    assert answer(node, "power kw=7.5 61")[0] == 204
+    assert node.sql(problems) == []
+
+
+def test_collectors_that_send_their_first_fractions_at_once_lose_none(shared_cluster, shared):
+    assert send(shared, "at_once,k=x f0=7i,f1=7i,f2=7i 60")[0] == 204
+    with ThreadPoolExecutor(9) as pool:
+        answers = pool.map(lambda n: answer(shared_cluster.node(1 + n // 3), f"at_once,k={n} f{n % 3}=7.5 60"), range(9))
+        assert list(answers) == [(204, {})] * 9
+    assert shared.sql("SELECT sum(f0), sum(f1), sum(f2) FROM at_once") == [(29.5,) * 3]
+
+
+def test_a_line_gets_all_the_columns_and_all_the_types_that_it_needs(shared):
+    assert send(shared, "controller " + ",".join(f"s{n}=0i" for n in range(4)) + " 60")[0] == 204
+    fields = [f"s{n}=7.5" for n in range(4)] + [f"gearbox_bearing_temperature_{n:03}=1.5" for n in range(500)]
+    assert answer(shared, f"controller {','.join(fields)} 61")[0] == 204
+    assert shared.sql("SELECT sum(s3), sum(gearbox_bearing_temperature_499) FROM controller") == [(7.5, 1.5)]
+
+
+def test_a_refused_line_changes_nothing_in_its_table(shared):
+    assert send(shared, "kept,k=a n=1i,seen=1i,ok=t 60")[0] == 204
+    shared.sql("CREATE VIEW kept_seen AS SELECT seen FROM kept; CREATE TABLE kept_assets (k text PRIMARY KEY)")
+    bad = ["kept,k=a,t=x ok=5 61", "kept,k=a n=0.5,ok=5 62", "kept,k=a n=0.5,seen=0.5,x=1 63", "kept_assets,k=a,t=x y=1"]
+    status, error = send(shared, *bad, "kept,k=a good=1 64", "kept_assets,k=b good=1")
+    assert (status, [it["line"] for it in error["lines"]]) == (422, [1, 2, 3, 4])
+    columns = "SELECT column_name, data_type FROM information_schema.columns WHERE table_name = %s ORDER BY ordinal_position"
+    assert shared.sql(columns, ["kept"])[2:] == [("n", "bigint"), ("seen", "bigint"), ("ok", "boolean"), ("good", "double precision")]
+    assert shared.sql(columns, ["kept_assets"])[1:] == [("good", "double precision")]
+
+
+def test_a_field_with_a_tags_name_and_that_tags_series_do_not_replace_each_other(shared):
+    assert send(shared, "modes,mode=auto kw=1500 60", 'modes mode="auto",kw=20 61', "modes,mode=off kw=1 60")[0] == 204
+    for line in 'modes mode="auto",kw=20 60', "modes,mode=auto kw=1500 61":
+        status, error = send(shared, line)
+        assert (status, error["sqlstate"]) == (400, "22000")
+    assert send(shared, "modes,mode=off kw=2 60")[0] == 204
+    assert shared.sql("SELECT kw FROM modes ORDER BY kw") == [(2,), (20,), (1500,)]
+
+
+def test_a_fraction_outdates_no_expired_window(node):
+    node, now = node.node(1), int(time.time())
+    assert send(node, f"power kw=1i {now - YEAR}", f"power kw=2i {now}")[0] == 204
+    node.sql("ALTER TABLE power SET (retention = '30 days')")
+    wait_until(lambda: node.sql("SELECT 1 FROM system.trash"), "the old window has expired")
+    status, error = send(node, f"power kw=7.5 {now + 1}")
+    assert status == 400 and "expired windows" in error["message"]
+    assert node.sql("SELECT outdated FROM system.trash") == [(False,)]
+
+
+def test_a_line_whose_window_has_no_room_is_refused_by_itself(up):
+    node, now = up(1, max_replicas=40).node(1), int(time.time())
+    wait_until(lambda: node.value("SELECT max_replicas FROM system.nodes") == 40, "the node has said")
+    old = [f"power,k=broken kw=1 {now - 2 * n * YEAR}" for n in range(1, 100)]
+    status, error = answer(node, *old, f"power,k=good kw=1 {now}")
+    assert status == 422 and {it["sqlstate"] for it in error["lines"]} == {"53000"}
+    assert node.sql("SELECT count(*), max(k) FROM power") == [(error["saved"], "good")]
+
+
+def test_series_that_have_no_room_are_refused_by_themselves(up):
+    node = up(1, memory="512MiB", query_memory="128MiB").node(1)
+    node.sql("CREATE TABLE power (time timestamptz, k text, kw float8, PRIMARY KEY (time, k)) WITH (shards = 2)")
+    known = [f"power,k={n} kw=1 {{}}" for n in range(100)]
+    saved = 0
+    for second in range(100):
+        new = (f"power,k={second:03}{n:04000} kw=1 {second}" for n in range(2000))
+        status, error = answer(node, *new, *(it.format(second) for it in known))
+        saved += error.get("saved", 2100)
+        if status != 204:
+            break
+    assert status == 422 and {it["sqlstate"] for it in error["lines"]} == {"53200"}
+    assert node.sql("SELECT count(*), count(*) FILTER (WHERE length(k) < 3) FROM power") == [(saved, 100 * (second + 1))]
