@@ -162,6 +162,8 @@ impl Catalog {
             changed,
             past,
             transactions,
+            // Only a connection's own view of the catalog has one.
+            beneath: _,
         } = self;
         (*past, transactions.revision) = Default::default();
         let highest = highest.max(*changed);

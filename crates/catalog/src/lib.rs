@@ -29,6 +29,7 @@ mod placement;
 mod proxies;
 mod redefinition;
 mod redundancy;
+mod references;
 mod reinstate;
 mod removal;
 mod repair;
@@ -40,6 +41,7 @@ mod seal;
 mod snapshots;
 mod stamps;
 mod state;
+mod successors;
 mod ties;
 mod time;
 mod transactions;
@@ -47,6 +49,7 @@ mod trash;
 mod users;
 mod watermarks;
 mod windows;
+mod withdrawals;
 
 pub use aggregates::{
     Footprint, Recomputation, Upkeep, bucket_is_final, kept_buckets_were_written,

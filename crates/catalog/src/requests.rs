@@ -10,12 +10,11 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use trefoil_model::{Edit, Error, ErrorKind, RightsEdit};
+use trefoil_model::{Error, ErrorKind};
 
-use crate::{Catalog, Change, Redefinition, UserChange, UserEdit};
+use crate::{Catalog, Change, UserChange};
 
 /// Far more than are applied in the seconds for which a sender waits.
 const REMEMBERED: usize = 1024;
@@ -118,31 +117,6 @@ impl Subjects {
 }
 
 impl Change {
-    /// How long a node may go by the users and rights that it last confirmed. That outlasts an election.
-    pub const RIGHTS_LEASE: Duration = Duration::from_secs(10);
-
-    /// Whether it can keep a user from rows.
-    pub fn withdraws_rights(&self) -> bool {
-        use RightsEdit::{DropPolicy, Revoke, RowSecurity};
-        match self {
-            Self::Users { change: UserChange::Drop { .. }, .. } => true,
-            Self::Users { change: UserChange::Alter(_, edits), .. } => {
-                edits.iter().any(|it| matches!(it, UserEdit::Revoke(_) | UserEdit::Login(false)))
-            }
-            Self::Redefine(changes) => changes.iter().any(|it| {
-                matches!(
-                    it,
-                    Redefinition::Edit(
-                        _,
-                        Edit::Rights(Revoke(..) | DropPolicy(_) | RowSecurity(true))
-                    )
-                )
-            }),
-            Self::Together(changes) => changes.iter().any(Self::withdraws_rights),
-            _ => false,
-        }
-    }
-
     /// What it sets, and a later change may set otherwise. The other kinds only add something, or name
     /// the state that they were planned for, and do nothing in any other.
     pub fn subjects(&self) -> Subjects {

@@ -79,6 +79,9 @@ pub struct Catalog {
     /// The rights on each schema, and on the database, if they have ever been set.
     #[serde(default, deserialize_with = "trefoil_model::format::since_18")]
     pub schema_rights: Arc<BTreeMap<String, trefoil_model::SchemaRights>>,
+    /// If it has a connection's uncommitted changes, the catalog without them.
+    #[serde(skip)]
+    pub beneath: Option<Arc<Catalog>>,
 }
 
 /// A node of the cluster.
@@ -230,6 +233,30 @@ impl Catalog {
             entry.lineage.feeds = Default::default();
         }
         outline
+    }
+
+    /// The same, as one that a connection's uncommitted changes have made of `other`.
+    pub fn laid_over(mut self, other: &Arc<Self>) -> Self {
+        self.beneath.get_or_insert_with(|| other.clone());
+        self
+    }
+
+    /// The catalog without a connection's uncommitted changes. Those give no right, and hide no withdrawal.
+    pub fn committed(&self) -> &Self {
+        self.beneath.as_deref().unwrap_or(self)
+    }
+
+    /// Whether it has the users of an `earlier` catalog, and each table of that has kept its rights, its query and its place.
+    pub fn has_rights_of(&self, earlier: &Self) -> bool {
+        let is_kept = |old: &Arc<TableEntry>| {
+            self.tables.get(&old.id).is_none_or(|new| {
+                let [was, is] = [old, new].map(|it| &it.table.declaration);
+                old.dropped == new.dropped
+                    && (Arc::ptr_eq(was, is) || (&was.rights, &was.kind) == (&is.rights, &is.kind))
+            })
+        };
+        self.redefined == earlier.redefined
+            || self.users == earlier.users && earlier.tables.values().all(is_kept)
     }
 
     /// The tables that a snapshot at `stamp` sees.

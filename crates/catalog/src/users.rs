@@ -141,6 +141,13 @@ impl crate::Catalog {
         }
         Ok(seen)
     }
+
+    /// Whether the user of this name has got a stronger role or another team since `stamp`.
+    pub fn was_promoted_after(&self, name: &str, stamp: Stamp) -> bool {
+        // A backup may have brought a stamp from a cluster whose clocks were ahead.
+        let promoted = self.users.get(name).and_then(|it| it.promoted);
+        promoted.is_some_and(|it| stamp < it && it <= self.changed)
+    }
 }
 
 impl Default for Users {
@@ -367,11 +374,6 @@ impl User {
     /// The settings that its sessions begin with.
     pub fn settings(&self) -> impl Iterator<Item = (&String, &String)> {
         self.settings.iter()
-    }
-
-    /// When it last got a stronger role or another team, if that is known.
-    pub fn promoted(&self) -> Option<Stamp> {
-        self.promoted
     }
 
     /// The strongest of its roles and of its teams'.

@@ -31,7 +31,8 @@ impl Snapshot {
     /// The same, as it looks to a transaction that has made these changes.
     pub fn with_uncommitted(mut self, changes: &[trefoil_catalog::Redefinition]) -> Self {
         if !changes.is_empty() {
-            self.catalog = self.catalog.with_uncommitted(changes, self.stamp).into();
+            let seen = self.catalog.with_uncommitted(changes, self.stamp);
+            self.catalog = seen.laid_over(&self.catalog).into();
         }
         self
     }

@@ -108,7 +108,7 @@ pub async fn snapshot(cluster: &dyn Cluster, settings: &Settings) -> Result<Snap
         // A forced recovery ends the connection's own last snapshot too.
         if let Some(old) = floor.choose(stale.as_ref(), Instant::now(), settings.max_staleness)
             && cluster.catalog().check_barrier(old.stamp).is_ok()
-            && !settings.clearance.postdates(old.stamp)
+            && settings.clearance.admits(&old, &cluster.catalog())
             && !predates_role(cluster, settings, old.stamp)
         {
             (floor.read, floor.last_time) = (old.stamp, Some(old.now()));
@@ -134,12 +134,8 @@ pub async fn confirm_rights(cluster: &dyn Cluster, client: Option<&Client>) -> R
 
 fn predates_role(cluster: &dyn Cluster, settings: &Settings, stamp: Stamp) -> bool {
     let catalog = cluster.catalog();
-    let promoted = settings.client.as_ref().and_then(|client| {
-        let taken = client.role.as_ref().and_then(|it| catalog.users.get(&it.0)?.promoted());
-        catalog.users.of(client)?.promoted().max(taken)
-    });
-    // A backup may have brought a stamp from a cluster whose clocks were ahead.
-    promoted.is_some_and(|it| stamp < it && it <= catalog.changed)
+    let mut names = settings.client.iter().flat_map(|it| [&*it.user, it.current_user()]);
+    names.any(|it| catalog.was_promoted_after(it, stamp))
 }
 
 /// What to tell a client that has pinned no snapshot of a statement's `error`.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::{Catalog, Redefinition};
-use trefoil_model::{Client, Conventions, ErrorKind, InventoryItem, Result, SnapshotId};
+use trefoil_model::{Client, Conventions, ErrorKind, InventoryItem, Result, SnapshotId, TableId};
 use trefoil_router::Policy;
 
 use crate::{Clearance, Recency, Snapshot};
@@ -53,11 +53,11 @@ pub struct Settings {
     /// What its transaction has done to users, without their passwords. Each has the number of its request.
     pub uncommitted_users: Vec<(u64, trefoil_catalog::UserChange)>,
     /// Its transaction's uncommitted changes of rows.
-    pub own_writes: Arc<std::collections::BTreeMap<trefoil_model::TableId, crate::OwnWrites>>,
+    pub own_writes: Arc<std::collections::BTreeMap<TableId, crate::OwnWrites>>,
     /// In the server's own queries, what the first use of this continuous aggregate stands for.
-    pub aggregate_part: Option<(trefoil_model::TableId, trefoil_model::AggregatePart)>,
+    pub aggregate_part: Option<(TableId, trefoil_model::AggregatePart)>,
     /// A table whose scans read these windows of its trash, and no others. Only the server's own queries have one.
-    pub trashed_windows: Option<(trefoil_model::TableId, Vec<trefoil_catalog::TrashKey>)>,
+    pub trashed_windows: Option<(TableId, Vec<trefoil_catalog::TrashKey>)>,
     /// Who is asking. Every session has a client. Without one, it is the node itself, which sees all.
     pub client: Option<Arc<Client>>,
     /// What that client may read.
@@ -79,12 +79,15 @@ impl Settings {
         }
     }
 
-    /// Fails if its clearance is not borne out by a catalog, which has come with a statement's snapshot.
-    pub fn check_clearance(&self, catalog: &Catalog) -> Result<()> {
-        if self
-            .newer_clearance(catalog)
-            .is_none_or(|it| self.clearance.is_borne_out_by(&it, catalog))
-        {
+    /// Fails if a catalog, which has come with a statement's snapshot, does not bear out its clearance for the tables
+    /// that the statement `reads`.
+    pub fn check_clearance(
+        &self,
+        catalog: &Catalog,
+        reads: impl Fn(TableId) -> bool,
+    ) -> Result<()> {
+        let later = self.newer_clearance(catalog);
+        if later.is_none_or(|it| self.clearance.is_borne_out_by(&it, catalog, reads)) {
             return Ok(());
         }
         let error =
@@ -104,7 +107,7 @@ impl Settings {
     }
 
     /// Whether a table is temporary, or was created by the open transaction, so that nobody else can write to it.
-    pub fn is_own(&self, id: trefoil_model::TableId) -> bool {
+    pub fn is_own(&self, id: TableId) -> bool {
         self.uncommitted
             .iter()
             .any(|it| matches!(it, Redefinition::Show { table, .. } if *table == id))
@@ -116,7 +119,7 @@ impl Settings {
         if !self.uncommitted_users.is_empty()
             && let Ok(catalog) = snapshot.catalog.with_users(&self.uncommitted_users)
         {
-            snapshot.catalog = catalog.into();
+            snapshot.catalog = catalog.laid_over(&snapshot.catalog).into();
         }
         snapshot.with_uncommitted(&self.uncommitted)
     }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::format::since_18;
-use crate::{ErrorKind, Result, Role, Tag, TagSet, UserId};
+use crate::{ErrorKind, Result, Role, Table, Tag, TagSet, UserId};
 
 /// Every node holds them all.
 const MAX_POLICIES: usize = 1000;
@@ -273,6 +273,13 @@ impl Rights {
             RightsEdit::DropPolicy(name) => _ = self.policies.remove(name),
         }
         Ok(())
+    }
+}
+
+impl Table {
+    /// What grants know the column at a position by, unless SQL does not see it. A change of its type keeps that.
+    pub fn place_of(&self, at: usize) -> Option<usize> {
+        self.declared_at(at).map(|it| it.place.unwrap_or(at))
     }
 }
 

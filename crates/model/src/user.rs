@@ -5,6 +5,8 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
+use crate::Holder;
+
 /// The admin that every cluster has from its first moment. It cannot be dropped or demoted.
 pub const FIRST_USER: &str = "trefoil";
 
@@ -28,6 +30,11 @@ impl Role {
     /// What a connection owns its tables as, once it has set this role.
     pub fn id(self) -> UserId {
         UserId(u64::MAX - self as u64)
+    }
+
+    /// Whose rights a connection uses once it has set this role.
+    pub fn holder<'a>(self) -> Holder<'a> {
+        Holder { name: self.name(), id: self.id(), role: Some(self), teams: &[] }
     }
 
     /// Every role, weakest first.
@@ -99,6 +106,18 @@ pub struct Client {
 }
 
 impl Client {
+    /// The client as which a node runs a view's query for this one. It has the rights of the view's owner, and is that
+    /// user to the `system` tables.
+    pub fn for_owner(&self, owner: Holder) -> Self {
+        let (user, user_id) = (owner.name.into(), owner.id);
+        Self { user, user_id, protocol: Protocol::Peer, role: None, ..self.clone() }
+    }
+
+    /// Whether it is [such a one](Self::for_owner), which has had no login.
+    pub fn acts_as_owner(&self) -> bool {
+        self.protocol == Protocol::Peer
+    }
+
     /// What `current_user` gives.
     pub fn current_user(&self) -> &str {
         self.role.as_ref().map_or(&self.user, |it| &it.0)

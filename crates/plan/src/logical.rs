@@ -191,7 +191,7 @@ impl<'a> Planner<'a> {
     }
 
     /// As [`check_may_name`](Self::check_may_name), for a user's table or view that a query names, or else a view that it is `within`.
-    fn check_may_read(&self, table: &Table, within: Option<&View>) -> Result<()> {
+    fn check_is_plain(&self, table: &Table, within: Option<&View>) -> Result<()> {
         let is_admitted = |view| within.is_none() && (self.admits_view)(view);
         let is_plain = table.query().is_none() || table.view().is_some_and(is_admitted);
         self.check_may_name(&table.name, is_plain.then_some(table.columns.len()))
@@ -288,7 +288,8 @@ impl<'a> Planner<'a> {
     ) -> Result<Found<'v>> {
         let written = (name.schema().map(String::from), name.table().to_owned());
         let known = within.and_then(|view| view.sources.iter().find(|it| it.written == written));
-        if let Some((source, Snapshot { stamp, catalog })) = known.zip(self.snapshot) {
+        // The check of the outermost view's name has covered this source.
+        if let Some((source, snapshot)) = known.zip(self.snapshot) {
             let gone = || {
                 let name = if source.table.is_empty() { &source.written.1 } else { &source.table };
                 let message =
@@ -296,8 +297,8 @@ impl<'a> Planner<'a> {
                 let hint = "Restore that very table from the trash, or create the view again.";
                 into_datafusion(ErrorKind::UndefinedTable.error(message).with_hint(hint))
             };
-            let entry = catalog.table_at(&source.table, *stamp).ok_or_else(gone)?.as_of(*stamp);
-            self.check_may_read(&entry.table, within)?;
+            let entry = snapshot.source(source).ok_or_else(gone)?.as_of(snapshot.stamp);
+            self.check_is_plain(&entry.table, within)?;
             self.note_view(&entry.table);
             return Ok(Found::Users(entry, known));
         }
@@ -330,12 +331,12 @@ impl<'a> Planner<'a> {
                 }
             }
             self.need(Needs::Snapshot);
-            if let Some(Snapshot { stamp, catalog }) = self.snapshot
+            if let Some(snapshot @ Snapshot { stamp, catalog }) = self.snapshot
                 && let Some(entry) = catalog.table_in(schema, name.table(), *stamp)
             {
+                self.clearance.check_may_read(snapshot, entry).map_err(into_datafusion)?;
                 let entry = entry.as_of(*stamp);
-                self.check_may_read(&entry.table, within)?;
-                self.clearance.check_may_name(&entry, *stamp).map_err(into_datafusion)?;
+                self.check_is_plain(&entry.table, within)?;
                 self.named.borrow_mut().may_be_hidden |=
                     name.schema().is_none() && path.may_hide(schema);
                 self.note_source(written, &entry.table);

@@ -134,9 +134,9 @@ impl Host for Statement {
         Box::pin(async move {
             self.enter(Phase::Routing);
             let catalog = self.engine.cluster().catalog();
-            self.settings.check_clearance(&catalog)?;
+            self.settings.check_clearance(&catalog, |id| id == entry.id)?;
             self.settings.clearance.check_not_withheld(entry)?;
-            if !self.settings.clearance.is_granted(entry.id) {
+            if self.settings.clearance.may_scan_more_than_granted(entry.id, stamp) {
                 self.reads_ungranted.store(true, Relaxed);
                 // A plan shows the results of a view's subqueries, and the keys of its joins.
                 if is_explained {

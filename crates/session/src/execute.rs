@@ -178,14 +178,18 @@ impl Session {
         let catalog = self.engine.cluster().catalog();
         let may_be_granted = answer.as_ref().is_err_and(|it| it.kind == ErrorKind::Forbidden)
             && !self.variables.settings.is_cleared_by(&catalog);
-        if !may_be_granted && self.variables.settings.check_clearance(&catalog).is_ok() {
+        if !may_be_granted && self.variables.settings.check_clearance(&catalog, |_| true).is_ok() {
             return answer;
         }
         drop(answer);
         self.variables.settings.clear_by(&catalog);
         let answer = Box::pin(self.query_as_cleared(query, parameters)).await;
         self.require(Access::Read, || "run a query".into())?;
-        self.variables.settings.check_clearance(&self.engine.cluster().catalog()).and(answer)
+        // Each of its scans checks the rows of its own table.
+        self.variables
+            .settings
+            .check_clearance(&self.engine.cluster().catalog(), |_| false)
+            .and(answer)
     }
 
     async fn query_as_cleared(
@@ -364,7 +368,7 @@ impl Session {
                 return Err(ErrorKind::ActiveTransaction.error(message));
             }
             Command::DiscardAll => {
-                self.set_role("none", false).await?;
+                self.reset(Some("role"), false).await?;
                 self.reset(None, false).await?;
                 self.drop_temporary();
                 Outcome::Named(Named::DiscardAll)

@@ -61,16 +61,18 @@ impl Users {
     /// Whose rights a client uses now: its user's, or those of the role that it has set.
     pub fn holder<'a>(&'a self, client: &'a Client) -> Result<Holder<'a>> {
         let name = &client.user;
-        let user = self.of(client).ok_or_else(|| {
+        let is_gone = || {
             let message =
                 format!("user \"{name}\" has been dropped, locked or given a new password");
             ErrorKind::LoginRefused.error(message)
-        })?;
+        };
+        if client.acts_as_owner() {
+            return self.owner(client.user_id).ok_or_else(is_gone);
+        }
+        let user = self.of(client).ok_or_else(is_gone)?;
         let Some((name, id)) = &client.role else { return Ok(user.holder(name)) };
         let taken = match Role::named(name) {
-            Some(role) => {
-                user.has(role).then_some(Holder { name, id: *id, role: Some(role), teams: &[] })
-            }
+            Some(role) => user.has(role).then(|| role.holder()),
             None => self
                 .get(name)
                 .filter(|it| it.id == *id && user.holder(&client.user).acts_for(Some(*id)))
@@ -81,6 +83,12 @@ impl Users {
                 .error(format!("permission denied to set role \"{name}\""))
                 .with_hint("Only its members may use it. RESET ROLE goes back to your own rights.")
         })
+    }
+
+    /// The user or the role that owns things under an id, unless it is gone. It need not be able to log in.
+    pub fn owner(&self, id: UserId) -> Option<Holder<'_>> {
+        let role = Role::ALL.into_iter().find(|it| it.id() == id).map(Role::holder);
+        role.or_else(|| self.with_id(id).map(|(name, user)| user.holder(name)))
     }
 
     /// The user with an id, and its name.

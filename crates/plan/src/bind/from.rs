@@ -215,8 +215,7 @@ impl Binder<'_> {
                 let schema = reference.schema().unwrap_or(entry.table.schema()).to_owned();
                 let stored = self.stored(&qualifier, entry.clone(), as_then)?;
                 if within.is_none() {
-                    self.uses.offer(&entry.table, &stored.relation.columns);
-                    self.uses.forbid(&entry, &stored, &self.planner.clearance);
+                    self.uses.offer(&entry, &stored, &self.planner.clearance);
                 }
                 return Ok((stored, Some(schema)));
             }

@@ -24,10 +24,13 @@ impl Binder<'_> {
         (entry, materialized): (&Arc<TableEntry>, &Materialized),
         shown: &[(usize, String)],
     ) -> Result<Stored> {
-        self.planner.clearance.check_not_withheld(entry).map_err(into_datafusion)?;
         let snapshot = self.planner.snapshot.expect("the view was found in it");
         let raw_table = snapshot.catalog.raw_table_of(&entry.table, snapshot.stamp);
         let part = self.aggregate_part.take_if(|it| it.0 == entry.id).map(|it| it.1);
+        // A refresh reads none of its rows.
+        if !matches!(part, Some(AggregatePart::Computed(_))) {
+            self.planner.clearance.check_not_withheld(entry).map_err(into_datafusion)?;
+        }
         let none = TimeSet::default();
         let (stored, computed) =
             match (part, materialized.continuous.as_ref().map(|it| &it.holdings)) {

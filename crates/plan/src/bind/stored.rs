@@ -239,7 +239,7 @@ impl Binder<'_> {
     }
 
     fn reads_ungranted(&self, plan: &LogicalPlan) -> bool {
-        let is_granted = |it: &UserTable| self.planner.clearance.is_granted(it.entry.id);
+        let is_granted = |it: &UserTable| self.planner.clearance.is_granted(it.entry.id, it.stamp);
         !scans_of(plan).iter().filter_map(UserTable::of).all(is_granted)
     }
 }

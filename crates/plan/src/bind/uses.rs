@@ -8,10 +8,9 @@ use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::Expr;
 use trefoil_catalog::TableEntry;
 use trefoil_cluster::Clearance;
-use trefoil_model::{Error, Table, ViewSource};
+use trefoil_model::{Error, ViewSource};
 
 use super::Binder;
-use super::scope::Named;
 use super::stored::Stored;
 
 #[derive(Default)]
@@ -24,22 +23,17 @@ pub(super) struct Uses {
 }
 
 impl Uses {
-    pub fn offer(&mut self, table: &Table, columns: &[Named]) {
-        let each = table.declared().into_iter().zip(columns);
-        self.offered.extend(each.map(|((at, _), it)| (table.name.clone(), at, it.expr.clone())));
-    }
-
-    /// Notes the columns of a table that a user with grants on only some may not name, also by their stored names.
-    pub fn forbid(&mut self, entry: &TableEntry, stored: &Stored, clearance: &Clearance) {
-        if clearance.covers(entry) {
-            return;
-        }
+    /// Notes a table that the text names, and those of its columns that a user with grants on only some may not name.
+    pub fn offer(&mut self, entry: &TableEntry, stored: &Stored, clearance: &Clearance) {
         let table = &entry.table;
         let shown = table.declared().into_iter().map(|it| it.0).zip(&stored.relation.columns);
+        // A column of the key can also be named as it is stored.
         let key = [table.time].into_iter().chain(table.tags.iter().copied()).zip(&stored.identity);
-        self.forbidden.extend(shown.chain(key).filter_map(|(at, column)| {
-            Some((column.expr.clone(), clearance.refusal_of_column(entry, at)?))
-        }));
+        for (at, column) in shown.chain(key.filter(|it| !table.hides(it.0))) {
+            self.offered.push((table.name.clone(), at, column.expr.clone()));
+            let refusal = clearance.refusal_of_column(entry, at);
+            self.forbidden.extend(refusal.map(|it| (column.expr.clone(), it)));
+        }
     }
 
     /// Fails if the text has named one of those.

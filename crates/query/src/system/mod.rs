@@ -232,7 +232,7 @@ impl System {
             None => (self.cluster.catalog(), Stamp(i64::MAX)),
         };
         let is_listed =
-            |it: &&Arc<TableEntry>| it.table.view().is_none() && self.clearance.covers(it);
+            |it: &&Arc<TableEntry>| it.table.view().is_none() && self.clearance.covers(it, stamp);
         let tables = catalog.tables_at(stamp).filter(is_listed).cloned().collect();
         (catalog, tables)
     }

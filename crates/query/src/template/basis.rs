@@ -39,7 +39,7 @@ impl Basis {
         self.tables.iter().all(|table| {
             entry_of(table, snapshot).is_some_and(|entry| {
                 !self.named.contains(&table.name)
-                    || clearance.check_may_name(entry, snapshot.stamp).is_ok()
+                    || clearance.check_may_read(snapshot, entry).is_ok()
             })
         })
     }

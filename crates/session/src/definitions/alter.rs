@@ -177,7 +177,7 @@ impl Session {
             Alteration::RowSecurity(is_on) => Edit::Rights(RightsEdit::RowSecurity(*is_on)),
             Alteration::Options(options) => Edit::Options(options.clone()),
             Alteration::Owner(name) => {
-                Edit::Rights(RightsEdit::Owner(self.owner_named(snapshot, name)?))
+                return Ok(super::owners::passing_on(table, self.owner_named(snapshot, name)?));
             }
             Alteration::AddKey(_) | Alteration::Retype { .. } => {
                 unreachable!("they take several steps")

@@ -11,6 +11,7 @@ use trefoil_model::{
 use trefoil_sql::statement::{Alternative, Granted, Noun, RightsStatement, TableName};
 
 use super::names::check_schema;
+use super::owners::passing_on;
 use crate::Session;
 
 /// Each is planned by itself.
@@ -68,8 +69,11 @@ impl Session {
                 let tables = catalog
                     .tables_at(*stamp)
                     .filter(|it| from.contains(&it.table.declaration.rights.owner));
-                let tables =
-                    tables.map(|it| Redefinition::Edit(it.id, Edit::Rights(RightsEdit::Owner(to))));
+                let tables = tables.flat_map(|entry| {
+                    passing_on(&entry.table, to)
+                        .into_iter()
+                        .map(|it| Redefinition::Edit(entry.id, it))
+                });
                 let schemas = catalog.schema_rights.iter().filter(|it| from.contains(&it.1.owner));
                 let schemas =
                     schemas.map(|it| Redefinition::Schema(it.0.clone(), SchemaEdit::Owner(to)));

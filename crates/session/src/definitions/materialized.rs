@@ -270,7 +270,7 @@ impl Session {
                 plan_cache: false,
                 ..settings
             };
-            let settings = self.as_owner_of(&copy, settings);
+            let settings = self.as_owner_of(&copy, settings)?;
             let query = Query::new(&format!("SELECT * FROM {}", sql_name(&copy)));
             let name = TableName::new(copy.schema(), copy.own_name());
             self.fill_unseen(name, &changes, (&query, Vec::new(), &settings)).await?;

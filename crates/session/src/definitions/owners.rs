@@ -1,12 +1,13 @@
 //! What a user who is no admin may define: what it owns, and new things where it has `CREATE`.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use trefoil_catalog::{Catalog, Redefinition, TableEntry};
 use trefoil_cluster::{Settings, Snapshot, holder};
 use trefoil_model::{
-    Client, ColumnEdit, EMPTY_TEXT, Edit, Error, ErrorKind, Holder, Privilege, Result, RightsEdit,
-    Role, SchemaEdit, TEMPORARY, Table, UserId, WHOLE_DATABASE,
+    Client, ColumnEdit, EMPTY_TEXT, Edit, Error, ErrorKind, Grantee, Holder, Privilege, Result,
+    RightsEdit, Role, SchemaEdit, TEMPORARY, Table, UserId, WHOLE_DATABASE,
 };
 use trefoil_sql::statement::{CURRENT_USER, TableName};
 
@@ -83,6 +84,18 @@ fn check_one(
                 check_may_create(catalog, user, schema)
             }
             Edit(_, trefoil_model::Edit::Rights(RightsEdit::Owner(owner))) => check_may_give(owner),
+            Edit(_, trefoil_model::Edit::Rights(RightsEdit::RowSecurity(_)))
+                if table.materialized().is_some() && !user.acts_for(None) =>
+            {
+                let message =
+                    "permission denied: only an admin locks or unlocks a materialized view";
+                Err(ErrorKind::Forbidden.error(message))
+            }
+            Recompute(_, how) => {
+                let sources = how.query.iter().flat_map(|it| &it.0.sources);
+                let mut raw = sources.filter_map(|it| catalog.table_at(&it.table, *stamp));
+                raw.try_for_each(|it| check_owns(user, &it.table))
+            }
             _ => Ok(()),
         }),
     }
@@ -151,22 +164,19 @@ pub(crate) fn check_may_create(catalog: &Catalog, user: Holder, schema: &str) ->
 }
 
 /// Fails if one of these users owns a table or a schema. A view has its owner's rights, so it must not outlast that.
-pub(crate) fn check_own_nothing(
-    Snapshot { stamp, catalog }: &Snapshot,
-    names: &[String],
-) -> Result<()> {
-    for (name, user) in names.iter().filter_map(|name| Some((name, catalog.users.get(name)?))) {
-        let tables =
-            catalog.tables_at(*stamp).map(|it| &it.table).filter(|it| it.schema() != TEMPORARY);
-        let tables = tables.map(|it| (it.noun(), &it.name, it.declaration.rights.owner));
-        let schemas = catalog.schema_rights.iter().map(|(name, it)| ("schema", name, it.owner));
-        if let Some((noun, owned, _)) = tables.chain(schemas).find(|it| it.2 == Some(user.id)) {
-            return Err(ErrorKind::DependentObjects
-                .error(format!("cannot drop role \"{name}\" because it owns {noun} \"{owned}\""))
-                .with_hint("Drop that, or run REASSIGN OWNED BY name TO other."));
-        }
-    }
-    Ok(())
+pub(crate) fn check_own_nothing(snapshot: &Snapshot, names: &[String]) -> Result<()> {
+    snapshot.catalog.check_own_nothing(names)
+}
+
+/// The edits that give a table to another owner. As in PostgreSQL, the grants that its former owner had go with it.
+pub(super) fn passing_on(table: &Table, to: Option<UserId>) -> Vec<Edit> {
+    let rights = &table.declaration.rights;
+    let former = rights.owner.filter(|&it| Some(it) != to).map(Grantee::User);
+    let on_columns = rights.column_grants.iter().map(|it| (it.0, it.1));
+    let own = rights.grants.iter().copied().chain(on_columns).filter(|it| Some(it.0) == former);
+    let own = Vec::from_iter(BTreeSet::from_iter(own.map(|it| it.1)));
+    let revoke = former.filter(|_| !own.is_empty()).map(|it| RightsEdit::Revoke(own, vec![it]));
+    revoke.into_iter().chain([RightsEdit::Owner(to)]).map(Edit::Rights).collect()
 }
 
 impl Session {
@@ -190,16 +200,18 @@ impl Session {
     }
 
     /// The settings for running a view's query, which must read only what the view's owner may.
-    pub(super) fn as_owner_of(&self, view: &Table, mut settings: Settings) -> Settings {
+    pub(super) fn as_owner_of(&self, view: &Table, mut settings: Settings) -> Result<Settings> {
+        let Some(owner) = view.declaration.rights.owner else { return Ok(settings) };
         let catalog = self.engine.cluster().catalog();
-        let owner = view.declaration.rights.owner.and_then(|it| catalog.users.with_id(it));
-        if let Some((name, user)) = owner {
-            let role = Some((name.into(), user.id));
-            settings.client = Some(Client { role, ..Client::clone(&self.client) }.into());
-            settings.cleared_at = Default::default();
-            settings.clear_by(&catalog);
-        }
-        settings
+        let owner = catalog.users.owner(owner).ok_or_else(|| {
+            let message =
+                format!("permission denied: the owner of \"{}\" has been dropped", view.name);
+            ErrorKind::Forbidden.error(message).with_hint("Set another with OWNER TO.")
+        })?;
+        settings.client = Some(self.client.for_owner(owner).into());
+        (settings.inventory, settings.cleared_at) = Default::default();
+        settings.clear_by(&catalog);
+        Ok(settings)
     }
 
     /// Fails unless the user owns a table, or is an admin.

@@ -74,7 +74,11 @@ impl TrashCommand {
                         _ => return Err(unsupported("restoring a table into another schema")),
                     },
                 };
-                Ok(Change::RestoreTable { table: entry.id, name })
+                let restore = Change::RestoreTable { table: entry.id, name };
+                Ok(match snapshot.catalog.withdrawn_since_replacement(entry) {
+                    none if none.is_empty() => restore,
+                    withdrawn => Change::Together(vec![restore, Change::Redefine(withdrawn)]),
+                })
             }
             Self::RestoreWindows(name) => {
                 let live = named(name).iter().find_map(|it| it.live);
