@@ -8,7 +8,8 @@ use futures::FutureExt;
 use tokio::time::{sleep, sleep_until, timeout_at};
 use trefoil_log::Entry;
 use trefoil_model::{
-    EncodedRows, Error, ErrorKind, LogIndex, LogPosition, Parts, Result, Rows, Stamp, WriteId,
+    EncodedRows, Error, ErrorKind, LogIndex, LogPosition, PART_BYTES, Parts, Result, Rows, Stamp,
+    WriteId,
 };
 use trefoil_store::{Publish, Write};
 
@@ -19,6 +20,7 @@ use super::retry::Backoff;
 use super::salvage::Salvager;
 use super::{Command, Replica};
 use crate::net::leaders::why_stopped;
+use crate::runtime::account::Charge;
 use crate::runtime::executor::in_place;
 use crate::runtime::threads::blocking;
 
@@ -26,6 +28,8 @@ const READ_BYTES: usize = 4 << 20;
 /// So many bytes of rows are applied before the memtable is looked at again. A larger write waits for
 /// its [turn](super::memtables::Memtables::turn).
 const APPLY_BYTES: usize = 4 << 20;
+/// The most room that an entry takes at a time, since its parts are applied until they pass [`APPLY_BYTES`].
+const MOST_ROOM: usize = APPLY_BYTES + PART_BYTES;
 /// A replica that cannot flush must not keep the others from their turns.
 const LONGEST_TURN: Duration = Duration::from_secs(30);
 /// After this long it gives way to queries, if the node's overdraft can take its rows.
@@ -42,6 +46,8 @@ enum Obstacle {
     LostWrite,
     /// It would wake a store whose series take so many bytes.
     Dormant(u64),
+    /// It needs so many bytes of the node's [room](super::room) for memtables.
+    NoRoom(usize),
 }
 
 impl Replica {
@@ -108,21 +114,30 @@ impl Replica {
                 let last = delay.wait(context, applied, now.committed).await;
                 let (marks, series) =
                     (self.store.replacements_made(), trefoil_store::written_series_bytes());
-                let mut waking = None;
-                let mut outcome = self.apply_next(last, turn.is_some(), false).await;
+                let (mut waking, no_room) = (None, || context.memtables.account.open());
+                let mut outcome = self.apply_next(last, turn.is_some(), false, no_room()).await;
                 if let Ok(Some(Obstacle::Dormant(bytes))) = outcome {
                     // It may have been evicted in the middle of a write, by a replica that now waits for the turn.
                     turn = None;
                     self.unfinished.lock().take();
                     let ReplicaContext { eviction, flushes, .. } = context;
                     waking = Some(eviction.make_room_for_series(bytes, flushes).await);
-                    outcome = self.apply_next(last, false, true).await;
+                    outcome = self.apply_next(last, false, true, no_room()).await;
                 }
                 if let Ok(Some(Obstacle::LargeWrite)) = outcome {
                     drop(turn.take());
                     let is_awaited = overdue.wait_for(|&last| applied < last).map(drop);
                     turn = Some(self.await_turn(is_awaited, context).await);
-                    outcome = self.apply_next(last, true, waking.is_some()).await;
+                    outcome = self.apply_next(last, true, waking.is_some(), no_room()).await;
+                }
+                if let Ok(Some(Obstacle::NoRoom(bytes))) = outcome {
+                    // Only a turn covers the memory of an entry, and any number of replicas may wait here.
+                    self.unfinished.lock().take_if(|_| turn.is_none());
+                    let applied = self.store.applied().index;
+                    if let Some(room) = self.await_room(bytes, applied, &context.memtables).await {
+                        outcome =
+                            self.apply_next(last, turn.is_some(), waking.is_some(), room).await;
+                    }
                 }
                 drop(waking);
                 // An error may last, and each attempt would prolong the turn.
@@ -187,13 +202,19 @@ impl Replica {
         last: LogIndex,
         has_turn: bool,
         may_wake: bool,
+        mut room: Charge,
     ) -> Result<Option<Obstacle>> {
         let (_applying, replica) = (self.applying.lock().await, self.clone());
         if self.is_quarantined() {
             return Ok(None);
         }
-        in_place(move || replica.activity.during(|| replica.apply_some(last, has_turn, may_wake)))
-            .await
+        let apply = move || {
+            let outcome =
+                replica.activity.during(|| replica.apply_some(last, has_turn, may_wake, &mut room));
+            replica.recharge();
+            outcome
+        };
+        in_place(apply).await
     }
 
     /// Stops at an entry that takes too long for this thread, or memory that it has not been given.
@@ -202,8 +223,9 @@ impl Replica {
         last: LogIndex,
         has_turn: bool,
         may_wake: bool,
+        room: &mut Charge,
     ) -> Result<Option<Obstacle>> {
-        let (mut bytes, grown) = (0, self.growth());
+        let (mut bytes, mut charged, grown) = (0, 0, self.growth());
         let next = LogIndex(self.store.applied().index.0 + 1);
         let begun = self.unfinished.lock().clone().filter(|entry| entry.position.index == next);
         let entries = begun.map_or_else(|| self.group.read(next, READ_BYTES), |it| Ok(vec![it]))?;
@@ -247,7 +269,16 @@ impl Replica {
             if size > APPLY_BYTES && !has_turn {
                 return Ok((bytes == 0).then_some(Obstacle::LargeWrite));
             }
-            bytes += size;
+            let needed = match &command {
+                // A prepared commit may prove void, so it too waits while the account is overdrawn.
+                Some(Command::Write { .. } | Command::Publish { .. }) => size.clamp(1, MOST_ROOM),
+                Some(Command::Stage { .. }) => entry.data.len().min(MOST_ROOM),
+                _ => 0,
+            };
+            if !room.try_raise_to(charged + needed) {
+                return Ok((charged == 0).then_some(Obstacle::NoRoom(needed)));
+            }
+            (bytes, charged) = (bytes + size, charged + needed);
             #[cfg(all(test, target_os = "linux"))]
             crate::simulation::panic_if_poisoned(self.id);
             let written = match command {
@@ -265,7 +296,7 @@ impl Replica {
                     let reached = self.store.view().last_write();
                     if !is_done {
                         *self.unfinished.lock() = Some(entry);
-                        self.progress.send_modify(|progress| progress.publishing = reached);
+                        self.progress.send_modify(|progress| progress.advances += 1);
                         break;
                     }
                     Some(reached)

@@ -155,7 +155,7 @@ impl Replica {
         let (started, mut progress) = (Instant::now(), self.progress.subscribe());
         let (bytes, decoded) = (rows.size(), rows.decoded_bytes());
         let is_far_behind = |stamp| self.backlogs.lock().of(decoded).is_too_long_after(stamp);
-        let mut least_reached = None;
+        let (mut least_reached, advances) = (None, progress.borrow().advances);
         loop {
             progress.mark_unchanged();
             let (replicas, heard) =
@@ -194,8 +194,9 @@ impl Replica {
                 Err(kind) => (kind, "is too far behind with merging", PATIENCE),
             };
             if started.elapsed() > patience {
+                let has_advanced = progress.borrow().advances > advances;
                 let is_catching_up = reached.is_some_and(is_far_behind) && reached > least_reached
-                    || are_all_full && self.activity.is_computing().await;
+                    || are_all_full && (has_advanced || self.activity.is_computing().await);
                 if kind == ErrorKind::Overloaded && is_catching_up {
                     return Err(stores_are_catching_up());
                 }

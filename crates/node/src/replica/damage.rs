@@ -142,6 +142,7 @@ impl Replica {
                 now.setback = Some(ReplicaState::Repairing(error.to_string()));
             }
         });
+        self.recharge();
         *finding = Some(Finding { error, is_mended: false, is_reported: false, is_unread: false });
         self.quarantined.notify_one();
     }

@@ -419,13 +419,16 @@ impl Replica {
         };
         let size = size.min(UNAPPLIED_LARGE_BYTES) as u32;
         let admission = allowance.clone().acquire_many_owned(size);
-        let last_write = self.store.view().last_write();
+        let (last_write, advances) =
+            (self.store.view().last_write(), self.progress.borrow().advances);
         if let Ok(Ok(share)) = tokio::time::timeout(ADMISSION_TIMEOUT, admission).await {
             return Ok(share);
         }
-        // One entry that is still advancing, as a large commit does, is waited for.
+        // One entry that is still advancing, as a large commit does, is waited for. So is a queue for room.
         let view = self.store.view();
-        if view.unfinished_write().is_some() && view.last_write() > last_write {
+        if view.unfinished_write().is_some() && view.last_write() > last_write
+            || self.progress.borrow().advances > advances
+        {
             return Err(LeaderError::Refused(stores_are_catching_up()));
         }
         let full = format!("partition {} cannot keep up with its writes", self.id);

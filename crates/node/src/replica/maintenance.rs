@@ -87,6 +87,8 @@ impl Replica {
         let phase = Instant::now() + FLUSH_EVERY.mul_f64(rand::random());
         loop {
             let flushed = self.store.stats().flushed;
+            // The store also flushes for reasons of its own.
+            self.recharge();
             // The first parts of a write fill the memtable, and do not move the position.
             let has_rows = || self.store.buffer_bytes() > 0;
             let _ = progress.wait_for(|now| now.applied.index > flushed || has_rows()).await;
@@ -122,9 +124,17 @@ impl Replica {
                 break;
             }
         }
-        self.save_with(pool, trefoil_store::Replica::pack).await?;
-        context.memtables.note_packed(self.id, self.store.packed_bytes());
-        Ok(())
+        // Many replicas may be waiting for the pool, so each decides only in its turn.
+        let (memtables, replica) = (context.memtables.clone(), self.clone());
+        let pack = move || {
+            replica.save_with(match memtables.is_packing_closed() {
+                true => trefoil_store::Replica::flush,
+                false => trefoil_store::Replica::pack,
+            })?;
+            memtables.note_packed(replica.id, replica.store.packed_bytes());
+            Ok(())
+        };
+        pool.run(pack).await
     }
 
     /// Writes each packed spell to a segment when its time has come, and all of them once rows have stopped coming.
@@ -140,7 +150,9 @@ impl Replica {
                 Crowding::Roomy => usual,
                 _ => SETTLE_SOON_AFTER,
             };
-            let patience = (!is_at_rest).then_some(patience);
+            // A start opens all the packs that the disk has, however many those are.
+            let is_excess = context.memtables.has_excess_of_packs();
+            let patience = (!is_at_rest && !is_excess).then_some(patience);
             let outcome = self.settle(patience, &context.merges, context).await;
             if let Ok(false) = outcome {
                 let rest = tokio::time::sleep(AT_REST_AFTER);
@@ -207,22 +219,16 @@ impl Replica {
     }
 
     pub(super) async fn flush(self: &Arc<Self>, pool: &Pool) -> Result<()> {
-        self.save_with(pool, trefoil_store::Replica::flush).await
+        let replica = self.clone();
+        pool.run(move || replica.save_with(trefoil_store::Replica::flush)).await
     }
 
     /// Makes all that has been applied durable in one way or the other, and lets the log go up to there.
-    async fn save_with(
-        self: &Arc<Self>,
-        pool: &Pool,
-        save: fn(&trefoil_store::Replica) -> Result<LogPosition>,
-    ) -> Result<()> {
-        let replica = self.clone();
-        let save = move || {
-            replica.group.release(replica.writing(save)?.index);
-            replica.flushes.send_replace(());
-            Ok(())
-        };
-        pool.run(save).await
+    fn save_with(&self, save: fn(&trefoil_store::Replica) -> Result<LogPosition>) -> Result<()> {
+        self.group.release(self.writing(save)?.index);
+        self.recharge();
+        self.flushes.send_replace(());
+        Ok(())
     }
 
     /// Runs work that writers may be waiting for, and notes whether the disk had room for it.

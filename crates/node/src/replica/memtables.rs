@@ -4,6 +4,9 @@
 //! is flushed, and at twice its share it applies nothing more until that is done. One write may be
 //! far larger than a share, so only a few replicas at a time apply a large one or wait to flush it.
 //!
+//! Shares alone bound no sum: they shrink as replicas join, and an empty memtable takes its next entry however small its
+//! share is. So all [room](super::room) for rows is first taken from one *account*, of twice the budget.
+//!
 //! Packed chunks may take three quarters of the budget, and spells are settled sooner as they near that. Half of what
 //! they take comes off the shares, since the other chunks fill half of theirs on average.
 //!
@@ -13,6 +16,7 @@
 
 use std::collections::HashMap;
 use std::pin::pin;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
@@ -20,6 +24,8 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use trefoil_model::PartitionId;
 use trefoil_resources::{Budget, Share, is_short};
+
+use crate::runtime::account::{Account, Charge};
 
 /// While the node is short of memory, the memtables make do with this fraction of their share.
 const WHEN_SHORT: usize = 4;
@@ -31,6 +37,7 @@ const BUDGET_FOR_A_TURN: u64 = 1 << 30;
 const LARGEST_OVERDRAFT: u64 = 256 << 20;
 
 pub(super) struct Memtables {
+    pub account: Arc<Account>,
     in_use: AtomicUsize,
     overdrawn: AtomicUsize,
     /// The memory of each replica's packed chunks, and of them all.
@@ -47,7 +54,16 @@ impl Default for Memtables {
     fn default() -> Self {
         let turns = (Budget::current().total() / BUDGET_FOR_A_TURN).max(1) as usize;
         let (in_use, overdrawn, packed, all_packed, awaited, given) = Default::default();
-        Self { in_use, overdrawn, packed, all_packed, awaited, given, turns: Semaphore::new(turns) }
+        Self {
+            account: Account::new(2 * Share::Buffers.bytes() as usize),
+            in_use,
+            overdrawn,
+            packed,
+            all_packed,
+            awaited,
+            given,
+            turns: Semaphore::new(turns),
+        }
     }
 }
 
@@ -119,6 +135,10 @@ impl Overdraft<'_> {
     }
 }
 
+fn packed_limit() -> usize {
+    Share::Buffers.bytes() as usize / 4 * 3
+}
+
 fn overdraft_bytes() -> usize {
     LARGEST_OVERDRAFT.min(Share::Buffers.bytes() / 2) as usize
 }
@@ -132,6 +152,11 @@ impl Drop for Overdraft<'_> {
 impl Memtables {
     pub fn overdraft(&self) -> Overdraft<'_> {
         Overdraft { memtables: self, full_at: None, bytes: 0 }
+    }
+
+    /// Room beyond the account's limit, for a replica that a query waits for while flushes hang.
+    pub fn overdraw(&self, bytes: usize) -> Option<Charge> {
+        self.account.overdraw(bytes, overdraft_bytes())
     }
 
     /// Leave to apply a large write. It is kept for as long as that leaves the memtable full.
@@ -187,10 +212,20 @@ impl Memtables {
         if store.has_packed_enough() {
             return Crowding::Overfull;
         }
-        let limit =
-            Share::Buffers.bytes() as usize / 4 * 3 / if is_short() { WHEN_SHORT } else { 1 };
+        let limit = packed_limit() / if is_short() { WHEN_SHORT } else { 1 };
         let (replicas, all) = (self.packed.lock().len(), self.all_packed.load(Ordering::Relaxed));
         Crowding::of(store.packed_bytes(), replicas, all, limit)
+    }
+
+    /// Whether packed chunks take so much that no replica may add to them. Settling relieves only those that have packed
+    /// before, so a load over many partitions gets here.
+    pub fn is_packing_closed(&self) -> bool {
+        self.all_packed.load(Ordering::Relaxed) >= packed_limit() / 2 * 3
+    }
+
+    /// Whether they take more than even that explains, so that all are to be settled at once.
+    pub fn has_excess_of_packs(&self) -> bool {
+        self.all_packed.load(Ordering::Relaxed) >= packed_limit() * 2
     }
 
     fn share(&self) -> usize {

@@ -10,6 +10,7 @@
 //! - [threshold] has a query wait until the store holds all that it must see;
 //! - [maintenance] flushes and merges, and lets the log go behind what is flushed, within the node's
 //!   budget for [memtables] and under a [compaction_throttle];
+//! - [room] has applying wait while the node's memtables together have used that budget up;
 //! - [eviction] does some of that sooner, when series or replacements take too much memory;
 //! - [backpressure] holds writers back when that falls behind, or the [backlog] of writes to apply grows;
 //! - [transfer] copies a checkpoint from a peer's [checkpoint_source], at a [pace], when the log is not enough;
@@ -59,6 +60,7 @@ pub(crate) mod questions;
 mod quorum;
 mod relayout;
 mod retry;
+mod room;
 pub(crate) mod roster;
 mod salvage;
 pub(crate) mod scrub;
@@ -170,7 +172,9 @@ pub(crate) struct Replica {
     applying: tokio::sync::Mutex<()>,
     /// The entry of a write that has parts left to apply, so that it is not read again for each.
     unfinished: Mutex<Option<trefoil_log::Entry>>,
-    /// Whether applying is waiting for a flush.
+    /// Its memtable's part of the node's account.
+    charge: Mutex<crate::runtime::account::Charge>,
+    /// Whether applying is waiting for a flush, be it its own or another replica's.
     awaits_flush: AtomicBool,
     /// The last entry that a query needs, and that no flush has made room for in time.
     overdue: watch::Sender<LogIndex>,
@@ -199,8 +203,8 @@ struct Progress {
     applied: LogPosition,
     /// The stamp of the last write that this process has applied.
     last_write: Stamp,
-    /// The last stamp at which it has paused within a large commit.
-    publishing: Stamp,
+    /// Rises with each pause within a large commit, and while it waits for room behind flushes that end.
+    advances: u64,
     /// Why the store is not following the log, if it is not: `Copying`, `Repairing` or `Failed`.
     setback: Option<ReplicaState>,
 }
@@ -299,13 +303,13 @@ impl Replica {
     ) -> Result<()> {
         let mut progress = self.progress.subscribe();
         let setback = loop {
-            let before = progress.borrow().publishing;
+            let before = progress.borrow().advances;
             let settled = progress.wait_for(|now| now.setback.is_some() || reached(now));
             if let Ok(Ok(now)) = tokio::time::timeout(patience, settled).await {
                 break now.setback.clone();
             }
             // Every replica takes as long over a large commit, so it is waited for while it advances.
-            if progress.borrow().publishing == before {
+            if progress.borrow().advances == before {
                 return Err(self.unavailable("is too far behind its log"));
             }
         };
@@ -323,6 +327,7 @@ impl Replica {
     async fn wind_up(self: Arc<Self>) {
         let moved = ReplicaState::Failed("it has been moved away".into());
         self.progress.send_modify(|now| now.setback = Some(moved));
+        self.recharge();
         // A flush or a merge that has begun runs to its end, and holds the replica until then.
         while Arc::strong_count(&self) > 1 {
             tokio::time::sleep(Duration::from_millis(10)).await;
@@ -338,5 +343,6 @@ impl Replica {
         tracing::error!("the replica of partition {} has failed: {error}", self.id);
         self.progress
             .send_modify(|now| now.setback = Some(ReplicaState::Failed(error.to_string())));
+        self.recharge();
     }
 }

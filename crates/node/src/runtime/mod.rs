@@ -1,5 +1,6 @@
 //! What a node runs on: its threads, its clocks, and the tasks that it cannot do without.
 
+pub(crate) mod account;
 pub(crate) mod activity;
 pub(crate) mod clock;
 pub(crate) mod executor;

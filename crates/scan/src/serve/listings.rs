@@ -1,6 +1,7 @@
 //! The replicas' side of the directory of tags.
 
-use futures::future::join_all;
+use futures::TryFutureExt;
+use futures::future::{join_all, ready};
 use trefoil_model::{PartitionId, Stamp, Threshold};
 
 use super::scanner::Scanner;
@@ -13,10 +14,13 @@ impl Scanner {
         partitions: &[(PartitionId, Threshold)],
         stamp: Stamp,
     ) -> Vec<Option<Listed>> {
-        let views =
-            partitions.iter().map(|&(id, threshold)| self.cluster.view(id, Some(threshold)));
+        let view =
+            |&(id, threshold): &(PartitionId, Threshold)| self.cluster.view(id, Some(threshold));
+        // A view that was held while the others are awaited would keep its memtable, so each is taken again.
+        let reached = join_all(partitions.iter().map(|it| view(it).map_ok(drop))).await;
         let mut all = Vec::with_capacity(partitions.len());
-        for view in join_all(views).await {
+        for (partition, reached) in partitions.iter().zip(reached) {
+            let view = ready(reached).and_then(|()| view(partition)).await;
             // A forced recovery may have taken values that the asker's snapshot had.
             let view = self.cluster.catalog().check_barrier(stamp).and(view);
             let list = async move {

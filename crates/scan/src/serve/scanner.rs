@@ -270,10 +270,11 @@ impl Scanner {
         // Most have nothing to wait for. But to ask about a bare stamp may send for a fence.
         let (mut ready, mut awaited) = (Vec::new(), Vec::new());
         // A view of a replica that is awake keeps its series, even once the replica has let go of them to make
-        // room for the next one that is awaited. So only a few are held meanwhile, and the others taken again.
+        // room for the next one that is awaited. So it does its memtable, while a large commit passes through one
+        // replica after another. So only a few are held meanwhile, and the others taken again.
         let (held, most) = (&AtomicU64::new(0), self.loans.advance());
-        let hold = &|view: View| {
-            let bytes = if view.is_dormant() { 0 } else { view.series_bytes() };
+        let hold = &|view: View, buffered: usize| {
+            let bytes = if view.is_dormant() { 0 } else { view.series_bytes() + buffered as u64 };
             let fits = bytes == 0 || held.fetch_add(bytes, Relaxed) + bytes <= most;
             if fits || read.partitions.len() == 1 { Ok(view) } else { Err(view.position().index) }
         };
@@ -286,13 +287,17 @@ impl Scanner {
             let at_once = || view_at(partition, threshold).now_or_never();
             let may_be_ready = !matches!(threshold, Threshold::Stamp(_)) && !is_branch(partition);
             match may_be_ready.then(at_once).flatten() {
-                Some(view) => ready.push((partition, threshold, Ok(view.map(hold)))),
+                // The memtables of one moment fit the node together.
+                Some(view) => ready.push((partition, threshold, Ok(view.map(|it| hold(it, 0))))),
                 None => awaited.push(one),
             }
         }
         let views = awaited.into_iter().map(|&(partition, threshold, patience)| async move {
             // To make a large branch takes as long on any replica, and it cannot be taken again cheaply.
-            let hold = |view| if is_branch(partition) { Ok(view) } else { hold(view) };
+            let hold = |view: View| {
+                let buffered = view.buffer_bytes();
+                if is_branch(partition) { Ok(view) } else { hold(view, buffered) }
+            };
             let patience = patience.filter(|_| !is_branch(partition));
             tokio::select! {
                 biased;

@@ -134,6 +134,11 @@ impl View {
         !self.0.memtable.is_empty()
     }
 
+    /// The memory of its rows that were not flushed, which it keeps after they have been.
+    pub fn buffer_bytes(&self) -> usize {
+        self.0.buffer_bytes
+    }
+
     /// Whether its dictionary is in memory.
     pub fn is_at_hand(&self) -> bool {
         self.0.dictionary.is_at_hand()
