@@ -149,7 +149,7 @@ def test_a_node_whose_log_can_never_be_read_is_rebuilt_without_an_operator(unsta
 
 @pytest.mark.parametrize("file, fault", [("format", "unreadable"), ("format", "damaged")])
 def test_a_bad_file_that_few_disks_have_costs_one_rebuild(unstarted, fsyncs, file, fault):
-    with releases.previous():
+    with releases.of_format_17():
         cluster = unstarted().start()
     cluster.stop()
     cluster.start(env := fsyncs.env)
@@ -167,7 +167,7 @@ def test_a_bad_file_that_few_disks_have_costs_one_rebuild(unstarted, fsyncs, fil
         assert eventually(lambda: readings.read(node)) == rows
     wait_until(lambda: incarnation(cluster, 3) == 1, "it has one new name")
     node.kill()
-    with releases.previous():
+    with releases.of_format_17():
         refusal = trefoil("node", "--config", node.dir / "config.toml", check=False)
     assert refusal.returncode and f"format version {releases.FORMAT}" in refusal.stderr, "the old release is kept from its new disk"
 

@@ -14,8 +14,13 @@ current = contextlib.nullcontext
 
 
 def previous():
-    """Every node and command that is started in this `with` block is of 72c7a752, which has format 17."""
-    return patch.object(command, "BINARY", os.environ["TREFOIL_PREVIOUS_BIN"])
+    """Every node and command that is started in this `with` block is of a8b54d98, which has format 18."""
+    return patch.object(command, "BINARY", os.environ["TREFOIL_FORMAT_18_BIN"])
+
+
+def of_format_17():
+    """The same, for 72c7a752."""
+    return patch.object(command, "BINARY", os.environ["TREFOIL_FORMAT_17_BIN"])
 
 
 def of_format_15():
@@ -24,7 +29,7 @@ def of_format_15():
 
 
 def restart(node, release):
-    """Restarts one node once the cluster can spare it. `release` is one of the three above."""
+    """Restarts one node once the cluster can spare it. `release` is one of the four above."""
     with release():
         command.trefoil("status", "--wait", "--url", node.url)
         node.kill(signal.SIGTERM)
@@ -33,7 +38,7 @@ def restart(node, release):
 
 
 def upgrade(cluster, release=current, how=signal.SIGTERM):
-    """Takes the steps of docs/upgrading.md. Connections to the cluster end."""
+    """Upgrades by a full stop, as in docs/upgrading.md. Connections to the cluster end."""
     nodes = cluster.running()
     cluster.kill(nodes, how)
     with release():
@@ -44,6 +49,12 @@ def upgrade(cluster, release=current, how=signal.SIGTERM):
             wait_until(lambda: cluster.value("SELECT trefoil_snapshot()"), "it serves")
         else:
             command.trefoil("status", "--wait", "--url", cluster.url)
+
+
+def assert_catalogs_agree(cluster):
+    """Each node works out its catalog by itself."""
+    files = [node.data / "catalog" for node in cluster.nodes]
+    wait_until(lambda: len({file.read_bytes() for file in files}) == 1, "all have saved the same catalog")
 
 
 def until_current_format(cluster):

@@ -5,6 +5,7 @@
 | `format-12` | 9b22ba1 |
 | `format-15` | 27786b8d |
 | `format-17`, `format-15-unfinished` | 72c7a752 |
+| `format-18` | a8b54d98 |
 """
 
 import shutil
@@ -15,7 +16,7 @@ from pathlib import Path
 
 from harness import Cluster, trefoil
 
-from . import archives, contents, late, objects
+from . import archives, contents, late, objects, since_18
 from .contents import Delete, Step, Write
 
 
@@ -33,14 +34,23 @@ def run(cluster: Cluster, steps: Iterable[Step]) -> None:
 
 
 def fill(cluster: Cluster, format: int) -> None:
-    run(cluster.start(), contents.before_backup())
+    steps = list(contents.before_backup())
+    if format >= 18:
+        # Until then, every table replaced rows.
+        steps.insert(2, "ALTER TABLE events SET (on_duplicate = 'replace')")
+    run(cluster.start(), steps)
     if format >= 15:
         objects.create(cluster.nodes, "kept")
     if format >= 17:
         late.create_since_17(cluster)
+    if format >= 18:
+        since_18.create(cluster.nodes, "kept")
     trefoil("backup", cluster.dir / "backup", "--url", cluster.url)
     run(cluster, contents.after_backup())
-    if format >= 17:
+    if format >= 18:
+        since_18.create(cluster.nodes, "logged")
+        late.create_and_kill(cluster, since_18.in_the_middle_of_work(cluster))
+    elif format >= 17:
         late.create_and_kill(cluster)
     else:
         cluster.kill(cluster.nodes)

@@ -4,6 +4,7 @@ The archives of format 17 and of the unfinished upgrade were made from it, so it
 """
 
 import urllib.request
+from contextlib import AbstractContextManager, nullcontext
 
 import psycopg
 import pytest
@@ -57,9 +58,14 @@ def assert_has_since_17(cluster: Cluster) -> None:
         writer.execute("INSERT INTO named VALUES (1, 0) ON CONFLICT DO NOTHING")
 
 
-def create_and_kill(cluster: Cluster) -> None:
+def create_and_kill(cluster: Cluster, during: AbstractContextManager[None] | None = None) -> None:
     """Makes every kind of object again, and then some changes that reach no file but the catalog's log."""
     objects.create(cluster.nodes, "logged")
+    with during or nullcontext():
+        _change_and_kill(cluster)
+
+
+def _change_and_kill(cluster: Cluster) -> None:
     drafts = [node.data / "catalog.new" for node in cluster.nodes]
 
     def take_names() -> bool:

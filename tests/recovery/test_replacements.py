@@ -159,7 +159,7 @@ def test_a_sole_survivor_comes_back_from_a_reboot_alone_only_until_it_has_admitt
     assert_everywhere(cluster, rows)
 
 
-@pytest.mark.parametrize("release", [releases.previous, releases.of_format_15])
+@pytest.mark.parametrize("release", [releases.of_format_17, releases.of_format_15])
 @pytest.mark.parametrize("are_removed", [False, True])
 def test_machines_of_an_earlier_release_give_way_to_a_replacement_that_has_been_upgraded(up, are_removed, release):
     with release():

@@ -6,9 +6,9 @@ import pytest
 from harness import listing, releases, trefoil, wait_until
 from harness.command import spawn
 from harness.fsync import Power
-from old_data import archives, contents, late, objects
+from old_data import archives, contents, late, objects, since_18
 
-WITH_BACKUPS = ["format-12", "format-15", "format-17"]
+WITH_BACKUPS = ["format-12", "format-15", "format-17", "format-18"]
 IN_BACKUP = list(contents.before_backup())
 IN_FOLDER = IN_BACKUP + list(contents.after_backup())
 
@@ -20,9 +20,17 @@ def old(request, unstarted):
     """The saved cluster, not yet started."""
     cluster = archives.unpack(request.param, unstarted())
     cluster.format = contents.format_of(request.param)
-    cluster.has_late_changes = request.param in ("format-17", "format-15-unfinished")
+    cluster.has_late_changes = request.param in ("format-17", "format-18", "format-15-unfinished")
     assert listing(cluster.dir, "node-*/data/replicas/*/*.rollup")
     return cluster
+
+
+def finish(old):
+    """Only the previous release's folders wait for that."""
+    if old.format == releases.PREVIOUS_FORMAT:
+        assert old.sql("SELECT DISTINCT format FROM system.nodes") == [(old.format,)]
+        old.sql("FINISH UPGRADE")
+        releases.until_current_format(old)
 
 
 def spelled(rows):
@@ -37,6 +45,11 @@ def assert_holds(cluster, steps):
         late.assert_has_since_17(cluster)
     if steps is not IN_BACKUP and cluster.has_late_changes:
         late.assert_whole(cluster)
+    if cluster.format >= 18:
+        since_18.assert_whole(cluster, "kept")
+    if cluster.format >= 18 and steps is not IN_BACKUP:
+        since_18.assert_whole(cluster, "logged")
+        since_18.assert_work_has_ended(cluster)
     tables = contents.rows_after(steps, cluster.format)
     for table, rows in tables.items():
         layouts, expected = {replica.layout for replica in cluster.replicas(table)}, spelled(rows)
@@ -74,6 +87,7 @@ def test_a_folder_that_was_killed_opens_with_every_row_and_user(old):
     assert_holds(old, IN_FOLDER)
     assert_has_users(old)
     assert old.value("SELECT max(incarnation) FROM system.nodes") == 0
+    finish(old)
     assert old.sql("SELECT DISTINCT format FROM system.nodes") == [(releases.FORMAT,)]
     old.sql("RESTORE TABLE dropped")
 
@@ -81,6 +95,7 @@ def test_a_folder_that_was_killed_opens_with_every_row_and_user(old):
 def test_every_object_goes_on_working_after_the_upgrade(old):
     old.start()
     trefoil("status", "--wait", "--url", old.url)
+    finish(old)
     old.kill(old.nodes)
     old.stop()
     old.start()
@@ -89,7 +104,7 @@ def test_every_object_goes_on_working_after_the_upgrade(old):
     assert_has_users(old)
     if old.format >= 15:
         objects.assert_can_change(old, "kept")
-        objects.assert_trash_comes_back(old, "kept")
+        (since_18 if old.format >= 18 else objects).assert_trash_comes_back(old, "kept")
 
 
 @pytest.mark.parametrize("fsyncs_before", [0, 4, 12, 30])
@@ -138,6 +153,7 @@ def test_its_rows_can_be_corrected_merged_and_opened_again(old):
 
 def test_an_opened_folder_has_a_file_that_stops_the_old_program(old):
     old.start()
+    finish(old)
     version = old.value("SELECT min(format) FROM system.nodes")
     for node in old.nodes:
         assert (node.data / "format").read_bytes()[4:12] == b"trefoil" + bytes([version])

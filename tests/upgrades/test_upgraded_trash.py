@@ -21,7 +21,7 @@ from harness.steps.final_buckets import (
 RECOMPUTE = f"ALTER MATERIALIZED VIEW daily COMPUTE FROM '2000-01-01' AS {DAYS}"
 
 
-@pytest.fixture(params=[releases.of_format_15, releases.previous], ids=["15", "17"])
+@pytest.fixture(params=[releases.of_format_15, releases.of_format_17], ids=["15", "17"])
 def old(request, up):
     with request.param():
         cluster = up(keep_free="0")

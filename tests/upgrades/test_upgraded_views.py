@@ -76,7 +76,7 @@ def test_a_default_keeps_the_bucket_that_it_had_when_it_was_written(old):
         return old.sql(f"SELECT {', '.join(f'{it} AS c{n}' for n, it in enumerate(calls))}")
 
     meant = {"early": create("early")}
-    releases.upgrade(old, releases.previous)
+    releases.upgrade(old, releases.of_format_17)
     meant["midway"] = create("midway")
     releases.upgrade(old)
     meant["late"] = create("late")

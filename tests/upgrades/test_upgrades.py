@@ -7,11 +7,11 @@ from pathlib import Path
 import pytest
 
 from harness import Load, eventually, readings, releases, trefoil, wait_until
-from harness.releases import FORMAT, of_format_15, previous
+from harness.releases import FORMAT, assert_catalogs_agree, of_format_15, of_format_17
 from harness.steps.repair import assert_sound
 from old_data import late, objects
 
-either_release = pytest.mark.parametrize("release", [previous, of_format_15])
+either_release = pytest.mark.parametrize("release", [of_format_17, of_format_15])
 
 
 def contents(folder: Path):
@@ -22,12 +22,6 @@ def start_in_vain(node):
     done = trefoil("node", "--config", node.dir / "config.toml", check=False, timeout=60)
     assert done.returncode == 1
     return done.stderr
-
-
-def assert_catalogs_agree(cluster):
-    """Each node works out its catalog by itself."""
-    files = [node.data / "catalog" for node in cluster.nodes]
-    wait_until(lambda: len({file.read_bytes() for file in files}) == 1, "all have saved the same catalog")
 
 
 @pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGKILL], ids=["stopped", "killed"])
@@ -54,7 +48,7 @@ def test_a_log_that_reaches_through_the_upgrade_to_format_17_is_replayed(up):
     with of_format_15():
         cluster = up(keep_free="0")
     objects.create(cluster.nodes, "first")
-    releases.upgrade(cluster, previous)
+    releases.upgrade(cluster, of_format_17)
     cluster.sql("FINISH UPGRADE")
     late.create_since_17(cluster)
     releases.upgrade(cluster, how=signal.SIGKILL)
@@ -85,7 +79,7 @@ def test_a_new_node_among_older_peers_exits_with_the_steps_and_can_be_put_back(u
 
 
 def test_an_empty_node_among_older_peers_exits_and_stays_empty(up):
-    with previous():
+    with of_format_17():
         cluster = up()
     node = cluster.node(3)
     node.kill()

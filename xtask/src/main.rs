@@ -66,8 +66,11 @@ const OTHER_FAULT_RUNS: &[&str] = &[
      --faults silent-names,slow-names,blocked-output,slow-reads,dead-connections",
 ];
 
-/// The faults before and after an upgrade from the previous release.
+/// The faults before and after an upgrade by a full stop.
 const UPGRADE_RUN: &str = "--seed 11 --duration 1s --derived --changes --faults kill,isolate";
+/// The faults at each stage of a rolling upgrade.
+const ROLLING_UPGRADE_RUN: &str =
+    "--seed 13 --duration 1s --derived --changes --faults kill,isolate,pause";
 
 const NEEDS_PYTHON: &str = "the tests need Python 3.11 or later as `python3`, with its venv module \
                             (on Debian or Ubuntu: apt install python3-venv)";
@@ -167,7 +170,8 @@ fn python_in_tests(module: &str) -> Result<Command> {
     let mut command = Command::new(install()?);
     command.args(["-m", module]).current_dir(root().join("tests")).env("TREFOIL_BIN", server()?);
     if module == "pytest" {
-        command.env("TREFOIL_PREVIOUS_BIN", old_releases::previous()?);
+        command.env("TREFOIL_FORMAT_18_BIN", old_releases::previous()?);
+        command.env("TREFOIL_FORMAT_17_BIN", old_releases::of_format_17()?);
         command.env("TREFOIL_FORMAT_15_BIN", old_releases::of_format_15()?);
     }
     Ok(command)
@@ -191,8 +195,10 @@ fn short_fault_runs() -> Result<()> {
     let mut runs = vec![fault_test(&[])];
     runs.extend(OTHER_FAULT_RUNS.iter().map(|line| fault_test(&words(line))));
     let mut upgrade = fault_test(&words(UPGRADE_RUN))?;
-    upgrade.arg("--upgrade-from").arg(old_releases::previous()?);
-    runs.extend([Ok(upgrade), panels_under_faults()]);
+    upgrade.arg("--upgrade-from").arg(old_releases::of_format_17()?);
+    let mut rolling = fault_test(&words(ROLLING_UPGRADE_RUN))?;
+    rolling.arg("--roll-from").arg(old_releases::previous()?);
+    runs.extend([Ok(upgrade), Ok(rolling), panels_under_faults()]);
     run_side_by_side(runs.into_iter().collect::<Result<_>>()?)
 }
 

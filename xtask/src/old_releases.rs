@@ -8,8 +8,10 @@ use anyhow::{Context, Result};
 
 use crate::{PROFILE, cargo, cargo_in, python_in_tests, root, run, target};
 
-/// The previous release, of format 17.
-const PREVIOUS: &str = "72c7a752";
+/// The previous release, of format 18. It shares a cluster with this one.
+const PREVIOUS: &str = "a8b54d98";
+/// The last release that is left by a full stop.
+const OF_FORMAT_17: &str = "72c7a752";
 /// Release 0.2.0. It writes the old data that no archive can hold, since its age matters: trash, retention and aggregates.
 const OF_FORMAT_15: &str = "27786b8d";
 /// Those of formats 3 and 10, whose files no longer open.
@@ -25,15 +27,20 @@ pub fn migrate_from_each() -> Result<()> {
 }
 
 pub fn previous() -> Result<PathBuf> {
-    build_beside_ours(PREVIOUS)
+    // Its tests carry little load, and this level builds in less time.
+    build_beside_ours(PREVIOUS, "1")
+}
+
+pub fn of_format_17() -> Result<PathBuf> {
+    build_beside_ours(OF_FORMAT_17, "2")
 }
 
 pub fn of_format_15() -> Result<PathBuf> {
-    build_beside_ours(OF_FORMAT_15)
+    build_beside_ours(OF_FORMAT_15, "2")
 }
 
 /// The program of a recent commit. It is kept with the compiled libraries, which it shares.
-fn build_beside_ours(commit: &str) -> Result<PathBuf> {
+fn build_beside_ours(commit: &str, opt_level: &str) -> Result<PathBuf> {
     let libraries =
         root().join(env::var_os("CARGO_BUILD_BUILD_DIR").map_or_else(target, PathBuf::from));
     kept_in(&libraries, commit, |source| {
@@ -41,7 +48,7 @@ fn build_beside_ours(commit: &str) -> Result<PathBuf> {
         // Naming the examples resolves the features that the tests do.
         run(cargo("build")
             .args(["--locked", "--workspace", "--bin", "trefoil", "--examples"])
-            .envs([("CARGO_PROFILE_CHECKED_OPT_LEVEL", "2"), ("CARGO_INCREMENTAL", "0")])
+            .envs([("CARGO_PROFILE_CHECKED_OPT_LEVEL", opt_level), ("CARGO_INCREMENTAL", "0")])
             .env("CARGO_BUILD_BUILD_DIR", &libraries)
             .env("CARGO_TARGET_DIR", source.join("target"))
             .current_dir(source))?;
@@ -74,7 +81,8 @@ fn kept_in(
             .context(
                 "the tests of upgrades need the repository's history (git fetch --unshallow)",
             )?;
-        run(Command::new("tar").arg("-xf").arg(&archive).current_dir(&folder))?;
+        // With its commit's time, a file would look older than what another release has left in a shared build folder.
+        run(Command::new("tar").arg("-xmf").arg(&archive).current_dir(&folder))?;
         fs::copy(compile(&folder)?.join("trefoil"), folder.join("trefoil"))?;
         fs::rename(folder.join("trefoil"), &program)?;
         fs::remove_dir_all(folder)?;

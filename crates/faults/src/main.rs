@@ -97,9 +97,13 @@ struct Options {
     #[arg(long, env = "TREFOIL_BIN", default_value = "target/release/trefoil")]
     binary: PathBuf,
 
-    /// Start on this program of the previous release, and upgrade by a full stop, between two rounds of the faults
+    /// Start on this program of an earlier release, and upgrade by a full stop, between two rounds of the faults
     #[arg(long, value_name = "PROGRAM", conflicts_with_all = ["stalls", "url"])]
     upgrade_from: Option<PathBuf>,
+
+    /// Start on this program of the previous release, and upgrade node by node, with a round of the faults at each stage
+    #[arg(long, value_name = "PROGRAM", conflicts_with_all = ["stalls", "url", "upgrade_from"])]
+    roll_from: Option<PathBuf>,
 
     /// The first node's first port. Each node, and each replacement, takes four. By default, any that are free.
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..60_000))]
@@ -156,7 +160,7 @@ async fn run(options: &Options) -> Result<bool> {
         let hangs_calls = options.stalls.is_some() || options.faults.iter().any(Kind::hangs_calls);
         let plan = Plan {
             binary: options.binary.clone(),
-            previous: options.upgrade_from.clone(),
+            previous: options.upgrade_from.clone().or(options.roll_from.clone()),
             dir: dir.clone(),
             ports: Ports::new(options.base_port),
             settings: options.set.clone(),
@@ -176,6 +180,9 @@ async fn run(options: &Options) -> Result<bool> {
             }
             None if options.upgrade_from.is_some() => {
                 load(&workload, options, nemesis.upgrade(&options.faults, options.duration)).await?
+            }
+            None if options.roll_from.is_some() => {
+                load(&workload, options, nemesis.roll(&options.faults, options.duration)).await?
             }
             None => {
                 load(&workload, options, nemesis.run(&options.faults, options.duration)).await?

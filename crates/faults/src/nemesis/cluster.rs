@@ -62,6 +62,12 @@ impl Plan {
     }
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum Release {
+    Old,
+    New,
+}
+
 /// Nodes are named by their place, from 1. A replacement has a new id, in the old place.
 pub struct Cluster {
     plan: Plan,
@@ -69,6 +75,8 @@ pub struct Cluster {
     workload: Arc<Workload>,
     ids: Vec<usize>,
     processes: Vec<Option<Child>>,
+    /// The program that each machine has.
+    programs: Vec<PathBuf>,
     marks: TempDir,
 }
 
@@ -77,7 +85,9 @@ impl Cluster {
         let ids: Vec<_> = workload.nodes().collect();
         let processes = ids.iter().map(|_| None).collect();
         let marks = TempDir::with_prefix_in("trefoil-faults-", "/dev/shm")?;
-        let mut cluster = Self { plan, network: Arc::default(), workload, ids, processes, marks };
+        let programs = vec![plan.previous.as_ref().unwrap_or(&plan.binary).clone(); ids.len()];
+        let mut cluster =
+            Self { plan, network: Arc::default(), workload, ids, processes, programs, marks };
         for node in cluster.workload.nodes() {
             cluster.install(node, &[1, 2, 3]).await?;
             if node == 1 {
@@ -153,18 +163,19 @@ impl Cluster {
         self.plan.faketime.is_some()
     }
 
-    /// Replaces the previous release on every machine, for the nodes' next starts.
-    pub fn install_new_release(&mut self) {
-        self.plan.previous = None;
+    /// Puts a release on a node's machine, for its next start.
+    pub fn install_release(&mut self, node: usize, release: Release) {
+        let previous = self.plan.previous.as_ref().filter(|_| release == Release::Old);
+        self.programs[node - 1] = previous.unwrap_or(&self.plan.binary).clone();
     }
 
-    fn binary(&self) -> &Path {
-        self.plan.previous.as_ref().unwrap_or(&self.plan.binary)
+    fn binary(&self, node: usize) -> &Path {
+        &self.programs[node - 1]
     }
 
     /// Runs an operator's command on a node's machine, and returns its complaint if it fails.
     pub async fn command(&self, node: usize, arguments: &[&str]) -> Result<Option<String>> {
-        let mut command = Command::new(self.binary());
+        let mut command = Command::new(self.binary(node));
         command.args(arguments).env("TREFOIL_MARK_DIR", self.mark(node));
         let output = command.output().await?;
         Ok((!output.status.success()).then(|| String::from_utf8_lossy(&output.stderr).into()))
@@ -187,7 +198,7 @@ impl Cluster {
             return Ok(());
         }
         let log = File::options().create(true).append(true).open(self.path(node, "log"))?;
-        let mut command = Command::new(self.binary());
+        let mut command = Command::new(self.binary(node));
         command.args(["node", "--tethered", "--config"]).arg(self.path(node, "config.toml"));
         command.stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log).kill_on_drop(true);
         command.env("TREFOIL_MARK_DIR", self.mark(node));
@@ -203,7 +214,7 @@ impl Cluster {
             command.env("FSYNC_RULES", self.path(node, ""));
             command.env("SLOW_NAMES", self.path(node, super::hangs::LOOKUP_TIME));
         }
-        let binary = self.binary().display();
+        let binary = self.binary(node).display();
         let child = command.spawn().with_context(|| format!("cannot run {binary}"))?;
         self.network.runs_as(node, child.id().expect("it was not waited for"));
         self.processes[node - 1] = Some(child);

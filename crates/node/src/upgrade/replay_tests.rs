@@ -39,8 +39,8 @@ fn saved_and_replayed(name: &str) -> (Catalog, Catalog) {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn the_logs_of_formats_15_and_17_are_replayed_to_the_catalogs_that_were_saved() {
-    for name in ["format-15", "format-15-unfinished", "format-17"] {
+async fn the_logs_of_formats_15_to_18_are_replayed_to_the_catalogs_that_were_saved() {
+    for name in ["format-15", "format-15-unfinished", "format-17", "format-18"] {
         let (saved, replayed) = saved_and_replayed(name);
         for (id, table) in &saved.tables {
             assert_eq!(replayed.tables.get(id), Some(table), "{name}");
