@@ -17,6 +17,7 @@ pytestmark = pytest.mark.peak_memory
 DAYS, ROWS = 30, 26_000
 EVENTS = """CREATE TABLE events (time timestamptz, turbine int, note text, PRIMARY KEY (time, turbine))
     WITH (time_window = '1 day', shards = 16)"""
+BUFFERED = "SELECT used_bytes FROM system.memory WHERE share = 'buffers' AND cache IS NULL"
 
 
 def copy_days(node, table, days, columns):
@@ -35,11 +36,18 @@ def copy_notes(node):
     copy_days(node, "events", range(DAYS), {"turbine": np.arange(ROWS) % 1000, "note": notes})
 
 
-def test_one_copy_of_more_than_a_nodes_memory_is_saved_and_read_at_once(small):
-    small.sql(EVENTS)
-    copy_notes(small.node(1))
-    assert small.value("SELECT count(*) FROM events") == DAYS * ROWS
-    check_peaks(small)
+def test_one_copy_of_more_than_a_nodes_memory_waits_for_flushes_and_is_then_read_at_once(unstarted, fsyncs):
+    with contained(unstarted(1, memory=MEMORY).start(fsyncs.env)) as cluster:
+        node = cluster.node(1)
+        node.sql(f"{EVENTS}; CREATE TABLE other (time timestamptz PRIMARY KEY) WITH (shards = 1)")
+        copy_notes(node)
+        with fsyncs.hanging("*.segment") as hung:
+            wait_until(hung, "a flush hangs")
+            wait_until(lambda: node.value(BUFFERED) > 110 * MIB, "the memtables have taken twice their share")
+            node.sql("INSERT INTO other VALUES ('2025-01-01')")
+            assert node.value("SELECT count(*) FROM other") == 1
+        assert node.value("SELECT count(*) FROM events") == DAYS * ROWS
+    check_peaks(cluster)
 
 
 def test_a_node_starts_on_a_folder_whose_last_commit_ended_the_previous_release(up):
