@@ -178,6 +178,14 @@ impl Constants {
 pub struct Chain(pub Vec<(Step, Option<usize>)>);
 
 impl Chain {
+    /// Whether the result is null wherever the value is. `greatest` and `least` pass over a null.
+    pub fn gives_null_for_null(&self) -> bool {
+        self.0.iter().all(|(step, _)| match step {
+            Step::Add(_) | Step::Multiply(_) | Step::Divide(_) | Step::Absolute => true,
+            Step::AtLeast(_) | Step::AtMost(_) => false,
+        })
+    }
+
     /// Replaces a strip's [usual](Isa::are_usual) values by their results, and takes those that are null out of `masks`.
     /// Says whether all the constants were usual too. `constant` finds one by its position among the formula's.
     pub fn apply<'c>(

@@ -57,6 +57,21 @@ enum Input {
     Rows,
 }
 
+impl Input {
+    /// Whether kernels can read it from a strip. They pass over null readings, which is right only if those give null.
+    #[inline]
+    fn suits(&self, strip: &Strip) -> bool {
+        let has_no_null = |at: &usize| strip.columns[*at].nulls.is_empty();
+        match self {
+            Self::Rows => false,
+            Self::Keys => true,
+            Self::Formula(at, _) => has_no_null(at),
+            Self::Value(at, arithmetic) => arithmetic.is_empty() || has_no_null(at),
+            Self::WithConstants(at, _, chain) => has_no_null(at) || chain.gives_null_for_null(),
+        }
+    }
+}
+
 /// Adds strips for one question.
 pub struct StripAdder {
     question: Arc<Question>,
@@ -300,7 +315,7 @@ impl StripAdder {
         for Job { parts, only, input } in &mut *jobs {
             let is_wanted = |&at: &usize| !are_counted || question.parts[at].kind.ignores_repeats();
             let parts = parts.clone().filter(is_wanted);
-            if matches!(input, Input::Rows) || parts.clone().next().is_none() {
+            if !input.suits(strip) || parts.clone().next().is_none() {
                 left.extend(parts);
                 continue;
             }
@@ -332,7 +347,7 @@ impl StripAdder {
                 let suits = !feed.computes()
                     || numbers.are_decimals
                     || isa.are_usual(&numbers.rows[..len], passing);
-                match suits && numbers.nulls.is_empty() && !are_counted {
+                match suits && !are_counted {
                     true => {
                         let target = (&**question, &mut *partial, &mut *adder);
                         *slow_rows += feed.add(bands, (numbers, passing), computed, target)?;
@@ -361,8 +376,7 @@ impl StripAdder {
                         rows = computed_from(digits, arithmetic, computed);
                     }
                 } else if !arithmetic.is_empty() {
-                    if !(nulls.is_empty() && (numbers.are_decimals || isa.are_usual(rows, passing)))
-                    {
+                    if !(numbers.are_decimals || isa.are_usual(rows, passing)) {
                         left.extend(&*undone);
                         continue;
                     }
