@@ -19,6 +19,8 @@ class Calls(Scalars):
         super().__init__(*arguments)
         #: Not if the answer is an estimate, say. The replicas must agree on it all the same.
         self.has_oracle = True
+        #: The lengths of the orders whose ties a list has left to be broken by the data.
+        self._open_orders = set()
 
     def direction(self):
         return self.one_of("", "", " DESC", " DESC", " NULLS FIRST", " DESC NULLS LAST")
@@ -92,6 +94,11 @@ class Calls(Scalars):
 
     def _in_order(self, x, columns, distinct, tail, outermost):
         keys = self.some([f"{x}{self.direction()}"], 0, 1) if distinct else self.sort_keys(columns, 0)
+        # Two lists of one order break its ties by both their values, so a later one's order leaves none.
+        if not distinct and len(keys) in self._open_orders:
+            keys = [*keys, x]
+        elif not distinct:
+            self._open_orders.add(len(keys))
         order = order_by(keys, [x])
         if distinct:
             order = either(order_by(keys, []), order_by(keys or [x], []))

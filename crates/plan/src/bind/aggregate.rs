@@ -24,17 +24,6 @@ pub(super) fn is_aggregate(name: &str) -> bool {
     arity(name).is_some()
 }
 
-/// Has a call that lists values, and has no order of its own, list them in the order of its input.
-pub(super) fn inherit_order(call: &mut Expr, order: &[SortExpr]) {
-    if let Expr::AggregateFunction(AggregateFunction { func, params }) = call
-        && ORDERED.contains(&func.name())
-        && params.order_by.is_empty()
-        && !params.distinct
-    {
-        params.order_by = order.to_vec();
-    }
-}
-
 /// A call of an aggregate, whether over groups or over a window.
 pub(super) struct Bound {
     pub call: AggregateFunction,
@@ -230,6 +219,10 @@ impl Binder<'_> {
             }
             ("min" | "max", DataType::LargeUtf8) => result = Some(DataType::Utf8View),
             ("sum", DataType::Float32) => result = Some(DataType::Float32),
+            ("approx_distinct", ty) if has_spellings(&ty) => {
+                arguments[0] = CANONICAL.call(vec![std::mem::take(&mut arguments[0])]);
+                result = Some(DataType::Int64);
+            }
             ("regr_count" | "approx_distinct", _) => result = Some(DataType::Int64),
             ("string_agg", ty) if !ty.is_string() && !ty.is_null() => {
                 return Err(refusal("string_agg of anything but text", "Cast its values to text."));

@@ -14,12 +14,13 @@ use datafusion::sql::sqlparser::ast;
 use trefoil_model::ErrorKind;
 
 use super::expression::{Call, positional, without_brackets};
+use super::lists::order_lists;
 use super::query::union;
 use super::scope::{Named, as_written, find};
 use super::search::any_expression;
 use super::select::Clauses;
 use super::{
-    Binder, aggregate, contains, error, extend, folded, foreign, named, project, refusal, replace,
+    Binder, contains, error, extend, folded, foreign, named, project, refusal, replace,
 };
 
 const MAX_SETS: usize = 64;
@@ -212,7 +213,7 @@ impl Binder<'_> {
         let level = self.level();
         let (order, mut calls) =
             (std::mem::take(&mut level.order), std::mem::take(&mut level.aggregates));
-        calls.iter_mut().for_each(|(_, call)| aggregate::inherit_order(call, &order));
+        order_lists(calls.iter_mut().map(|(_, call)| call), &order);
         let is_key =
             |column: &Column| keys.iter().any(|(_, key)| key.column_refs().contains(column));
         let plan = if level.sets.iter().any(|(column, _)| is_key(column)) {

@@ -20,6 +20,7 @@ mod from;
 mod gaps;
 mod grouping;
 mod guard;
+mod lists;
 mod materialized;
 pub mod names;
 mod nearest;

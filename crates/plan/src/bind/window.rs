@@ -111,8 +111,16 @@ impl Binder<'_> {
             let Bound { call, result } = self.bind_aggregate(syntax)?;
             (params.args, params.filter, params.distinct) =
                 (call.params.args, call.params.filter, call.params.distinct);
+            // DataFusion's `bit_xor` gives 0 for a frame that all its values have left.
+            let has_values = match name == "bit_xor" {
+                true => {
+                    let (fun, params) = (self.aggregate_named("count")?.into(), params.clone());
+                    self.window_column(WindowFunction { fun, params })?.gt(lit(0i64))
+                }
+                false => lit(true),
+            };
             let column = self.window_column(WindowFunction { fun: call.func.into(), params })?;
-            return self.with_result_type(column, result);
+            return self.null_unless(has_values, self.with_result_type(column, result)?);
         }
         if syntax.is_distinct || syntax.filter.is_some() {
             return Err(invalid(format!(

@@ -73,8 +73,13 @@ impl Regroup {
     fn by_keys(&self, batch: &RecordBatch, mut room: usize) -> Result<(Vec<ArrayRef>, usize)> {
         let keys = self.keys.iter().map(|key| evaluate(key, batch)).collect::<Result<Vec<_>>>()?;
         let mut distinct = new_group_values(self.key_schema.clone(), &GroupOrdering::None)?;
-        let mut groups = Vec::new();
-        distinct.intern(&keys, &mut groups)?;
+        // An accumulator takes each group that it is told of to have had a row. So a part has the count of groups so far.
+        let mut parts = Vec::new();
+        for start in (0..batch.num_rows()).step_by(ROWS_AT_ONCE) {
+            let (len, mut groups) = (ROWS_AT_ONCE.min(batch.num_rows() - start), Vec::new());
+            distinct.intern(&sliced(&keys, start, len), &mut groups)?;
+            parts.push((start, groups, distinct.len()));
+        }
         let (count, mut columns) = (distinct.len(), distinct.emit(EmitTo::All)?);
         for call in &self.calls {
             let filter = call.filter.as_ref().map(|it| evaluate(it, batch)).transpose()?;
@@ -86,11 +91,10 @@ impl Regroup {
             let (arguments, name) = (arguments(call, batch)?, call.aggregate.fun().name());
             let is_statistic = STATISTICS.iter().any(|it| name.starts_with(it));
             let weight = if is_statistic { STATISTIC_WORK } else { 1 };
-            for (start, groups) in (0..).step_by(ROWS_AT_ONCE).zip(groups.chunks(ROWS_AT_ONCE)) {
-                let arguments =
-                    Vec::from_iter(arguments.iter().map(|it| it.slice(start, groups.len())));
+            for &(start, ref groups, so_far) in &parts {
+                let arguments = sliced(&arguments, start, groups.len());
                 let filter = filter.map(|it| it.slice(start, groups.len()));
-                states.update_batch(&arguments, groups, filter.as_ref(), count)?;
+                states.update_batch(&arguments, groups, filter.as_ref(), so_far)?;
                 if weight * states.size() > room {
                     return too_large();
                 }
@@ -100,6 +104,10 @@ impl Regroup {
         }
         Ok((columns, count))
     }
+}
+
+fn sliced(columns: &[ArrayRef], start: usize, len: usize) -> Vec<ArrayRef> {
+    columns.iter().map(|it| it.slice(start, len)).collect()
 }
 
 /// A call's one result, where there are no keys.
