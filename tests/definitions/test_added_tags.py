@@ -135,6 +135,19 @@ def test_views_aggregates_and_upserts_from_before_go_on_working(pair):
     assert pair.sql("SELECT blade FROM grown WHERE kw = -1") == [("",)]
 
 
+def test_a_view_that_groups_by_the_former_key_answers_as_its_query_does(node):
+    node.sql("""CREATE TABLE grown (time timestamptz, turbine text, kw float8, PRIMARY KEY (time, turbine));
+        CREATE VIEW summed AS SELECT turbine, sum(kw) FROM grown GROUP BY time, turbine;
+        CREATE VIEW listed AS SELECT kw, count(*) FROM grown GROUP BY time, turbine""")
+    node.sql(f"INSERT INTO grown VALUES ({START}, 'T1', 10)")
+    assert node.sql("TABLE listed") == [(10, 1)]
+    node.sql(ADD)
+    node.sql(f"INSERT INTO grown VALUES ({START}, 'T1', 20, 'A'), ({START}, 'T1', 30, 'B')")
+    assert node.sql("TABLE summed") == [("T1", 60)]
+    with refused("42803"):
+        node.sql("TABLE listed")
+
+
 def test_a_layout_may_lead_with_it_and_a_backup_carries_it(pair, tmp_path):
     backup(pair, tmp_path / "backups")
     pair.sql(ADD)

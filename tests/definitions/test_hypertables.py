@@ -63,6 +63,14 @@ def test_a_table_keeps_its_rows_views_and_rights_as_it_gets_a_time_and_then_a_ke
     assert node.sql(f"SELECT {facts}") == [("x", True, False)]
 
 
+def test_a_view_that_renames_columns_by_position_keeps_them_through_a_copy(node):
+    node.sql("""CREATE TABLE r (time timestamptz NOT NULL, note text, code int, wind float8, kw float8);
+        INSERT INTO r VALUES ('2026-03-01Z', 'x', 1, 10, 2000); CREATE VIEW v AS SELECT w, kw FROM r AS renamed (t, n, c, w)""")
+    for change in ["ALTER TABLE r DROP note, ALTER code TYPE bigint", "SELECT create_hypertable('r', 'time')", "CREATE UNIQUE INDEX ON r (time)"]:
+        node.sql(change)
+        assert node.sql("TABLE v") == [(10, 2000)], change
+
+
 def test_a_write_that_comes_before_the_commit_is_not_lost(node):
     node.sql(f"CREATE TABLE r ({COLUMNS})")
     with node.connect() as db:

@@ -29,6 +29,14 @@ SCRIPTS = {
              "ALTER TABLE fleet ALTER note TYPE int USING length(note)", "DROP VIEW fleet_kw"],
     "default": ["ALTER TABLE fleet ADD quality smallint NOT NULL DEFAULT 192, ADD since date DEFAULT '2020-01-01'",
                 "INSERT INTO fleet VALUES ('2026-01-02Z', 'a', 'b')", "ALTER TABLE fleet ADD IF NOT EXISTS quality smallint DEFAULT 1"],
+    "default_without_a_cast": ["ALTER TABLE fleet ADD hold int DEFAULT '10'", "ALTER TABLE fleet ALTER hold TYPE interval USING hold * interval '1 min'",
+                               "ALTER TABLE fleet ADD state text DEFAULT '0'", "ALTER TABLE fleet ALTER state TYPE bool USING state = '0'",
+                               "INSERT INTO fleet VALUES ('2026-01-02Z', 'a', 'b')"],
+    "default_with_a_cast": ["""ALTER TABLE fleet ADD a bool DEFAULT 'yes', ADD b bool DEFAULT true, ADD c float8 DEFAULT 1.5, ADD d real DEFAULT 0.1,
+                                   ADD e int DEFAULT '007', ADD f timestamp DEFAULT '2026-01-02 03:04', ADD g interval DEFAULT '90 min'""",
+                            """ALTER TABLE fleet ALTER a TYPE text, ALTER b TYPE text, ALTER c TYPE int, ALTER d TYPE float8,
+                                   ALTER e TYPE text, ALTER f TYPE date, ALTER g TYPE text""",
+                            "INSERT INTO fleet VALUES ('2026-01-02Z', 'a', 'b')"],
     "not_null": ["ALTER TABLE fleet ADD owner text NOT NULL"],
     "undone": ["BEGIN", "ALTER TABLE fleet ALTER kw TYPE text", "ALTER TABLE fleet ADD n int DEFAULT 1",
                "UPDATE fleet SET site = 'x'", "ROLLBACK"],
@@ -101,6 +109,32 @@ def test_no_using_reads_a_column_that_its_statement_has_converted(shared_cluster
         shared_cluster.sql("ALTER TABLE pair ALTER a TYPE bigint USING b, ALTER b TYPE bigint USING a")
     shared_cluster.sql("ALTER TABLE pair ALTER a TYPE bigint USING b, ALTER b TYPE bigint USING abs(b) + 1")
     assert shared_cluster.sql("TABLE pair") == [(1, 20, 21)]
+
+
+@pytest.mark.parametrize("steps", ["DROP b, ADD b int DEFAULT 1", "DROP b, ADD b int"])
+def test_no_using_reads_a_column_that_has_taken_anothers_name(shared_cluster, steps):
+    shared_cluster.sql("DROP TABLE IF EXISTS pair; CREATE TABLE pair (id int PRIMARY KEY, a int, b int); INSERT INTO pair VALUES (1, 10, 20)")
+    with refused("0A000"):
+        shared_cluster.sql(f"ALTER TABLE pair {steps}, ALTER a TYPE bigint USING a * b")
+    shared_cluster.sql(f"ALTER TABLE pair ALTER a TYPE bigint USING a * b, {steps}")
+    assert shared_cluster.value("SELECT a FROM pair") == 200
+
+
+KEY_BY_VIEW = [
+    "SELECT attname::text FROM pg_index JOIN pg_attribute ON attrelid = indrelid AND attnum = ANY (indkey) WHERE indrelid = 'scada'::regclass",
+    "SELECT attname::text FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey) WHERE conrelid = 'scada'::regclass",
+    "SELECT column_name::text FROM information_schema.key_column_usage WHERE table_name = 'scada'",
+]
+
+
+def test_all_views_of_the_catalog_name_the_key_after_each_change(shared_cluster):
+    shared_cluster.sql("CREATE TABLE scada (gone int, kw int, time timestamptz, wind int, turbine text, PRIMARY KEY (time, turbine))")
+    key = ["time", "turbine"]
+    for change in ["ALTER kw TYPE float8", "DROP gone", "ADD unit text PRIMARY KEY", "ALTER wind TYPE real", "ALTER kw TYPE text", "DROP kw"]:
+        shared_cluster.sql(f"ALTER TABLE scada {change}")
+        key += ["unit"] * ("KEY" in change)
+        for query in KEY_BY_VIEW:
+            assert sorted(name for (name,) in shared_cluster.sql(query)) == key, (change, query)
 
 
 DATES = "DROP TABLE IF EXISTS pair; CREATE TABLE pair (id int PRIMARY KEY, date text, b text); INSERT INTO pair VALUES (1, '2026-03-01', '2026-04-01')"

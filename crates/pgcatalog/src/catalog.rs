@@ -232,7 +232,8 @@ impl Relation {
 /// The numbers of the columns of a table's key. It keeps the order of its tags but not the place of the time
 /// among them, which is shown first.
 pub(crate) fn primary_key(table: &Table) -> Vec<usize> {
-    let number = |at| (0..=at).filter(|&it| !table.hides(it)).count();
+    let shown = table.shown_columns();
+    let number = |at| 1 + shown.iter().position(|&it| it == at).expect("SQL sees all of its key");
     table.key().into_iter().map(number).collect()
 }
 

@@ -19,9 +19,7 @@ use super::query::union;
 use super::scope::{Named, as_written, find};
 use super::search::any_expression;
 use super::select::Clauses;
-use super::{
-    Binder, contains, error, extend, folded, foreign, named, project, refusal, replace,
-};
+use super::{Binder, contains, error, extend, folded, foreign, named, project, refusal, replace};
 
 const MAX_SETS: usize = 64;
 

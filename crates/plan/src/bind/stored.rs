@@ -29,7 +29,7 @@ const MAX_DEPTH: usize = 32;
 /// A table's or a view's rows.
 pub(super) struct Stored {
     pub relation: Relation,
-    /// The columns of the primary key that a query can name.
+    /// The columns of the primary key, if a query can name them all. A view cannot name a tag that was added later.
     pub key: Vec<Column>,
     /// The stored key, which tells all rows apart, under its [`stored_name`]s.
     pub identity: Vec<Named>,
@@ -133,6 +133,7 @@ impl Binder<'_> {
         stored.iter().for_each(|column| self.typer.collation.define(column, None));
         let (mut columns, mut key, mut computed) = (Vec::new(), Vec::new(), Vec::new());
         let (in_key, mut is_renamed) = (table.key(), false);
+        let shows_key = in_key.iter().all(|at| shown.iter().any(|it| it.0 == *at));
         for (at, name) in shown {
             let mut column = stored[at].clone();
             self.has_modifiers |= table.converted(at).is_some_and(|it| !it.modifiers.is_empty());
@@ -146,7 +147,7 @@ impl Binder<'_> {
                 column = new;
                 computed.push(definition);
             }
-            key.extend(in_key.contains(&at).then(|| column.clone()));
+            key.extend((shows_key && in_key.contains(&at)).then(|| column.clone()));
             columns.push(Named { name, expr: column.into() });
         }
         // A template takes a condition that lies directly on a scan to use the table's own names.

@@ -4,6 +4,7 @@
 //! They then join its transaction.
 
 mod alter;
+mod converted_default;
 mod create;
 mod drop;
 mod grants;

@@ -177,7 +177,11 @@ fn retied_views(
                 .with_hint("Give the table its key before you create that.")
         })?;
         for source in view.sources.iter_mut().filter(|it| it.table == old.name) {
-            source.columns.retain_mut(|(at, _)| places.get(at).map(|new| *at = *new).is_some());
+            // A list of aliases counts columns, so a dropped one keeps its place. The view does not use it, so any column can stand in.
+            source
+                .columns
+                .iter_mut()
+                .for_each(|(at, _)| *at = *places.get(at).unwrap_or(&new.time));
             source.used.retain_mut(|at| places.get(at).map(|new| *at = *new).is_some());
             source.stored.clone_from(&new.columns);
         }

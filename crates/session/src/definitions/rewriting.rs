@@ -2,6 +2,7 @@
 //!
 //! Each is a few ordinary steps of one transaction. So queries see the old table until the commit, and writers wait.
 
+use std::collections::BTreeSet;
 use std::time::Instant;
 
 use trefoil_catalog::{Expected, Redefinition, TableEntry, table_was_dropped};
@@ -34,16 +35,16 @@ impl Session {
         mut id: TableId,
         alterations: &[Alteration],
     ) -> Result<()> {
-        let mut converted = Vec::new();
+        let mut replaced = BTreeSet::new();
         for alteration in alterations {
+            let before = self.entry(id).await?;
             match alteration {
                 Alteration::AddKey(key) => id = Box::pin(self.add_key(id, key)).await?,
                 Alteration::Retype { name, ty, using } => {
-                    if let Some(using) = using.as_ref().filter(|_| !converted.is_empty()) {
-                        self.check_reads_old_values(id, using, &converted).await?;
+                    if let Some(using) = using.as_ref().filter(|_| !replaced.is_empty()) {
+                        self.check_reads_old_values(id, using, &replaced).await?;
                     }
                     self.retype(id, name, ty, using.as_deref()).await?;
-                    converted.push(name.as_str());
                 }
                 other => {
                     let changes = self.alter(id, std::slice::from_ref(other)).await?;
@@ -56,31 +57,35 @@ impl Session {
                     }
                 }
             }
+            // A new key copies the table, and changes no value.
+            if id == before.id {
+                replaced.extend(names_that_left(&before.table, &self.entry(id).await?.table));
+            }
         }
         Ok(())
     }
 
-    /// In PostgreSQL every `USING` sees the old row. Here one would see the columns that earlier steps have `converted`.
+    /// In PostgreSQL every `USING` sees the old row. Here one would see the new columns of the names that earlier steps have `replaced`.
     async fn check_reads_old_values(
         &self,
         id: TableId,
         using: &str,
-        converted: &[&str],
+        replaced: &BTreeSet<String>,
     ) -> Result<()> {
         let table = self.entry(id).await?.table.clone();
         let query = Query::new(&format!("SELECT ({using}\n) FROM {}", sql_name(&table)));
         let settings = Settings { plan_cache: false, ..self.variables.settings.clone() };
         let sources = self.engine.prepare(&query, &[], &settings).await?.sources;
         let read = behind(&sources, &self.fresh_snapshot().await?);
-        let is_read = |name: &&&str| {
+        let is_read = |name: &&String| {
             table.declared_named(name).is_ok_and(|at| read.contains(&(id, Some(at))))
         };
-        converted.iter().find(is_read).map_or(Ok(()), |column| {
+        replaced.iter().find(is_read).map_or(Ok(()), |column| {
             Err(ErrorKind::Unsupported
                 .error(format!(
-                    "USING cannot read \"{column}\", which this statement has converted"
+                    "USING cannot read \"{column}\", which this statement has converted or replaced"
                 ))
-                .with_hint("Convert that column last, or copy it to another first."))
+                .with_hint("Change that column last, or copy it to another first."))
         })
     }
 
@@ -104,6 +109,7 @@ impl Session {
             return Ok(());
         }
         self.check_may_retype(&table, at, using.is_none() && takes_fractions(&old.ty, ty)).await?;
+        let default = self.converted_default(&old, ty).await?;
         // The column's rights and its default are copied from this definition.
         let unchanged = Redefinition::Expect(id, Expected::Definition(table.clone()));
         self.redefine_as_signed(vec![unchanged].into()).await?;
@@ -130,7 +136,8 @@ impl Session {
         };
         self.update(id, &assignment).await?;
 
-        let column = Declared { ty: ty.clone(), place: old.place.or(Some(at)), ..old.clone() };
+        let place = old.place.or(Some(at));
+        let column = Declared { ty: ty.clone(), place, default, ..old.clone() };
         let grants = table.declaration.rights.column_grants.iter().filter(|it| it.2 == at);
         let grants = grants
             .map(|&(to, it, _)| Edit::Rights(RightsEdit::Columns(true, vec![(it, new)], vec![to])));
@@ -202,6 +209,12 @@ impl Session {
 
 fn takes_fractions(old: &SqlType, new: &SqlType) -> bool {
     old.is(ColumnType::Int64) && (new.is(ColumnType::Float64) || *new == SqlType::named("numeric"))
+}
+
+/// The names whose columns a step has converted, dropped or renamed.
+fn names_that_left(before: &Table, after: &Table) -> impl Iterator<Item = String> {
+    let stays = |at, name: &str| after.declared_at(at).is_some_and(|it| it.name == name);
+    before.declared().into_iter().filter(move |(at, it)| !stays(*at, &it.name)).map(|it| it.1.name)
 }
 
 /// A name that no column of a table has.
