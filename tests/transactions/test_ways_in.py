@@ -14,7 +14,8 @@ import sqlalchemy
 
 from harness import flight, wait_until
 from harness.steps.http import post
-from harness.steps.transactions import FILL, KINDS, ROWS, put, rows
+from harness.steps.transactions import FILL, KINDS, ROWS, outcome, put, rows
+from harness.wire import Wire, message, query
 from harness.workloads import SMALL_BUFFER
 
 
@@ -112,3 +113,41 @@ def test_a_collector_that_never_commits_is_warned_and_named(cluster):
         wait_until(lambda: "commit" in str(cluster.node(2).sql("SELECT message FROM system.problems")).lower(), "it is named")
     wait_until(lambda: "uncommitted" in node.log(), "the loss of its rows is logged")
     assert rows(node) == []
+
+
+def extended(sql, portal=b""):
+    """The messages that parse a statement and bind it to a portal."""
+    return message(b"P", b"\0" + sql.encode() + bytes(3)) + message(b"B", portal + bytes(8))
+
+
+def execute(portal=b""):
+    return message(b"E", portal + bytes(5))
+
+
+@pytest.mark.parametrize(("last", "saved"), [(5, [(4, 0), (5, 0)]), (1, [])])
+def test_a_pipeline_that_begins_with_a_copy_is_one_transaction(node, last, saved):
+    # Drivers send a Sync after each Execute, and a COPY ignores it.
+    copy = extended("COPY t FROM STDIN"), execute(), message(b"S"), message(b"d", b"4\t0\n"), message(b"c")
+    with Wire(node) as wire:
+        wire.send(*copy, extended(put((last, 0))), execute(), message(b"S"))
+        assert (b"E" in wire.tags()) == (not saved)
+    assert rows(node) == ROWS + saved
+
+
+def test_a_rollback_to_a_savepoint_closes_only_the_portals_that_were_bound_since(node):
+    with Wire(node) as wire:
+        for portal, then in (b"early", f"SAVEPOINT s; {put((4, 0))}"), (b"late", "ROLLBACK TO s"):
+            wire.send(query("BEGIN"), extended("TABLE t", portal), message(b"S"), query(then))
+            assert all(b"E" not in wire.tags() for _ in range(3))
+        wire.send(execute(b"early"), message(b"S"), execute(b"late"), message(b"S"))
+        assert wire.tags() == b"DDDCZ"
+        assert wire.sqlstate() == "34000"
+
+
+@pytest.mark.parametrize("statement", ["INSERT INTO own VALUES ('2026-03-01Z', 2), ('2026-04-01Z', 2)", "UPDATE own SET time = '2026-03-01Z'"])
+def test_a_statement_that_fails_saves_nothing_in_a_temporary_table(node, statement):
+    with node.connect() as connection:
+        connection.execute("CREATE TEMP TABLE own (time timestamptz PRIMARY KEY, v int)")
+        connection.execute("INSERT INTO own VALUES ('2026-03-01Z', 1), ('2026-02-01Z', 3)")
+        assert outcome(connection, statement) == "23505"
+        assert connection.execute("SELECT v FROM own ORDER BY v").fetchall() == [(1,), (3,)]

@@ -91,6 +91,37 @@ impl FormerDeclaration {
         }
     }
 
+    /// Its columns that are not just what is stored, except any that are left to the next.
+    pub(crate) fn columns(&self) -> Box<dyn Iterator<Item = (usize, &Declared)> + '_> {
+        match self {
+            Self::Public(whole) | Self::InSchema(_, whole) => {
+                Box::new(whole.columns.iter().filter_map(|(at, it)| Some((*at, it.as_ref()?))))
+            }
+            Self::Unlike(own) => {
+                Box::new(own.columns.iter().filter_map(|(at, it)| Some((*at, it.as_ref()?))))
+            }
+        }
+    }
+
+    /// Whether it may have been replaced for a field that is not kept here, such as `on_duplicate`.
+    pub(crate) fn may_hide_a_change(&self) -> bool {
+        let Self::Unlike(own) = self else { return true };
+        let Difference {
+            schema: _,
+            materialized: _,
+            kind,
+            columns,
+            later_columns,
+            comment,
+            rights,
+        } = own;
+        columns.is_empty()
+            && later_columns.is_empty()
+            && kind.is_none()
+            && comment.is_none()
+            && rights.is_none()
+    }
+
     fn is_whole(&self) -> bool {
         !matches!(self, Self::Unlike(_))
     }

@@ -159,6 +159,8 @@ pub async fn current_snapshot(cluster: &dyn Cluster, settings: &Settings) -> Res
         let message = "permission denied: your role was granted after this snapshot";
         return Err(ErrorKind::Forbidden.error(message).with_hint("Take a new one."));
     }
+    let mut premises = settings.own_writes.values().flat_map(|it| &it.premises);
+    premises.try_for_each(|it| it.check_for_query(&snapshot.catalog, snapshot.stamp))?;
     let mut floor = settings.recency.0.lock();
     floor.read = floor.read.max(snapshot.stamp);
     floor.last_time = Some(snapshot.now());

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
-use trefoil_catalog::Change;
+use trefoil_catalog::{Change, TablePremise};
 use trefoil_model::{
     Deletion, Gathered, PartitionId, Result, Saved, Staged, Stamp, TableId, TimeSet,
 };
@@ -110,4 +110,6 @@ pub struct OwnWrites {
     pub partitions: BTreeMap<PartitionId, Staged>,
     /// Covers the times of all the changed rows.
     pub times: TimeSet,
+    /// A query can show the changes only at a snapshot at which these hold.
+    pub premises: Vec<TablePremise>,
 }

@@ -427,28 +427,6 @@ impl Table {
         (!ty.is(self.columns.get(at)?.ty)).then_some(ty)
     }
 
-    /// Fails unless rows that were made for its definition `before`, with values for these `columns`, still mean the same.
-    pub fn check_takes_rows_of(&self, before: &Self, columns: &[usize]) -> Result<()> {
-        if columns.is_empty() || self.declaration.columns == before.declaration.columns {
-            return Ok(());
-        }
-        let changed = |at: usize| match (before.declared_at(at), self.declared_at(at)) {
-            (Some(old), new) if columns.contains(&at) => {
-                let has_heir = self.declared_named(&old.name).is_ok_and(|heir| heir != at);
-                (new.is_none() || has_heir).then_some(old)
-            }
-            (None, new) if !columns.contains(&at) => {
-                let is_implied = |it: &str| self.is_added_tag(at) && it == EMPTY_TEXT;
-                new.filter(|it| it.default.as_deref().is_some_and(|it| !is_implied(it)))
-            }
-            _ => None,
-        };
-        let Some(column) = (0..self.columns.len()).find_map(changed) else { return Ok(()) };
-        Err(ErrorKind::Conflict
-            .error(format!("column \"{}\" was dropped or changed meanwhile", column.name))
-            .with_hint("Run the statement again."))
-    }
-
     /// The columns of the primary key that SQL sees, with the time first.
     pub fn key(&self) -> Vec<usize> {
         let key = [self.time].into_iter().chain(self.tags_in_key_order());

@@ -14,6 +14,7 @@ mod error;
 mod filter;
 pub mod format;
 mod grouping;
+mod harmless;
 mod holdings;
 mod id;
 mod inventory;

@@ -11,7 +11,7 @@ use trefoil_model::{Author, TableId};
 /// No transaction stops a table's ingest for longer.
 const LONGEST_HOLD: Duration = Duration::from_secs(30);
 
-/// Says whether one of the transaction's statements is running. Dropping it ends the holds.
+/// Says whether one of the transaction's statements is running. Dropping it ends the hold.
 pub(super) struct Holding(watch::Sender<bool>);
 
 impl Default for Holding {
@@ -26,7 +26,7 @@ impl Holding {
     }
 
     /// Returns once the nodes hold back others' writes to these tables.
-    pub async fn add(&self, cluster: Arc<dyn Cluster>, author: Author, tables: Vec<TableId>) {
+    pub async fn begin(&self, cluster: Arc<dyn Cluster>, author: Author, tables: Vec<TableId>) {
         let hold = Hold { id: rand::random(), author, tables };
         let busy = self.0.subscribe();
         let (begun, has_begun) = oneshot::channel();

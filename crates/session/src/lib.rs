@@ -66,7 +66,7 @@ pub struct Session {
     temporary: Uncommitted,
     /// See [`Session::begin_message`].
     is_in_message: bool,
-    /// See [`Session::cursors_declared`] and [`Session::take_last_cursor_kept`].
+    /// See [`Session::next_cursor`] and [`Session::take_last_cursor_kept`].
     cursors: u64,
     last_cursor_kept: Option<u64>,
     progress: Arc<Mutex<Progress>>,

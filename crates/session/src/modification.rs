@@ -71,6 +71,11 @@ impl Session {
         if statement.is_truncate && self.defers() {
             self.require_on(&entry.table, Privilege::Truncate)?;
             self.reserve_tables(vec![entry.id]).await?;
+            if self.is_isolated() {
+                // Rows that came after the snapshot would be left.
+                let held = self.held_stamp();
+                self.transaction.replacements.note_emptying(entry.id, held);
+            }
         }
         let running = self.engine.queries().begin(&statement.text().into(), &settings.client);
         let in_range =
@@ -185,7 +190,7 @@ impl Session {
         settings: &Settings,
     ) -> Result<Option<u64>> {
         let (cluster, transaction) = (self.engine.cluster().clone(), self.rows()?);
-        let mut is_held = false;
+        let (mut is_locked, mut is_held) = (false, false);
         loop {
             let count = self.count(running, delete, parameters.into(), settings, &*transaction);
             let (table, counted, rows) = match running.until_irrevocable(count).await {
@@ -201,10 +206,15 @@ impl Session {
             self.define_unchecked(consequences);
             let can_list = rows <= MAX_LISTED_ROWS && self.can_list(table);
             let is_alone = self.commits_by_rows() && transaction.is_empty() && !self.is_isolated();
-            // A few rows of an ordinary table wait for their locks, as an `UPDATE` of them would.
+            // The rows of an ordinary table wait for their locks, as an `UPDATE` of them would.
             let kind =
                 cluster.catalog().tables.get(&table).map(|it| it.table.declaration.kind.clone());
-            if is_alone && (!can_list || delete.is_truncate || kind == Some(TableKind::Readings)) {
+            let is_blind = delete.is_truncate || kind == Some(TableKind::Readings);
+            if is_alone && !is_blind && !can_list && !is_locked {
+                transaction.lock_table(table).await?;
+                is_locked = true;
+                continue;
+            } else if is_alone && (is_blind || !can_list) {
                 let blindly =
                     cluster.delete(Counted { sender: Some(self.sender.clone()), ..counted });
                 return self.in_doubt_during(blindly).await.map(|()| Some(rows));

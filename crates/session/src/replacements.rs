@@ -17,7 +17,7 @@ use trefoil_sql::statement::{Command, Definition, Statement};
 
 use super::Session;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Replacements {
     /// When each table was first truncated, or its name or columns were changed, which is when PostgreSQL would have locked it.
     since: BTreeMap<TableId, Stamp>,
@@ -40,9 +40,14 @@ impl Replacements {
         self.deleted_from.extend(self.since.contains_key(&table).then_some(table));
     }
 
-    /// Notes that all of a table's rows are copied, at a snapshot that is `held` or else from after its writers were held back.
+    /// Notes that all of a table's rows are copied, and [then given up](Self::note_emptying).
     pub fn note_whole_copy(&mut self, table: TableId, held: Option<Stamp>) {
         self.has_copied = true;
+        self.note_emptying(table, held);
+    }
+
+    /// Notes that all of a table's rows go, as found at a snapshot that is `held` or else from after its writers were held back.
+    pub fn note_emptying(&mut self, table: TableId, held: Option<Stamp>) {
         self.note_deletion(table);
         self.copied.extend(held.map(|stamp| ((table, None), stamp)));
     }

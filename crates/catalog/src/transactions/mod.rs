@@ -8,6 +8,7 @@
 
 mod guards;
 mod outcomes;
+mod premises;
 mod record;
 mod recovery;
 #[cfg(test)]
@@ -23,7 +24,8 @@ use trefoil_model::{Error, ErrorKind, PartitionId, Result, Staged, Stamp, TableI
 pub use self::guards::{Guards, RecentCommits};
 use self::outcomes::Outcomes;
 pub use self::outcomes::{Attempt, Outcome};
-pub use self::record::{CommitRecord, Share, TablePremise};
+pub use self::premises::TablePremise;
+pub use self::record::{CommitRecord, Share};
 pub use self::recovery::SurvivingWrites;
 use crate::{Catalog, PartitionKey, Upkeep};
 

@@ -4,10 +4,10 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use trefoil_model::{
-    ErrorKind, LogIndex, PartNumbers, Result, ShardKey, Stamp, TableId, TimeSet, TransactionId,
+    ErrorKind, LogIndex, PartNumbers, Result, Stamp, TableId, TimeSet, TransactionId,
 };
 
-use super::ended_by_barrier;
+use super::{TablePremise, ended_by_barrier};
 use crate::{
     Catalog, Change, Footprint, PartitionKey, Phase, Transition, table_was_dropped,
     window_has_expired,
@@ -20,7 +20,7 @@ pub struct CommitRecord {
     pub transaction: TransactionId,
     /// One for each partition in which it has live parts.
     pub shares: Vec<Share>,
-    /// They are tested before the transaction's own definitions are made.
+    /// The leader [tests](Catalog::check_premises) them, before the transaction's own definitions are made.
     pub premises: Vec<TablePremise>,
     /// For a serializable transaction, its snapshot and the tables that it has read.
     pub serializable: Option<(Stamp, Vec<TableId>)>,
@@ -41,42 +41,6 @@ pub struct Share {
     pub may_add_tags: bool,
     /// Whether a part deletes or updates stored rows.
     pub rewrites: bool,
-}
-
-/// What a statement that writes takes for granted about its table.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct TablePremise {
-    /// The table.
-    pub table: TableId,
-    /// The snapshot in which the statement found the table.
-    pub seen: Stamp,
-    /// The columns that the statement gives values.
-    pub columns: Vec<usize>,
-    /// As its [rows](trefoil_model::Gathered::bucket) have it.
-    pub bucket: Option<(ShardKey, u64)>,
-    /// Whether a client named the table and the columns. The cluster's own writes go by ids.
-    pub by_name: bool,
-}
-
-impl TablePremise {
-    /// Fails if the statement's names no longer mean at `stamp` what they meant to it.
-    pub fn check(&self, catalog: &Catalog, stamp: Stamp) -> Result<()> {
-        let Some(entry) = catalog.tables.get(&self.table) else { return Ok(()) };
-        // The rivals may have been counted before the snapshot was last renewed.
-        if self.bucket.is_some_and(|(it, rivals)| entry.lineage.feeds.rivals_of(it) > rivals) {
-            return Err(ErrorKind::Conflict.error("another bucket has begun to feed these series"));
-        }
-        if !self.by_name || catalog.revision().stamp <= self.seen {
-            return Ok(());
-        }
-        if let Some((old, new)) = entry.name_at(self.seen).zip(entry.name_at(stamp))
-            && old != new
-        {
-            let error = ErrorKind::Conflict.error(format!("table \"{old}\" was renamed meanwhile"));
-            return Err(error.with_hint("Run the statement again."));
-        }
-        entry.table_as_of(stamp).check_takes_rows_of(&entry.table_as_of(self.seen), &self.columns)
-    }
 }
 
 impl CommitRecord {
@@ -113,7 +77,6 @@ impl Catalog {
         snapshots.try_for_each(|it| self.check_barrier(it)).map_err(|_| ended_by_barrier())?;
 
         record.shares.iter().try_for_each(|share| self.check_share(share, stamp))?;
-        record.premises.iter().try_for_each(|premise| premise.check(self, stamp))?;
         let mut reads = record.serializable.iter();
         reads.try_for_each(|(snapshot, tables)| self.check_serializable(*snapshot, tables))
     }

@@ -197,8 +197,8 @@ impl<'a> Connection<'a> {
                     |at: usize| Some(str::from_utf8((*bind.parameters.get(at)?)?).ok()?.into());
                 let is_described = prepared.is_described.load(Relaxed);
                 let prepared = prepared.fitting(&self.session, text, is_described).await;
-                self.portals
-                    .insert(name, Portal::new(prepared, bind, self.session.time_style())?)?;
+                let (number, style) = (self.session.next_cursor(), self.session.time_style());
+                self.portals.insert(name, Portal::new(prepared, bind, number, style)?)?;
                 if !name.is_empty() {
                     self.open_portal(name).await?;
                 }
@@ -425,7 +425,7 @@ impl<'a> Connection<'a> {
             Outcome::Batched(_) if statement.may_skip_rows() => self.save_and_count().await?,
             Outcome::Batched(rows) => self.note_batched(rows),
             Outcome::CopyIn(copy) => {
-                let rows = Box::pin(self.copy_in(*copy)).await?;
+                let rows = Box::pin(self.copy_in(*copy, prepared.is_some())).await?;
                 self.outbox.complete(format!("COPY {rows}"));
             }
             Outcome::CopyOut(answer, format) => {
@@ -434,7 +434,7 @@ impl<'a> Connection<'a> {
                 self.outbox.complete(format!("COPY {rows}"));
             }
             Outcome::Declared(declaration, answer) => {
-                let number = self.session.cursors_declared();
+                let number = self.session.next_cursor();
                 let portal = Portal::declared(&declaration, number, answer, self.session.zone())?;
                 self.portals.insert(&declaration.name, portal)?;
                 self.outbox.complete("DECLARE CURSOR");
@@ -463,7 +463,7 @@ impl<'a> Connection<'a> {
         Ok(())
     }
 
-    async fn copy_in(&mut self, mut copy: CopyIn) -> Result<usize> {
+    async fn copy_in(&mut self, mut copy: CopyIn, is_in_pipeline: bool) -> Result<usize> {
         let (format, width) = (copy.is_binary(), copy.width());
         self.outbox.send(CopyInResponse::new(
             format.into(),
@@ -478,7 +478,14 @@ impl<'a> Connection<'a> {
                 copy.memory().unless_stalled(crate::LOAD_STALL, next).await???;
             match tag {
                 b'd' => supervise(copy.feed(&body?), self.inbox.hung_up()).await?,
-                b'c' => return supervise(copy.finish(), self.inbox.hung_up()).await,
+                b'c' => {
+                    // A Sync that came before this was ignored, and so has not ended the transaction.
+                    if is_in_pipeline && !self.inbox.sync_is_next() {
+                        self.session.begin_message();
+                        copy.leave_open();
+                    }
+                    return supervise(copy.finish(), self.inbox.hung_up()).await;
+                }
                 b'f' => {
                     let message =
                         format!("the client gave up the COPY: {}", Reader(&body?).string()?);

@@ -267,7 +267,7 @@ pub(super) struct Portal {
     pub rerun: Option<Box<trefoil_session::Rerun>>,
     /// Whether it is a cursor that was declared to outlive its transaction.
     pub hold: bool,
-    /// Its [number](Session::cursors_declared) if it was declared, and otherwise 0.
+    /// Its [number](Session::next_cursor), by which a rollback tells whether to close it.
     pub number: u64,
     pub created: i64,
 }
@@ -289,7 +289,7 @@ impl Portal {
         self.hold
     }
 
-    pub fn new(prepared: Arc<Prepared>, bind: Bind, style: TimeStyle) -> Result<Self> {
+    pub fn new(prepared: Arc<Prepared>, bind: Bind, number: u64, style: TimeStyle) -> Result<Self> {
         let (given, wanted) = (bind.parameters.len(), prepared.parameters.len());
         if given != wanted {
             return Err(protocol(&format!(
@@ -317,7 +317,7 @@ impl Portal {
             stage,
             rerun: None,
             hold: false,
-            number: 0,
+            number,
             created: inventory::now(),
         })
     }

@@ -7,7 +7,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
-use trefoil_catalog::{Attempt, Change, CommitRecord, Guards, Outcome, attempt_has_ended};
+use trefoil_catalog::{
+    Attempt, Change, CommitRecord, Guards, Outcome, attempt_has_ended, request_is_too_old,
+};
 use trefoil_model::{Error, ErrorKind, PartitionId, Result, Stamp, TransactionId};
 
 use super::client::CatalogClient;
@@ -27,7 +29,8 @@ const REPORT_EVERY: Duration = Duration::from_millis(250);
 pub(crate) enum CommitAnswer {
     /// The transaction is durable, and takes effect at this stamp.
     Committed(Stamp),
-    /// A guarded row may have been written since the check. Nothing has been committed.
+    /// A guarded row may have been written since the check, or another definition of the same table or user has come
+    /// first. Nothing has been committed.
     CheckAgain,
 }
 
@@ -84,7 +87,11 @@ impl CatalogClient {
     ) -> Result<CommitAnswer> {
         let before = self.copy.get();
         let sent = match &change {
-            Some(change) => Some(self.with_last_writes(change).await),
+            Some(change) => {
+                // As without rows: no late request undoes this one, and this one undoes no later request.
+                let request = before.request(rand::random(), change.subjects());
+                Some(Change::Once(request, self.with_last_writes(change).await.into()))
+            }
             None => None,
         };
         let known = guards.checked.max(record.transaction.began).max(before.changed);
@@ -100,6 +107,10 @@ impl CatalogClient {
                     return Ok(CommitAnswer::Committed(stamp));
                 }
                 Err(error) if error == must_check_again() => return Ok(CommitAnswer::CheckAgain),
+                Err(error) if error == request_is_too_old() => {
+                    // The caller asks anew if its client still waits, and a stamp brings the copy up to date for that.
+                    return self.write_stamps(None, 1).await.map(|_| CommitAnswer::CheckAgain);
+                }
                 Err(error) if error == attempt_has_ended() => {
                     request.deadline = self.write_stamps(None, 1).await?.plus(DEADLINE);
                 }

@@ -99,9 +99,7 @@ impl Writer {
 
         let catalog = self.catalog.copy.get();
         origin.premise.check(&catalog, catalog.changed)?;
-        let is_unseen = catalog.tables.get(&table).is_some_and(|it| it.restoring.is_some());
-        let mut prepared =
-            Prepared { origin, writes, rows: total, may_be_partial, is_unseen, _room: room };
+        let mut prepared = Prepared { origin, writes, rows: total, may_be_partial, _room: room };
         if is_presumed && !(prepared.writes.len() == 1 && prepared.is_plain()) {
             Box::pin(self.confirm(stamp)).await?;
             prepared.origin.is_presumed = false;
@@ -501,8 +499,6 @@ pub(super) struct Prepared {
     /// How many there are.
     pub rows: usize,
     may_be_partial: bool,
-    /// Whether they fill a table that nobody sees yet.
-    is_unseen: bool,
     _room: Option<Box<dyn Send + Sync>>,
 }
 
@@ -517,7 +513,7 @@ impl Prepared {
         let origin = Origin { sender, attempt: None, premise, seen_at: None, is_presumed: false };
         let writes =
             vec![Write { count, rows, traits, has_values: true, ..Write::empty(partition) }];
-        Self { origin, writes, rows: count, may_be_partial: false, is_unseen: false, _room: None }
+        Self { origin, writes, rows: count, may_be_partial: false, _room: None }
     }
 
     pub fn table(&self) -> TableId {
@@ -532,12 +528,11 @@ impl Prepared {
     pub fn is_plain(&self) -> bool {
         // A replica judges the parts of one entry against the earlier rows, and not against one another.
         let is_one_entry = |it: &Write| {
-            let is_quick = self.is_unseen || it.count <= MOST_PLAIN_ROWS;
+            let is_quick = it.count <= MOST_PLAIN_ROWS;
             it.rows.len() == 1
                 || (it.rows.size() <= largest_entry() && is_quick && !it.needs_new_keys)
         };
-        self.may_be_partial
-            || (self.writes.len() <= 1 || self.is_unseen) && self.writes.iter().all(is_one_entry)
+        self.may_be_partial || self.writes.len() <= 1 && self.writes.iter().all(is_one_entry)
     }
 
     /// Whether some of the rows were worked out from stored ones.

@@ -11,11 +11,11 @@ use arrow::datatypes::Int64Type;
 use futures::future::join_all;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
-use trefoil_catalog::{TRANSACTION_LEASE, TableEntry};
+use trefoil_catalog::{Change, Fate, TRANSACTION_LEASE, TableEntry};
 use trefoil_cluster::{Cluster, Commit, Snapshot, Transaction};
 use trefoil_model::{
     Assignment, Author, Column, ColumnType, Deletion, ErrorKind, Filter, Gathered, NodeId,
-    OnConflict, Result, Rows, Sender, Stamp,
+    OnConflict, Result, Rows, Sender, Stamp, TableChanges,
 };
 
 use super::clients::{Clients, TABLE};
@@ -206,6 +206,29 @@ async fn commits_and_rollbacks(db: Connection) {
     assert_eq!(db.values(None).await, Values::new());
 }
 
+/// A request that is still on its way, from a node that has given up, must not undo a definition that came with rows.
+async fn overtaking(db: Connection) {
+    let (snapshot, entry) = db.snapshot().await;
+    let change = Change::AlterTable(entry.id, TableChanges::default());
+    let late = snapshot.catalog.request(1, change.subjects());
+    let transaction = db.begin();
+    db.write(&*transaction, OnConflict::Replace, &everywhere(1)).await.unwrap();
+    transaction.commit(Commit { change: Some(change), ..Commit::default() }).await.unwrap();
+    assert_eq!(db.0.cluster.catalog().requests.fate(&late), Fate::Overtaken);
+}
+
+/// Commits that change one table's definition overtake one another, and each is then sent anew.
+async fn definitions_at_once(db: Connection) {
+    let define = async |site| {
+        let change = Some(Change::AlterTable(db.snapshot().await.1.id, TableChanges::default()));
+        let transaction = db.begin();
+        db.write(&*transaction, OnConflict::Replace, &[(site, 2)]).await.unwrap();
+        transaction.commit(Commit { change, ..Commit::default() }).await.unwrap();
+    };
+    join_all(SITES.map(define)).await;
+    assert_eq!(db.values(None).await, everywhere(2).into());
+}
+
 async fn conflicts(db: Connection) {
     db.save(0, &everywhere(10)).await;
     let transaction = db.begin();
@@ -357,6 +380,10 @@ pub async fn tell(world: &'static World, clients: Clients) {
     match &*env::var(WANTED).expect("it is wanted") {
         "commits" => on_node(clients, world.any_machine().id, commits_and_rollbacks).await,
         "conflicts" => on_node(clients, world.any_machine().id, conflicts).await,
+        "definitions" => {
+            on_node(clients, world.any_machine().id, overtaking).await;
+            on_node(clients, world.any_machine().id, definitions_at_once).await;
+        }
         "transfers" => transfers(clients).await,
         _ => leases(world, clients).await,
     }
@@ -371,6 +398,11 @@ fn a_transaction_shows_to_others_only_what_it_commits() {
 #[test]
 fn a_transaction_waits_for_locked_rows_and_fails_for_changed_ones() {
     endure_all(0..6, |command| _ = command.env(WANTED, "conflicts"));
+}
+
+#[test]
+fn a_definition_that_is_committed_with_rows_overtakes_earlier_requests() {
+    endure_all(0..2, |command| _ = command.env(WANTED, "definitions"));
 }
 
 #[test]

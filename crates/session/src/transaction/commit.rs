@@ -170,8 +170,8 @@ impl Session {
         if self.modes().isolation != Isolation::Serializable {
             return Ok(None);
         }
-        // A lone write has read nothing, but its stamp must still be above any recovery.
-        let stamp = match self.held_stamp() {
+        // Any other lone write has read nothing, but its stamp must still be above any recovery.
+        let stamp = match self.held_stamp().or(self.transaction.first_read) {
             Some(stamp) => stamp,
             None => self.engine.cluster().snapshot_to_write().await?.stamp,
         };

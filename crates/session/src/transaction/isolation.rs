@@ -30,7 +30,13 @@ impl Session {
         }
         // Looking through the text of every statement would slow down panels and batches.
         let reads = (self.transaction.has_rows() || self.is_isolated()) && statement.may_read();
-        self.prepare_snapshot(is_write, reads).await?;
+        match command {
+            // It finds its rows once their writers wait, so it begins no snapshot that would lack the last of them.
+            Command::Modify(it) if it.is_truncate && self.defers() => {
+                self.prepare_statement(is_write, reads, false).await?;
+            }
+            _ => self.prepare_snapshot(is_write, reads).await?,
+        }
         if reads && self.modes().isolation == Isolation::Serializable {
             Box::pin(self.note_reads(statement)).await?;
         }
@@ -47,15 +53,20 @@ impl Session {
     }
 
     pub(crate) async fn prepare_snapshot(&mut self, is_write: bool, reads: bool) -> Result<()> {
+        // A lone statement that reads nothing might as well have begun at its commit.
+        self.prepare_statement(is_write, reads, self.defers() || reads).await
+    }
+
+    async fn prepare_statement(&mut self, is_write: bool, reads: bool, holds: bool) -> Result<()> {
         self.transaction.has_queried = true;
         if is_write {
             self.freshen_time().await?;
         }
-        // A lone statement that reads nothing might as well have begun at its commit.
-        if self.is_isolated() && self.transaction.held.is_none() && (self.defers() || reads) {
-            Box::pin(self.hold_snapshot(is_write)).await?;
-        }
         self.hide_own_writes();
+        if holds && self.is_isolated() && self.transaction.held.is_none() {
+            let has_truncated = !self.transaction.replacements.is_empty();
+            Box::pin(self.hold_snapshot(is_write || has_truncated)).await?;
+        }
         let settings = &mut self.variables.settings;
         if let Some(rows) = &self.transaction.rows
             && reads
@@ -175,12 +186,15 @@ impl Session {
         Ok(())
     }
 
-    /// Takes note of the table that a statement writes. One that `passes_over` stored rows has read them.
-    pub(crate) fn note_target(&mut self, table: TableId, passes_over: bool) {
+    /// Takes note of the table that a statement writes, after a snapshot at `stamp`. One that `passes_over` stored rows reads them.
+    pub(crate) fn note_target(&mut self, table: TableId, stamp: Stamp, passes_over: bool) {
         if self.modes().isolation == Isolation::Serializable {
             self.transaction.last_target =
                 Some(table).filter(|&it| !self.variables.settings.is_own(it));
             self.transaction.reads.extend(self.transaction.last_target.filter(|_| passes_over));
+            if passes_over {
+                self.transaction.first_read.get_or_insert(stamp);
+            }
         }
     }
 

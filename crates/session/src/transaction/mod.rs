@@ -67,9 +67,11 @@ pub(crate) struct Transaction {
     /// In `SERIALIZABLE`, the tables that it has read, and the table of its last write.
     reads: BTreeSet<TableId>,
     last_target: Option<TableId>,
+    /// A stamp from before its first such read, for one that holds no snapshot.
+    first_read: Option<Stamp>,
     pub replacements: Replacements,
     /// Keeps others' writes from the tables that it replaces or empties.
-    holding: Option<Holding>,
+    holds: Vec<Holding>,
     /// Has such holds of others wait for its own writes.
     passes: BTreeMap<TableId, Pass>,
 }
@@ -81,7 +83,7 @@ pub(crate) struct Context {
     pub after_rollback: Variables,
     /// The connection's variables without the effects of `SET LOCAL`.
     pub after_commit: Variables,
-    /// How many cursors the connection had declared before.
+    /// The number of the connection's last cursor before it.
     cursors: u64,
 }
 
@@ -202,8 +204,9 @@ impl Session {
         Ok(())
     }
 
-    /// How many cursors the connection has ever declared. That numbers them, from 1.
-    pub fn cursors_declared(&self) -> u64 {
+    /// The number for a cursor that is declared now, or a portal that is bound now. They rise from 1.
+    pub fn next_cursor(&mut self) -> u64 {
+        self.cursors += 1;
         self.cursors
     }
 
@@ -299,7 +302,7 @@ impl Session {
         self.note_failure(error);
         self.set_busy(false);
         // Nothing since the last savepoint can be committed now, so nobody need wait for its locks.
-        if !self.transaction.undo_rows_since_savepoint() {
+        if !self.transaction.undo_since_savepoint() {
             let context = self.transaction.context.take();
             self.transaction = Transaction { context, ..Transaction::default() };
         }

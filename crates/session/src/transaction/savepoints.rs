@@ -5,6 +5,7 @@ use trefoil_sql::variables::Variables;
 
 use super::{Transaction, TransactionStatus, outside};
 use crate::Session;
+use crate::replacements::Replacements;
 
 const MAX_SAVEPOINTS: usize = 1000;
 
@@ -18,17 +19,47 @@ pub(super) struct Savepoint {
     cursors: u64,
     definitions: usize,
     users: usize,
+    holds: usize,
+    replacements: Replacements,
     rows: trefoil_cluster::Savepoint,
 }
 
 impl Transaction {
-    /// Undoes the changes of rows since the newest savepoint, and releases their locks. Says whether there is a savepoint.
-    pub(super) fn undo_rows_since_savepoint(&self) -> bool {
-        let Some(savepoint) = self.savepoints.last() else { return false };
-        if let Some(rows) = &self.rows {
+    /// Undoes what it has done since the newest savepoint, and lets go those who wait for that. Says whether there is a savepoint.
+    pub(super) fn undo_since_savepoint(&mut self) -> bool {
+        // It is taken apart, so that each new field must be decided.
+        let Self {
+            savepoints,
+            rows,
+            definitions,
+            users,
+            replacements,
+            holds,
+            // `ROLLBACK TO` sets these, together with the connection's own state.
+            status: _,
+            context: _,
+            // The client has seen the snapshot, its time and what was read, whatever is undone.
+            has_queried: _,
+            time: _,
+            held: _,
+            reads: _,
+            last_target: _,
+            first_read: _,
+            // These may cover too much, which costs only a check or a short wait.
+            dated_keys: _,
+            computed_times: _,
+            passes: _,
+            reminder: _,
+        } = self;
+        let Some(savepoint) = savepoints.last() else { return false };
+        if let Some(rows) = rows {
             rows.roll_back_to(savepoint.rows);
             rows.release_locks_since(savepoint.rows);
         }
+        definitions.truncate(savepoint.definitions);
+        users.truncate(savepoint.users);
+        holds.truncate(savepoint.holds);
+        replacements.clone_from(&savepoint.replacements);
         true
     }
 }
@@ -50,6 +81,8 @@ impl Session {
             cursors: self.cursors,
             definitions: self.transaction.definitions.len(),
             users: self.transaction.users.len(),
+            holds: self.transaction.holds.len(),
+            replacements: self.transaction.replacements.clone(),
             rows: self.transaction.rows.as_ref().map(|rows| rows.savepoint()).unwrap_or_default(),
         };
         self.transaction.savepoints.push(savepoint);
@@ -67,15 +100,13 @@ impl Session {
         let place = self.find_savepoint(name, "ROLLBACK TO SAVEPOINT")?;
         let transaction = &mut self.transaction;
         transaction.savepoints.truncate(place + 1);
-        transaction.undo_rows_since_savepoint();
+        transaction.undo_since_savepoint();
         let savepoint = &transaction.savepoints[place];
         let context = transaction.context.as_mut().expect("a block has its context");
         context.after_commit = savepoint.after_commit.clone();
         context.modes.read_only = savepoint.read_only;
         self.variables = savepoint.variables.clone();
         self.last_cursor_kept = Some(savepoint.cursors);
-        transaction.definitions.truncate(savepoint.definitions);
-        transaction.users.truncate(savepoint.users);
         transaction.status = TransactionStatus::Open;
         self.hide_own_writes();
         Ok("ROLLBACK")

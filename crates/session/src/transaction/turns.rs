@@ -8,6 +8,7 @@ use trefoil_model::{Result, TableId};
 use trefoil_sql::statement::TableName;
 
 use crate::Session;
+use crate::holding::Holding;
 
 /// For how long a transaction that has written waits at a turnstile. The holder may be waiting for its locks.
 const WRITERS_PATIENCE: Duration = Duration::from_secs(2);
@@ -47,12 +48,12 @@ impl Session {
     pub(crate) async fn hold_tables(&mut self, tables: Vec<TableId>) {
         // A new hold waits for the writes that are under way, and would for the transaction's own.
         self.transaction.passes.retain(|table, _| !tables.contains(table));
-        let holding = self.transaction.holding.get_or_insert_default();
-        holding.add(self.engine.cluster().clone(), self.sender.author, tables).await;
+        let holding = self.transaction.holds.push_mut(Holding::default());
+        holding.begin(self.engine.cluster().clone(), self.sender.author, tables).await;
     }
 
     /// Says whether the connection is at work. Others do not wait for a client that is idle.
     pub(super) fn set_busy(&self, is_busy: bool) {
-        self.transaction.holding.iter().for_each(|holding| holding.set_busy(is_busy));
+        self.transaction.holds.iter().for_each(|holding| holding.set_busy(is_busy));
     }
 }

@@ -18,6 +18,7 @@ impl Session {
         let load = self.load_in_transaction(&target.table, Privilege::Insert).await?;
         self.note_target(
             load.id,
+            load.snapshot.stamp,
             matches!(target.conflict, Some(Conflict { assignments: None, .. })),
         );
         let mut load = self.noting_ties(load);

@@ -189,6 +189,11 @@ impl CopyIn {
         self.load.finish(rows).await
     }
 
+    /// Has its end leave the transaction open, since more statements may follow.
+    pub fn leave_open(&mut self) {
+        self.load.set_commits(false);
+    }
+
     fn take_in(&mut self, mut piece: &[u8], ended: bool) {
         let pending = &mut self.decoder.pending;
         let Some((charset, transcoder)) = &mut self.transcoder else {

@@ -93,10 +93,14 @@ impl Coordinator {
         self.stage_all().await?;
         let transaction = self.id().await?;
         self.check_barrier(transaction.began)?;
-        for share in self.changes.lock().live_shares() {
+        let changes = self.changes.lock();
+        for share in changes.live_shares() {
             let own = all.entry(share.partition.table).or_default();
             own.partitions.insert(share.partition.id, share.staged(transaction));
             own.times = own.times.iter().chain(share.times().iter()).collect();
+        }
+        for premise in changes.premises() {
+            all.entry(premise.table).and_modify(|own| own.premises.push(premise));
         }
         Ok(all)
     }

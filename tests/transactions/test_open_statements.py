@@ -1,0 +1,114 @@
+"""What an open transaction has written or read still means the same at its commit, or the transaction gets 40001."""
+
+import contextlib
+import random
+import threading
+import time
+
+import pytest
+
+from harness.steps.transactions import KINDS, LOOK, in_background, outcome, put, rows, waiting
+
+SERIALIZABLE = "BEGIN ISOLATION LEVEL SERIALIZABLE"
+
+
+@pytest.fixture
+def both(shared_cluster):
+    """The empty tables `t` and `u` take no locks."""
+    shared_cluster.sql(f"DROP TABLE IF EXISTS t, u, old CASCADE; CREATE TABLE t {KINDS['series']}; CREATE TABLE u {KINDS['series']}")
+    with contextlib.ExitStack() as stack:
+        yield [stack.enter_context(contextlib.closing(node.connect())) for node in shared_cluster.nodes[:2]]
+
+
+@pytest.mark.parametrize(
+    ("change", "expected"),
+    [
+        ("ALTER TABLE t ADD w int; ALTER TABLE t ADD site text TAG; COMMENT ON TABLE t IS 'why'", "COMMIT"),
+        ("ALTER TABLE t ADD w int NOT NULL DEFAULT 7; ALTER TABLE t ALTER w DROP DEFAULT", "40001"),
+        ("ALTER TABLE t ADD w int DEFAULT 7; ALTER TABLE t ALTER w DROP DEFAULT", "40001"),
+        ("ALTER TABLE t ALTER v TYPE bigint USING coalesce(v, 7)", "40001"),
+        ("ALTER TABLE t SET (on_duplicate = 'error')", "40001"),
+    ],
+)
+@pytest.mark.parametrize("tables", ["t", "tu"], ids=["as_a_plain_write", "staged"])
+def test_an_open_insert_commits_only_after_harmless_definitions(both, shared_cluster, change, expected, tables):
+    for statement in "BEGIN", *(f"INSERT INTO {table} (k) VALUES (1)" for table in tables):
+        both[0].execute(statement)
+    both[1].execute(change)
+    assert outcome(both[0], "COMMIT") == expected
+    assert rows(shared_cluster) == [(1, None)] * (expected == "COMMIT")
+
+
+@pytest.mark.parametrize(
+    ("change", "expected"),
+    [("ALTER TABLE t ALTER v TYPE bigint", "40001"), (f"DROP TABLE t; CREATE TABLE t {KINDS['series']}", "42P01")],
+)
+def test_a_transaction_gets_an_error_for_own_rows_that_it_can_no_longer_see(both, change, expected):
+    both[0].execute(f"BEGIN; {put((1, 10))}")
+    both[1].execute(change)
+    assert outcome(both[0], LOOK) == expected
+
+
+def test_a_truncate_leaves_no_row_from_after_its_transactions_snapshot(both, shared_cluster):
+    both[0].execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")
+    both[1].execute(put((1, 10)))
+    assert outcome(both[0], f"TRUNCATE t; {put((2, 20))}; COMMIT") == "40001"
+    assert outcome(both[0], f"BEGIN ISOLATION LEVEL REPEATABLE READ; TRUNCATE t; {put((2, 20))}; COMMIT") == "COMMIT"
+    assert rows(shared_cluster) == [(2, 20)]
+
+
+@pytest.mark.parametrize(
+    ("read", "change", "expected"),
+    [
+        ("t", f"ALTER TABLE t RENAME TO old; CREATE TABLE t {KINDS['series']}", "40001"),
+        ("t", "ALTER TABLE t DROP v; ALTER TABLE t ADD v int", "40001"),
+        ("of_t", "CREATE OR REPLACE VIEW of_t AS SELECT k FROM t WHERE false", "40001"),
+        ("of_t", "ALTER TABLE t ADD w int; ALTER TABLE t ADD site text TAG", "COMMIT"),
+    ],
+)
+def test_a_serializable_transaction_fails_if_what_it_has_read_is_replaced(both, read, change, expected):
+    both[0].execute("CREATE VIEW of_t AS SELECT k FROM t")
+    both[0].execute(f"{SERIALIZABLE}; TABLE {read}; INSERT INTO u (k) VALUES (1)")
+    both[1].execute(f"{SERIALIZABLE}; TABLE u; {change}; COMMIT")
+    assert outcome(both[0], "COMMIT") == expected
+
+
+def test_a_lone_serializable_insert_that_passes_over_a_row_does_not_commit_after_its_deletion(both, shared_cluster):
+    """In one order no row of the key is left, and in the other two are."""
+    inserter, deleter = both
+    inserter.execute("SET default_transaction_isolation = serializable")
+    pauses = random.Random(1)
+    for key in range(40):
+        deleter.execute(put((key, 0)))
+        deleter.execute(f"{SERIALIZABLE}; DELETE FROM t WHERE k = {key}")
+        outcomes = []
+        commit = threading.Timer(pauses.random() / 200, lambda outcomes=outcomes: outcomes.append(outcome(deleter, "COMMIT")))
+        commit.start()
+        time.sleep(pauses.random() / 200)
+        outcomes.append(outcome(inserter, f"INSERT INTO t VALUES ({key}, 1, '2026-03-01Z'), ({key}, 1, '2025-03-01Z') ON CONFLICT DO NOTHING"))
+        commit.join()
+        assert "40001" in outcomes or shared_cluster.value(f"SELECT count(*) FROM t WHERE k = {key}") != 1, outcomes
+
+
+def test_a_lone_delete_of_many_ordinary_rows_waits_for_their_locks(both, shared_cluster):
+    both[0].execute(f"DROP TABLE t; CREATE TABLE t {KINDS['keyed']}")
+    both[0].execute("INSERT INTO t SELECT g, 0 FROM generate_series(1, 100001) g")
+    both[0].execute("BEGIN; UPDATE t SET v = 1 WHERE k = 1; INSERT INTO t VALUES (0, 0)")
+    both[1].execute("SET lock_timeout = '200ms'")
+    assert outcome(both[1], "DELETE FROM t") == "55P03"
+    both[1].execute("RESET lock_timeout")
+    with waiting(both[1], "DELETE FROM t", "DELETE 100002"):
+        both[0].execute("COMMIT")
+    assert rows(shared_cluster) == []
+
+
+def test_a_rollback_to_a_savepoint_forgets_a_change_of_type_and_lets_the_writers_go(both, shared_cluster):
+    both[0].execute("BEGIN; SAVEPOINT s; ALTER TABLE t ALTER v TYPE bigint; ROLLBACK TO s")
+    both[1].execute("SET statement_timeout = '20s'")
+    inserting = in_background(both[1], put((1, 10)))
+    while not inserting.done():
+        # A hold lasts for 30 s while its transaction is busy.
+        both[0].execute("TABLE u")
+    assert inserting.result() == "INSERT 0 1"
+    assert outcome(both[0], "INSERT INTO u (k) VALUES (1); COMMIT") == "COMMIT"
+    assert shared_cluster.value("SELECT count(*) FROM t, u") == 1
