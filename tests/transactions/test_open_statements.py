@@ -23,7 +23,7 @@ def both(shared_cluster):
 @pytest.mark.parametrize(
     ("change", "expected"),
     [
-        ("ALTER TABLE t ADD w int; ALTER TABLE t ADD site text TAG; COMMENT ON TABLE t IS 'why'", "COMMIT"),
+        ("ALTER TABLE t ADD w int; ALTER TABLE t ADD site text PRIMARY KEY; COMMENT ON TABLE t IS 'why'", "COMMIT"),
         ("ALTER TABLE t ADD w int NOT NULL DEFAULT 7; ALTER TABLE t ALTER w DROP DEFAULT", "40001"),
         ("ALTER TABLE t ADD w int DEFAULT 7; ALTER TABLE t ALTER w DROP DEFAULT", "40001"),
         ("ALTER TABLE t ALTER v TYPE bigint USING coalesce(v, 7)", "40001"),
@@ -63,7 +63,7 @@ def test_a_truncate_leaves_no_row_from_after_its_transactions_snapshot(both, sha
         ("t", f"ALTER TABLE t RENAME TO old; CREATE TABLE t {KINDS['series']}", "40001"),
         ("t", "ALTER TABLE t DROP v; ALTER TABLE t ADD v int", "40001"),
         ("of_t", "CREATE OR REPLACE VIEW of_t AS SELECT k FROM t WHERE false", "40001"),
-        ("of_t", "ALTER TABLE t ADD w int; ALTER TABLE t ADD site text TAG", "COMMIT"),
+        ("of_t", "ALTER TABLE t ADD w int; ALTER TABLE t ADD site text PRIMARY KEY", "COMMIT"),
     ],
 )
 def test_a_serializable_transaction_fails_if_what_it_has_read_is_replaced(both, read, change, expected):

@@ -151,3 +151,10 @@ def test_a_statement_that_fails_saves_nothing_in_a_temporary_table(node, stateme
         connection.execute("INSERT INTO own VALUES ('2026-03-01Z', 1), ('2026-02-01Z', 3)")
         assert outcome(connection, statement) == "23505"
         assert connection.execute("SELECT v FROM own ORDER BY v").fetchall() == [(1,), (3,)]
+
+
+@pytest.mark.parametrize("options", ["", "WITH (shards = 2)"])
+def test_a_unique_index_on_the_key_of_readings_refuses_a_second_row(node, options):
+    with node.connect() as connection:
+        connection.execute(f"CREATE TABLE u {KINDS['series']} {options}; CREATE UNIQUE INDEX ON u (time, k)")
+        assert [outcome(connection, f"INSERT INTO u VALUES (1, {v})") for v in (1, 1, 2)] == ["INSERT 0 1", "23505", "23505"]

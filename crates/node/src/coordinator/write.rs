@@ -194,8 +194,7 @@ impl Writer {
         origin: &Origin,
         abandoned: &CancellationToken,
     ) -> Result<(Saved, Stamp), Unconfirmed> {
-        let (partition, group_members) =
-            (write.partition.id, GroupMembers::from(&*write.partition));
+        let (partition, group_members) = (write.partition.id, self.members(&write.partition));
         let (saved, recovered) = loop {
             let own = self.in_flight.lock().begin();
             // Replicas then ignore it if it comes after this node's next write.
@@ -346,7 +345,7 @@ impl Writer {
         abandoned: Option<&CancellationToken>,
     ) -> Result<(), Unconfirmed> {
         let origin = &Origin::of(partition.table, counted.0, sender);
-        let (members, mut deadlines) = (&GroupMembers::from(partition), Deadlines::default());
+        let (members, mut deadlines) = (&self.members(partition), Deadlines::default());
         let id = self.in_flight.lock().begin();
         let outcome = loop {
             let delete = trefoil_store::Delete { id, rows: rows.clone(), counted };

@@ -10,8 +10,8 @@ use std::sync::Arc;
 use trefoil_catalog::{Expected, Redefinition, TableEntry, table_was_dropped};
 use trefoil_cluster::Snapshot;
 use trefoil_model::{
-    Declared, Edit, ErrorKind, Result, Rights, Table, TableChanges, TableDefinition, TableId,
-    TableKind, cut_name,
+    Declared, Edit, ErrorKind, OnDuplicate, Result, Rights, Table, TableChanges, TableDefinition,
+    TableId, TableKind, cut_name,
 };
 use trefoil_sql::Query;
 use trefoil_sql::statement::{Alteration, Hypertable, Key, TableName};
@@ -62,7 +62,9 @@ impl Session {
             );
         } else if !table.has_no_key() {
             return match key.is_primary {
-                false if table.key().iter().all(|it| wanted.contains(it)) => Ok(id),
+                false if table.key().iter().all(|it| wanted.contains(it)) => {
+                    self.refuse_duplicates(&entry).await.map(|()| id)
+                }
                 false => Err(ErrorKind::Unsupported
                     .error("a unique index besides another key is not supported")),
                 true => {
@@ -80,6 +82,16 @@ impl Session {
             _ => Table::new(definition.with_declared(columns)?)?,
         };
         self.replace_by_copy(&entry, new).await
+    }
+
+    /// Has a table's key act as a unique index. Only that of readings may let a row be written twice.
+    async fn refuse_duplicates(&mut self, entry: &TableEntry) -> Result<()> {
+        if entry.table.declaration.kind != TableKind::Readings {
+            return Ok(());
+        }
+        let options = TableChanges { on_duplicate: Some(OnDuplicate::Error), ..Default::default() };
+        let changes = self.alter(entry.id, &[Alteration::Options(options)]).await?;
+        self.redefine(changes).await
     }
 
     /// Copies a table's rows to a new one with the same columns, which gets its name, its rights and its views.
