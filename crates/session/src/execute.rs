@@ -246,7 +246,6 @@ impl Session {
                 self.context();
                 let tables =
                     (self.transaction.definitions.hold_tables(), self.temporary.hold_tables());
-                self.cursors += 1;
                 let batches = answer.batches.inspect(move |_| _ = &tables).boxed();
                 Outcome::Declared(declaration.clone(), Answer { batches, ..answer })
             }
