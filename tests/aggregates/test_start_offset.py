@@ -24,6 +24,7 @@ from harness.steps.final_buckets import (
 POLICY = """SELECT add_continuous_aggregate_policy('daily', start_offset => interval '3 days',
     end_offset => interval '1 hour', schedule_interval => interval '1 hour')"""
 THIN = "DELETE FROM r WHERE turbine = 'T2' AND time < now() - interval '5 days'"
+FORCE = "CALL refresh_continuous_aggregate('daily', NULL, NULL, force => true)"
 
 
 @pytest.mark.parametrize(
@@ -56,13 +57,15 @@ def test_later_buckets_follow_a_deletion_and_earlier_ones_all_else(db):
     assert rows(db) == [row for row in before if row[0] < start or row[1] == "T1"]
 
 
-def test_a_refresh_computes_the_kept_buckets_of_its_range_again(db):
-    before = create(db)
+def test_only_a_forced_refresh_computes_the_kept_buckets_of_its_range_again(db):
+    create(db)
     [(day,)] = rows(db, "SELECT time_bucket('1 day', now() - interval '6 days')")
-    run(db, POLICY, THIN, LATE)
-    assert rows(db) == before
+    run(db, POLICY, LATE)
+    before = rows(db)
+    db.execute(THIN)
+    assert rows(db) == refreshed(db) == before
     [(snapshot,)] = rows(db, "SELECT trefoil_snapshot()")
-    db.execute("CALL refresh_continuous_aggregate('daily', %s, NULL)", [day])
+    db.execute("CALL refresh_continuous_aggregate('daily', %s, NULL, force => true)", [day])
     assert rows(db) == [row for row in before if row[0] < day] + [row for row in rows(db, DAYS) if row[0] >= day]
     db.execute(f"SET trefoil.snapshot = {snapshot}")
     assert rows(db) == before
@@ -122,12 +125,12 @@ def test_a_second_policy_replaces_the_first_unless_told_not_to(db):
     db.execute(THIN)
     assert rows(db) == before
     db.execute(longer, ["1 month", False])
-    refreshed(db)
+    db.execute(FORCE)
     assert_live(db)
 
 
 @pytest.mark.parametrize("older_than", ["interval '5 days'", "older_than => now() - interval '5 days', verbose => true"])
-def test_drop_chunks_empties_whole_windows_and_keeps_their_buckets(db, older_than):
+def test_drop_chunks_drops_whole_windows_and_keeps_their_buckets(db, older_than):
     before = create(db)
     [(day, windows)] = rows(db, """SELECT min(d), count(DISTINCT time_bucket('1 day', time))
         FROM r, (SELECT time_bucket('1 day', now() - interval '5 days')) a (d) WHERE time < d""")
@@ -189,7 +192,7 @@ def test_no_rows_are_deleted_under_an_aggregate_that_is_not_committed(db, deleti
 def test_a_block_cannot_refresh_kept_buckets_since_no_rollback_would_undo_that(db):
     before = create(db)
     run(db, POLICY, THIN, "BEGIN")
-    assert_refused(db, "CALL refresh_continuous_aggregate('daily', NULL, NULL)", "25001")
+    assert_refused(db, FORCE, "25001")
     db.execute("ROLLBACK")
     assert rows(db) == before
 

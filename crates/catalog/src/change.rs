@@ -506,7 +506,8 @@ impl Catalog {
         }
         let within = within.filter(|it| it.contains(time)).unwrap_or(entry.table.window_of(time));
         let (time, layouts) = (entry.window_within(time, within), entry.table.layouts.clone());
-        let is_in_trash = entry.trash.windows.contains_key(&time.first);
+        let is_in_trash = entry.trash.windows.contains_key(&time.first)
+            && !entry.dropped_times().contains(time.first);
         if is_in_trash || entry.restoring.is_none() && has_expired(&entry.table, time, now) {
             return Err(window_has_expired());
         }
@@ -545,7 +546,9 @@ impl Catalog {
         };
         let partitions = shards.iter().enumerate().map(partition).collect();
         let window = Arc::new(Window { time, partitions, map: map.clone().into() });
-        Arc::make_mut(self.table_mut(table)?).windows.insert(time.first, window);
+        let entry = Arc::make_mut(self.table_mut(table)?);
+        entry.outdate_dropped(time);
+        entry.windows.insert(time.first, window);
         self.last_id += shards.len() as u64;
         self.partitions_placed += shards.len() as u64;
         self.purge_for_room();

@@ -182,10 +182,10 @@ impl Catalog {
             if let Some(aggregate) = entry.table.continuous() {
                 let holdings = &aggregate.holdings;
                 let finals_in =
-                    |windows: TimeSet| holdings.stored_in(&windows).intersect(&holdings.finals());
+                    |windows: TimeSet| holdings.stored_in(&windows).intersect(&holdings.frozen());
                 let finals = finals_in(own.iter().map(|it| it.time).collect());
                 // Buckets that were final in the oldest copy are on the disks.
-                let earlier = then.and_then(|it| Some(it.table.continuous()?.holdings.finals()));
+                let earlier = then.and_then(|it| Some(it.table.continuous()?.holdings.frozen()));
                 let mut after = holdings.clone();
                 let raw = aggregate.source.filter(|_| aggregate.is_following);
                 if let Some(raw) = raw.and_then(|id| self.tables.get_mut(&id)).map(Arc::make_mut) {
@@ -198,7 +198,7 @@ impl Catalog {
                     let live = raw.windows.values().map(|it| it.time).collect();
                     after.thaw(self.changed, &holdings.returned(raw.id, &live));
                 }
-                let wrong = after.finals().without(&earlier.unwrap_or_default());
+                let wrong = after.frozen().without(&earlier.unwrap_or_default());
                 own.retain(|it| !finals_in(it.time.into()).intersect(&wrong).is_empty());
             } else if then
                 .is_some_and(|it| it.restoring.is_none() && !entry.replaces_a_column_of(&it.table))

@@ -23,8 +23,13 @@ impl Fix {
     /// A node tells the others of a failed request, by a new call.
     pub const UNDATED_LINES: Self =
         Self { format: 20, gain: "lines without a time can be sent again through another node" };
+    /// The catalog names kept groups and dropped windows, and a commit says when its rows were held against those.
+    pub const KEPT_GROUPS: Self = Self {
+        format: 20,
+        gain: "old rows can be deleted while an aggregate keeps their statistics",
+    };
 
-    const ALL: &[Self] = &[Self::NEW_SERIES_REFUSED_ALONE, Self::UNDATED_LINES];
+    const ALL: &[Self] = &[Self::NEW_SERIES_REFUSED_ALONE, Self::UNDATED_LINES, Self::KEPT_GROUPS];
 }
 
 impl Catalog {

@@ -52,7 +52,7 @@ mod windows;
 mod withdrawals;
 
 pub use aggregates::{
-    Footprint, Recomputation, Upkeep, bucket_is_final, kept_buckets_were_written,
+    Footprint, Frozen, Recomputation, Upkeep, buckets_have_changed, kept_buckets_were_written,
 };
 pub use assignment::{WEIGHED_KEYS, Weight, assign_keys};
 pub use audit::{AuditLog, Event, EventKind};

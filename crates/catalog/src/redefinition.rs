@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trefoil_model::{
-    ColumnEdit, Edit, Error, ErrorKind, PartitionId, Result, SchemaEdit, SchemaRights, Stamp,
-    TEMPORARY, Table, TableId, TimeSet, WHOLE_DATABASE, cut_name, full_name,
+    ColumnEdit, Edit, Error, ErrorKind, Groups, PartitionId, Result, SchemaEdit, SchemaRights,
+    Stamp, TEMPORARY, Table, TableId, TimeSet, WHOLE_DATABASE, cut_name, full_name,
 };
 
 use crate::{Catalog, Recomputation, TableEntry};
@@ -49,13 +49,17 @@ pub enum Redefinition {
     Trace(TableId, BTreeSet<TableId>),
     /// Outdates the expired windows of a table that an `UPDATE` or a `DELETE` has [missed](TableEntry::windows_missed_at).
     Outdate(TableId, Vec<PartitionId>),
-    /// Has a continuous aggregate [keep](trefoil_model::Holdings::keep) these buckets through a deletion of their raw rows.
-    /// It fails if one of them is [stale](Catalog::stale_buckets).
+    /// What format 18 has for `KeepGroups`.
     Keep(TableId, TimeSet),
     /// Has a continuous aggregate compute buckets again.
     Recompute(TableId, Box<Recomputation>),
     /// Changes the rights on a schema, or on the database.
     Schema(String, SchemaEdit),
+    /// Has a continuous aggregate [keep](trefoil_model::Holdings::keep_groups) some groups of these buckets as they are
+    /// stored. It fails if one of the buckets is [stale](Catalog::stale_buckets). Since format 20.
+    KeepGroups(TableId, Groups, TimeSet),
+    /// Moves windows of a table to the trash, which makes their buckets final. It fails likewise. Since format 20.
+    DropWindows(TableId, Vec<PartitionId>),
 }
 
 impl Redefinition {
@@ -70,6 +74,8 @@ impl Redefinition {
             | Self::Trace(table, _)
             | Self::Outdate(table, _)
             | Self::Keep(table, _)
+            | Self::KeepGroups(table, ..)
+            | Self::DropWindows(table, _)
             | Self::Recompute(table, _)
             | Self::Tie(table, _) => Some(*table),
             Self::CreateSchema(_) | Self::DropSchema(_) | Self::Schema(..) => None,
@@ -94,7 +100,8 @@ impl Catalog {
                 seen.tables.retain(|id, it| id == table || it.name_at(stamp) != Some(&name));
             }
             if let Redefinition::Edit(table, _)
-            | Redefinition::Keep(table, _)
+            | Redefinition::KeepGroups(table, ..)
+            | Redefinition::DropWindows(table, _)
             | Redefinition::Recompute(table, _) = change
             {
                 seen.rewind(*table, stamp);
@@ -275,6 +282,14 @@ impl Catalog {
             Redefinition::Keep(view, buckets) => {
                 self.change_aggregate(*view, |_, it| it.holdings.keep(stamp, buckets));
             }
+            Redefinition::KeepGroups(view, groups, buckets) => {
+                self.change_aggregate(*view, |_, it| {
+                    it.holdings.keep_groups(stamp, groups, buckets)
+                });
+            }
+            Redefinition::DropWindows(table, windows) => {
+                self.drop_windows(stamp, *table, windows)?
+            }
             Redefinition::Recompute(view, how) => self.recompute(stamp, *view, how)?,
             Redefinition::Trace(view, origins) => {
                 let view = self.tables.get_mut(view).ok_or_else(was_lost)?;
@@ -336,6 +351,9 @@ impl Catalog {
         let mut after = before.edited(edit)?;
         if let (Edit::Column(at, ColumnEdit::Drop), true) = (edit, !self.replays_before(17)) {
             Arc::make_mut(&mut after.declaration).notes.dropped.insert(*at);
+        }
+        if let Edit::StartInterval(..) = edit {
+            after.continuous_mut().into_iter().for_each(|it| it.policy_set = stamp);
         }
         let mut sources = before.view().into_iter().flat_map(|it| &it.sources);
         if sources.any(|it| !after.reads(&it.table)) {

@@ -62,6 +62,7 @@ fn of_definition(change: &Redefinition, all: &[Redefinition]) -> bool {
         Schema(_, SchemaEdit::Defaults(..) | SchemaEdit::Restore(_)) | DropSchema(_) => false,
         Show { .. } | CreateSchema(_) | Drop(_) | Supersede(..) => false,
         Tie(..) | Expect(..) | Trace(..) | Outdate(..) | Keep(..) | Recompute(..) => false,
+        KeepGroups(..) | DropWindows(..) => false,
     }
 }
 
@@ -76,6 +77,7 @@ fn of_table(edit: &Edit) -> bool {
         // A view's new query may show less.
         Edit::Query(..) => true,
         Edit::Reserve(_) | Edit::ReserveTag(_) | Edit::Show(..) | Edit::Column(..) => false,
-        Edit::Move(..) | Edit::Options(_) | Edit::Comment(_) | Edit::StartOffset(_) => false,
+        Edit::Move(..) | Edit::Options(_) | Edit::Comment(_) => false,
+        Edit::StartOffset(_) | Edit::StartInterval(..) => false,
     }
 }

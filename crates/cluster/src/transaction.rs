@@ -71,6 +71,9 @@ pub trait Transaction: Send + Sync {
     /// Whether it has no change of rows to commit.
     fn is_empty(&self) -> bool;
 
+    /// Covers the times of the rows that it has inserted or updated in a table.
+    fn times_of_values(&self, table: TableId) -> TimeSet;
+
     /// Stages all that is buffered, and tells a query where to find the transaction's changes.
     fn own_writes(&self) -> BoxFuture<'_, Result<BTreeMap<TableId, OwnWrites>>>;
 

@@ -30,6 +30,8 @@ pub enum Edit {
     StartOffset(Option<Duration>),
     /// Like `Reserve`, for a tag. Until it is shown, others' rows have the empty text in it.
     ReserveTag(Column),
+    /// Like `StartOffset`, with the [interval](crate::Continuous::start_interval) too. Since format 20.
+    StartInterval(Duration, (i32, i32, i64)),
 }
 
 /// A change to one column.
@@ -71,8 +73,9 @@ impl Table {
             Edit::Column(at, edit) => table.edit_column(*at, edit)?,
             Edit::Comment(text) => Arc::make_mut(&mut table.declaration).comment.clone_from(text),
             Edit::Query(view, columns) => table.replace_query(view, columns)?,
-            Edit::StartOffset(offset) => {
-                table.continuous_mut().into_iter().for_each(|it| it.start_offset = *offset)
+            Edit::StartOffset(offset) => table.set_policy(*offset, None),
+            Edit::StartInterval(offset, interval) => {
+                table.set_policy(Some(*offset), Some(*interval))
             }
         }
         table.check_declared_names().map(|()| table)
@@ -83,6 +86,12 @@ impl Table {
         let others = (2..).map(|number| format!("{number}_{name}"));
         let mut names = [name.into()].into_iter().chain(others).map(|it| cut_name(&it).to_owned());
         names.find(|it| self.column(it).is_none()).expect("there are more numbers than columns")
+    }
+
+    fn set_policy(&mut self, offset: Option<Duration>, interval: Option<(i32, i32, i64)>) {
+        if let Some(aggregate) = self.continuous_mut() {
+            (aggregate.start_offset, aggregate.start_interval) = (offset, interval);
+        }
     }
 
     fn declare(&mut self, at: usize, column: Declared) {

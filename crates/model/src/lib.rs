@@ -53,7 +53,7 @@ pub use grouping::{
     Condition, Constant, Formula, Function, Grid, Grouping, Limit, Measure, Operand, Outer,
     SpanRows, Spans, ValueSet, WHOLE_NUMBER,
 };
-pub use holdings::Holdings;
+pub use holdings::{Groups, Holdings};
 pub use id::{
     Attempt, Author, Fence, LogIndex, LogPosition, MemberId, NodeId, PartitionId, TableId, Term,
     Threshold, WriteId,

@@ -34,9 +34,15 @@ pub struct Continuous {
     pub switched: Stamp,
     /// Whether it follows them now.
     pub is_following: bool,
-    /// From its refresh policy. Buckets that are older than this are [kept](Holdings::keep) when their raw rows are deleted.
+    /// From its refresh policy. Buckets that are older than this are [kept](Holdings::keep_groups) when their raw rows are deleted.
     #[serde(default, deserialize_with = "crate::format::since_18")]
     pub start_offset: Option<Duration>,
+    /// The same in months, days and microseconds, unless it was set before format 20.
+    #[serde(default, deserialize_with = "crate::format::since_18")]
+    pub start_interval: Option<(i32, i32, i64)>,
+    /// The stamp at which that was set.
+    #[serde(default, deserialize_with = "crate::format::since_18")]
+    pub policy_set: Stamp,
 }
 
 /// A column of a continuous aggregate by which it groups.
@@ -91,9 +97,11 @@ impl Buckets {
 /// Some of a continuous aggregate's rows, for the server's own queries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AggregatePart {
-    /// The buckets of this time, computed from the raw rows.
+    /// The buckets of this time, computed from the raw rows. It lacks their kept groups.
     Computed(TimeRange),
-    /// Those that are [deletable](Holdings::deletable).
+    /// The [kept groups](Holdings::kept_groups) of this time.
+    Kept(TimeRange),
+    /// The buckets that are [deletable](Holdings::deletable), and all kept groups.
     Deletable,
     /// All the others.
     Live,
@@ -107,8 +115,24 @@ impl AggregatePart {
 impl Continuous {
     /// One that has stored no bucket, and has yet to follow its table.
     pub fn new(keys: Vec<GroupKey>, grid: Buckets) -> Self {
-        let (source, switched, is_following, start_offset) = Default::default();
-        Self { keys, holdings: Holdings::new(grid), source, switched, is_following, start_offset }
+        let (source, switched, is_following) = Default::default();
+        let (start_offset, start_interval, policy_set) = Default::default();
+        let holdings = Holdings::new(grid);
+        Self {
+            keys,
+            holdings,
+            source,
+            switched,
+            is_following,
+            start_offset,
+            start_interval,
+            policy_set,
+        }
+    }
+
+    /// Whether a deletion that was worked out at a stamp may not have known of its policy.
+    pub fn has_policy_after(&self, stamp: Stamp) -> bool {
+        self.start_offset.is_some() && self.policy_set.max(self.switched) > stamp
     }
 
     /// The groups of just the raw rows in a scope, if no group can have others too.

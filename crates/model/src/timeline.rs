@@ -114,6 +114,11 @@ impl TimeSet {
         left.into_iter().map(|(first, last)| TimeRange { first, last }).collect()
     }
 
+    /// Its times and those of `other`.
+    pub fn union(&self, other: &Self) -> Self {
+        self.iter().chain(other.iter()).collect()
+    }
+
     /// Its times that `other` has too.
     pub fn intersect(&self, other: &Self) -> Self {
         self.without(&self.without(other))

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
+use arrow::datatypes::DataType;
 use datafusion::common::{Column, ScalarValue};
 use datafusion::logical_expr::{Expr, cast, lit};
 use trefoil_model::{ErrorKind, Filter, Result, Scope, Table, Tag, TagRange, TagSet, TimeRange};
@@ -42,17 +43,22 @@ pub fn narrowed(table: &Table, filter: &Filter, scope: &Scope) -> Result<Filter>
 }
 
 fn in_box(table: &Table, sets: &BTreeMap<usize, TagSet>) -> Expr {
-    let in_set = |(&at, set): (&usize, &TagSet)| {
-        let mut column = Expr::from(Column::new_unqualified(&table.columns[at].name));
-        if table.columns[at].ty.arrow().is_integer() {
-            column = cast(column, arrow::datatypes::DataType::Int64);
-        }
-        match set.points().filter(|it| !it.is_empty()) {
-            Some(points) => column.in_list(points.into_iter().map(literal).collect(), false),
-            None => balanced(set.0.iter().map(|it| within(&column, it)).collect(), Expr::or, false),
-        }
+    let of_tag = |(&at, set): (&usize, &TagSet)| {
+        let column = Column::new_unqualified(&table.columns[at].name).into();
+        in_set(column, &table.columns[at].ty.arrow(), set)
     };
-    balanced(sets.iter().map(in_set).collect(), Expr::and, true)
+    balanced(sets.iter().map(of_tag).collect(), Expr::and, true)
+}
+
+/// Whether a tag, which is stored as `ty`, has one of some values.
+pub(crate) fn in_set(mut column: Expr, ty: &DataType, set: &TagSet) -> Expr {
+    if ty.is_integer() {
+        column = cast(column, DataType::Int64);
+    }
+    match set.points().filter(|it| !it.is_empty()) {
+        Some(points) => column.in_list(points.into_iter().map(literal).collect(), false),
+        None => balanced(set.0.iter().map(|it| within(&column, it)).collect(), Expr::or, false),
+    }
 }
 
 fn within(column: &Expr, (low, high): &TagRange) -> Expr {
@@ -73,7 +79,7 @@ fn literal(tag: &Tag) -> Expr {
 }
 
 /// Joins conditions into a shallow tree. `of_none` is its value if there is none.
-fn balanced(mut terms: Vec<Expr>, join: fn(Expr, Expr) -> Expr, of_none: bool) -> Expr {
+pub(crate) fn balanced(mut terms: Vec<Expr>, join: fn(Expr, Expr) -> Expr, of_none: bool) -> Expr {
     if terms.len() < 2 {
         return terms.pop().unwrap_or(lit(of_none));
     }

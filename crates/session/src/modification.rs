@@ -10,6 +10,7 @@
 //! It is one entry of `system.queries` throughout, and can be cancelled until it is handed to the logs.
 
 use std::borrow::Cow;
+use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::cast;
@@ -28,6 +29,7 @@ use trefoil_sql::Query;
 use trefoil_sql::statement::{ASSIGN, Modification, Noun};
 
 use super::moving::changes_key;
+use super::upkeep::Watch;
 use super::write::{Ingest, check_not_materialized, insert};
 use super::{Access, Outcome, Session};
 
@@ -139,10 +141,17 @@ impl Session {
         let before = rows.savepoint();
         loop {
             tries -= 1;
-            match self
-                .try_to_modify_rows([statement; 2], parameters.into(), settings, fresh.take())
-                .await
-            {
+            let mut watch = None;
+            let count = self
+                .try_to_modify_rows(
+                    [statement; 2],
+                    parameters.into(),
+                    settings,
+                    fresh.take(),
+                    &mut watch,
+                )
+                .await;
+            match Box::pin(self.keep_watched(watch, count)).await {
                 Err(error) if error.kind == ErrorKind::Conflict && tries > 0 => {
                     rows.roll_back_to(before)
                 }
@@ -152,12 +161,14 @@ impl Session {
     }
 
     /// Runs a `statement` that is the client's, or else a step of the one that it has `asked` for.
+    /// If it leaves a `watch`, it has not committed, and what that has seen must be [kept](Self::keep_watched).
     pub(super) async fn try_to_modify_rows(
         &mut self,
         [statement, asked]: [&Modification; 2],
         parameters: Vec<ScalarValue>,
         settings: &Settings,
         fresh: Option<Snapshot>,
+        watch: &mut Option<Arc<Watch>>,
     ) -> Result<usize> {
         let (name, privilege) = (&statement.table, privilege_for(statement));
         let load = match fresh {
@@ -170,14 +181,14 @@ impl Session {
         let (table, read) = load.stored_rows_read();
         let settings = insert::at_snapshot_of(&load, settings);
         let answer = self.engine.run(&query, parameters.clone(), &settings).await?;
-        let mut ingest = Ingest::of_columns(load, columns);
+        *watch = Box::pin(self.watch(asked, table, read)).await?;
+        let mut ingest = Ingest::of_columns(load.watched_by(watch.clone()), columns);
         let rows = ingest
             .append_all(answer, (&self.engine, &settings), (&query, &parameters))
             .await? as u64;
-        let consequences = self.consequences_of(asked, &parameters, table, read, rows);
-        let consequences = Box::pin(consequences).await?;
-        self.define_unchecked(consequences);
-        ingest.load.set_commits(self.commits_by_rows());
+        Box::pin(self.check_may_lose(asked, table, rows)).await?;
+        Box::pin(self.outdate_for(asked, (&parameters, &settings), table, read)).await?;
+        ingest.load.set_commits(self.commits_by_rows() && watch.is_none());
         ingest.finish().await
     }
 
@@ -201,11 +212,18 @@ impl Session {
                 }
                 found => found?,
             };
-            let consequences = self.consequences_of(delete, parameters, table, counted.stamp, rows);
-            let consequences = Box::pin(consequences).await?;
-            self.define_unchecked(consequences);
+            Box::pin(self.check_may_lose(delete, table, rows)).await?;
+            self.outdate(table, counted.stamp, counted.rows.time);
+            let watch = Box::pin(self.watch(delete, table, counted.stamp)).await?;
+            let watch = watch.filter(|it| it.meets(&counted));
             let can_list = rows <= MAX_LISTED_ROWS && self.can_list(table);
-            let is_alone = self.commits_by_rows() && transaction.is_empty() && !self.is_isolated();
+            if let Some(watch) = watch.as_ref().filter(|_| !can_list) {
+                Box::pin(self.keep_range(watch, &counted)).await?;
+            }
+            let is_alone = watch.is_none()
+                && self.commits_by_rows()
+                && transaction.is_empty()
+                && !self.is_isolated();
             // The rows of an ordinary table wait for their locks, as an `UPDATE` of them would.
             let kind =
                 cluster.catalog().tables.get(&table).map(|it| it.table.declaration.kind.clone());

@@ -19,7 +19,9 @@ const VOLATILE: [&str; 5] = ["random", "random_normal", "gen_random_uuid", "uuid
 pub(crate) fn changes_key(statement: &Modification, table: &Table) -> bool {
     let mut columns =
         statement.assignments.iter().filter_map(|it| table.declared_named(&it.0).ok());
-    columns.any(|at| !table.values.contains(&at))
+    let is_grouped_by =
+        |at| table.continuous().is_some_and(|it| it.keys.iter().any(|key| key.column == at));
+    columns.any(|at| !table.values.contains(&at) || is_grouped_by(at))
 }
 
 impl Session {
@@ -34,6 +36,7 @@ impl Session {
         if Lexer::new(&statement.rows.text).names().any(|it| VOLATILE.contains(&&*it)) {
             return Err(ErrorKind::Unsupported.error("changing a key at random is not supported"));
         }
+        Box::pin(self.store_before_moving(&fresh, &statement.table)).await?;
         let (rows, mut tries) = (self.rows()?, if self.is_isolated() { 1 } else { TRIES });
         let before = rows.savepoint();
         loop {
@@ -59,9 +62,11 @@ impl Session {
             self.load_in_transaction_at(snapshot.clone(), &statement.table, Privilege::Update)?;
         let (query, target) = successors(statement, load.table())?;
         let load = self.noting_ties(load.of_moved_rows()?);
-        let steps = [&statement.as_deletion(), statement];
-        let deleted =
-            self.try_to_modify_rows(steps, parameters.into(), settings, Some(snapshot)).await?;
+        let (steps, mut watch) = ([&statement.as_deletion(), statement], None);
+        let deleted = self
+            .try_to_modify_rows(steps, parameters.into(), settings, Some(snapshot), &mut watch)
+            .await?;
+        let load = load.watched_by(watch.clone());
         let inserted =
             insert::query(load, &self.engine, settings, &target, &query, parameters.into()).await?;
         if inserted != deleted {
@@ -69,7 +74,7 @@ impl Session {
                 "changing the keys of rows that a condition picks by chance is not supported",
             ));
         }
-        Ok(inserted as u64)
+        Box::pin(self.keep_watched(watch, Ok(inserted as u64))).await
     }
 }
 

@@ -2,12 +2,16 @@
 //!
 //! The holdings are part of the aggregate's definition. So a backup has them, and a cached plan ends when they change.
 
+mod frozen;
+mod keeping;
 #[cfg(test)]
 mod lifetimes;
 #[cfg(test)]
 pub(crate) mod model;
 mod recompute;
 mod reconcile;
+#[cfg(test)]
+mod thinning;
 
 use std::sync::Arc;
 
@@ -17,8 +21,10 @@ use trefoil_model::{
     TableKind, TimeRange, TimeSet,
 };
 
+pub use self::frozen::Frozen;
+pub use self::keeping::kept_buckets_were_written;
 pub use self::recompute::Recomputation;
-use crate::{Catalog, Change, Redefinition, TableEntry};
+use crate::{Catalog, Fix, TableEntry};
 
 /// An hour, in microseconds.
 const OVERDUE: i64 = 3_600_000_000;
@@ -36,7 +42,7 @@ pub enum Upkeep {
     Revive(TableId, Stamp, TimeSet),
     /// Only logs of format 17 have it.
     KeepFinal(TableId, TimeSet),
-    /// Opens the buckets within some time that an aggregate has [kept](Holdings::keep), for a refresh.
+    /// Opens the buckets within some time that an aggregate has [kept](Holdings::keep_groups), for a forced refresh.
     Release(TableId, TimeRange),
     /// Changes nothing, but fails unless a job still has all the buckets of some time. It is committed with their rows.
     Expect(TableId, u64, TimeRange),
@@ -47,24 +53,11 @@ pub enum Upkeep {
 pub struct Footprint {
     /// The times of its rows, and perhaps more.
     pub times: TimeSet,
-    /// The stamp at which it was worked out, if it rests on what was read.
+    /// For an aggregate's own rows and for a deletion, the stamp at which it was worked out. For other rows, one up to
+    /// which they have been held against all that is [`Frozen`].
     pub read: Option<Stamp>,
     /// Whether it only removes rows.
     pub deletes: bool,
-}
-
-impl Change {
-    /// The buckets that it has aggregates [keep](Redefinition::Keep).
-    pub(crate) fn kept_buckets(&self) -> impl Iterator<Item = (TableId, &TimeSet)> {
-        let definitions = self.leaves().into_iter().flat_map(|leaf| match leaf {
-            Self::Redefine(all) => &all[..],
-            _ => &[],
-        });
-        definitions.filter_map(|definition| match definition {
-            Redefinition::Keep(aggregate, buckets) => Some((*aggregate, buckets)),
-            _ => None,
-        })
-    }
 }
 
 impl Catalog {
@@ -118,16 +111,23 @@ impl Catalog {
         {
             return Err(buckets_have_changed());
         }
-        let is_too_late = |finals: &TimeSet| !write.times.intersect(finals).is_empty();
-        match self.final_buckets(table).find(|it| !write.deletes && is_too_late(&it.1)) {
-            None => Ok(()),
-            Some((view, _)) => Err(bucket_is_final(view)),
+        let aggregates = self.followers(table).filter(|it| it.1.is_following);
+        let meets = |buckets: TimeSet| !write.times.intersect(&buckets).is_empty();
+        for (view, aggregate @ Continuous { holdings, .. }) in aggregates {
+            let judged = write.read.unwrap_or(Stamp(i64::MIN));
+            let has_changed = match (self.has(Fix::KEPT_GROUPS), write.deletes) {
+                (false, false) if meets(holdings.expired()) => {
+                    return Err(frozen::refusal(view, true));
+                }
+                (false, _) => false,
+                (true, false) => meets(holdings.frozen_after(judged)),
+                (true, true) => aggregate.has_policy_after(judged) && !write.times.is_empty(),
+            };
+            if has_changed {
+                return Err(buckets_have_changed());
+            }
         }
-    }
-
-    /// Each aggregate of a table, with the times for which it lets the table take no rows.
-    pub fn final_buckets(&self, table: TableId) -> impl Iterator<Item = (&TableEntry, TimeSet)> {
-        self.aggregates_of(table).map(|(view, holdings)| (view, holdings.expired()))
+        Ok(())
     }
 
     /// The buckets of an aggregate that are within its own retention, or were stored in a window that still is.
@@ -140,6 +140,19 @@ impl Catalog {
         holdings.buckets_within(time).iter().chain(holdings.to_renew_in(&oldest).iter()).collect()
     }
 
+    /// The buckets for which an aggregate's own windows that are past its retention do not have the right rows.
+    fn outdated_past_retention(
+        &self,
+        view: &TableEntry,
+        holdings: &Holdings,
+        stamp: Stamp,
+    ) -> TimeSet {
+        let retained = self.accepted_times(&view.table, stamp).first;
+        let all = view.windows.values().map(|it| it.time);
+        let old = all.chain(view.trash.expiries().map(|it| it.0)).filter(|it| it.last < retained);
+        holdings.outdated_in(&old.collect())
+    }
+
     /// Whether an aggregate keeps a window of its raw table from expiring.
     pub(crate) fn is_needed(&self, raw: &TableEntry, window: TimeRange, stamp: Stamp) -> bool {
         // Beyond its own retention it stores nothing. But a bucket that may get rows must not become final, and an
@@ -147,11 +160,7 @@ impl Catalog {
         let may_compute = |(view, holdings): (&TableEntry, &Holdings)| {
             let buckets = holdings.buckets_of(&window.into()).without(&holdings.finals());
             let writable = self.accepted_times(&raw.table, stamp).into();
-            let retained = self.accepted_times(&view.table, stamp).first;
-            let all = view.windows.values().map(|it| it.time);
-            let old =
-                all.chain(view.trash.expiries().map(|it| it.0)).filter(|it| it.last < retained);
-            let outdated = holdings.outdated_in(&old.collect());
+            let outdated = self.outdated_past_retention(view, holdings, stamp);
             [writable, outdated].iter().any(|it| !buckets.intersect(it).is_empty())
         };
         self.aggregate_that_needs(raw, window, stamp).is_some()
@@ -198,22 +207,6 @@ impl Catalog {
                 Severity::Warning.problem("aggregate_behind", message)
             })
         })
-    }
-
-    /// Those of some buckets of an aggregate whose stored rows may lack a write to the raw rows.
-    pub fn stale_buckets(&self, aggregate: TableId, buckets: &TimeSet) -> TimeSet {
-        let aggregate = self.tables.get(&aggregate).and_then(|it| it.table.continuous());
-        let stale = aggregate.map(|it| it.holdings.live().without(&it.holdings.held()));
-        stale.unwrap_or_default().intersect(buckets)
-    }
-
-    /// Fails if a change would [keep](Redefinition::Keep) stale buckets. This comes before any part of the change, since
-    /// the deletion that is committed with it reopens them all.
-    pub(crate) fn check_kept_buckets(&self, change: &Change) -> Result<()> {
-        match change.kept_buckets().any(|(id, kept)| !self.stale_buckets(id, kept).is_empty()) {
-            true => Err(kept_buckets_were_written()),
-            false => Ok(()),
-        }
     }
 
     /// Fails if a step may not be taken.
@@ -270,30 +263,10 @@ impl Catalog {
     }
 }
 
-fn buckets_have_changed() -> Error {
+/// What a write is told that was worked out before an aggregate froze or released some of its buckets.
+pub fn buckets_have_changed() -> Error {
     let error = ErrorKind::Conflict.error("the aggregate's buckets have changed meanwhile");
     error.with_hint("Run the statement again.")
-}
-
-/// What a commit is told that would keep [stale](Catalog::stale_buckets) buckets. It can be sent again once they are stored.
-pub fn kept_buckets_were_written() -> Error {
-    ErrorKind::Conflict
-        .error("buckets that an aggregate must keep are being written meanwhile")
-        .with_hint("Run the transaction again once those writes have ended.")
-}
-
-/// What a write is told that has a row of one of an aggregate's final buckets.
-pub fn bucket_is_final(aggregate: &TableEntry) -> Error {
-    let name = &aggregate.table.name;
-    let hint = match aggregate.dropped {
-        None => {
-            format!("give up those buckets: ALTER MATERIALIZED VIEW {name} COMPUTE FROM a time")
-        }
-        Some(_) => format!("give up the dropped aggregate: PURGE TRASH OF {name}"),
-    };
-    ErrorKind::TimeOutOfRange
-        .error(format!("some rows belong to buckets of \"{name}\" whose other rows have expired"))
-        .with_hint(format!("Leave the rows out, or {hint}."))
 }
 
 impl TableEntry {

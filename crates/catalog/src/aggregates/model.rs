@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use trefoil_model::{Grid, Materialized, TableChanges, View, ViewSource};
+use trefoil_model::{Grid, GroupKey, Materialized, TableChanges, View, ViewSource};
 
 use super::*;
 use crate::Change;
@@ -66,6 +66,10 @@ pub(crate) fn time_of(bucket: i64) -> TimeRange {
 
 impl World {
     pub fn new(format: u8) -> Self {
+        Self::with_keys(format, Vec::new())
+    }
+
+    pub fn with_keys(format: u8, keys: Vec<GroupKey>) -> Self {
         let mut world = Self { now: Stamp(10 * SECOND), ..Self::default() };
         world.change(Change::SetFormat { format, nodes_version: 0 });
         world.change(create_table("t", 1, None));
@@ -80,7 +84,7 @@ impl World {
             Some(Materialized {
                 view: View { text, sources, zone, date_order, has_old_buckets: true },
                 is_populated: true,
-                continuous: Some(Continuous::new(Vec::new(), grid)),
+                continuous: Some(Continuous::new(keys, grid)),
             });
         world.change(Change::CreateTable { table, request });
         world

@@ -47,7 +47,7 @@ impl Catalog {
         let holdings = &aggregate.continuous().ok_or_else(table_was_dropped)?.holdings;
         let last = self.accepted_times(&raw.table, stamp).first - 1;
         let expired = TimeSet::from(TimeRange { first: holdings.grid.bucket(*from).first, last });
-        let at_stake = if query.is_some() { holdings.last_stored() } else { holdings.finals() };
+        let at_stake = if query.is_some() { holdings.last_stored() } else { holdings.frozen() };
         if raw.table.retention.is_none() || expired.intersect(&at_stake).is_empty() {
             return Ok(());
         }

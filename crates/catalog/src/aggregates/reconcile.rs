@@ -3,7 +3,7 @@
 //! An aggregate follows the table that it is [tied](crate::ties) to, also while either is in the trash. Without such
 //! a table, all its stored buckets are final.
 
-use trefoil_model::{Continuous, Holdings, Stamp, TimeRange, TimeSet};
+use trefoil_model::{Continuous, Holdings, Stamp, TableId, TimeRange, TimeSet};
 
 use crate::{Catalog, TableEntry};
 
@@ -24,6 +24,13 @@ impl Catalog {
         self.change_aggregates(|this, entry, it| this.reconcile(entry, it, stamp));
     }
 
+    /// The same for those of one table, so that a transaction sees what its own change means for them.
+    pub(crate) fn reconcile_aggregates_of(&mut self, stamp: Stamp, raw: TableId) {
+        for id in Vec::from_iter(self.aggregates_of(raw).map(|it| it.0.id)) {
+            self.change_aggregate(id, |this, it| this.reconcile(&this.tables[&id], it, stamp));
+        }
+    }
+
     pub(crate) fn change_aggregates(
         &mut self,
         change: impl Fn(&Self, &TableEntry, &mut Continuous),
@@ -34,7 +41,7 @@ impl Catalog {
         }
     }
 
-    /// The buckets that lie wholly past a raw table's retention.
+    /// The buckets that lie wholly past a raw table's retention, and those of its dropped windows.
     pub(crate) fn expired_buckets(
         &self,
         raw: &TableEntry,
@@ -42,15 +49,16 @@ impl Catalog {
         stamp: Stamp,
     ) -> TimeSet {
         let last = self.accepted_times(&raw.table, stamp).first - 1;
-        holdings.buckets_within(TimeRange { last, ..TimeRange::default() })
+        let past = holdings.buckets_within(TimeRange { last, ..TimeRange::default() });
+        past.union(&holdings.buckets_of(&raw.dropped_times()))
     }
 
     fn reconcile(&self, entry: &TableEntry, aggregate: &mut Continuous, stamp: Stamp) {
-        let Continuous { holdings, source, switched, is_following, .. } = aggregate;
+        let Continuous { holdings, source, switched, is_following, policy_set, .. } = aggregate;
         if entry.restoring.is_some() {
             // One from a backup may have another cluster's ids and stamps, and a backup has no trash.
             if entry.created == stamp {
-                (*source, *switched, *is_following) = Default::default();
+                (*source, *switched, *is_following, *policy_set) = Default::default();
                 holdings.forget_purged(stamp, |_| TimeSet::default());
                 holdings.forget_stamps_below(Stamp(i64::MAX));
             }
@@ -77,6 +85,7 @@ impl Catalog {
         holdings.forget_purged(stamp, |id| {
             raw.filter(|it| it.id == id).map(|it| it.all_times()).unwrap_or_default()
         });
+        holdings.forget_needless_groups();
         let retained = TimeRange { last: i64::MAX, ..self.accepted_times(&entry.table, stamp) };
         let kept = entry.all_times().iter().chain([retained]).collect();
         holdings.forget_unstored(&holdings.buckets_of(&kept));

@@ -78,6 +78,42 @@ fn step(world: &mut World, rng: &mut SmallRng) {
     world.change(change);
 }
 
+/// An aggregate's holdings, with the fields that they had when the digests were taken.
+#[derive(serde::Serialize, serde::Deserialize)]
+struct OldHoldings {
+    grid: trefoil_model::Buckets,
+    buckets: Vec<(i64, (OldBucket, trefoil_model::Stamp))>,
+    raw: Vec<(i64, (OldRaw, trefoil_model::Stamp))>,
+    changed: trefoil_model::Stamp,
+    former: Vec<(trefoil_model::Stamp, OldHoldings)>,
+    #[serde(skip_serializing)]
+    groups: Vec<()>,
+}
+
+#[derive(serde::Serialize, serde::Deserialize)]
+enum OldBucket {
+    Open,
+    Filling(u64),
+    Held,
+    Shelved,
+    Outdated,
+    Kept,
+}
+
+#[derive(serde::Serialize, serde::Deserialize)]
+enum OldRaw {
+    Kept,
+    Absent,
+    Gone,
+    Aside(TableId),
+}
+
+fn as_then(holdings: &trefoil_model::Holdings) -> OldHoldings {
+    let old: OldHoldings = postcard::from_bytes(&postcard::to_stdvec(holdings).unwrap()).unwrap();
+    assert_eq!(old.groups, []);
+    old
+}
+
 /// A digest of the state after every step of some histories that begin in a format.
 fn digest(format: u8) -> u64 {
     let mut digest = 0_u64;
@@ -87,8 +123,8 @@ fn digest(format: u8) -> u64 {
             step(&mut world, rng);
             for entry in world.catalog.tables.values() {
                 let aggregate = entry.table.continuous();
-                let aggregate =
-                    aggregate.map(|it| (&it.holdings, it.source, it.switched, it.is_following));
+                let aggregate = aggregate
+                    .map(|it| (as_then(&it.holdings), it.source, it.switched, it.is_following));
                 let windows = (entry.live_times(), entry.trashed_times());
                 let state =
                     (&entry.table.name, entry.dropped, windows, &entry.lineage.ties, aggregate);

@@ -7,15 +7,18 @@
 //! A snapshot must keep its answer whatever is trashed or restored after it. So a table remembers
 //! between which stamps it, or one of its windows, was absent, until the horizon has passed them.
 
+mod dropped;
 mod outdated;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use trefoil_model::format::since_18;
-use trefoil_model::{Declared, ErrorKind, Result, Stamp, Table, TableId, TimeRange, TimeSet};
+use trefoil_model::{
+    Declared, ErrorKind, PartitionId, Result, Stamp, Table, TableId, TimeRange, TimeSet,
+};
 
 use crate::retention::has_expired;
 use crate::{Catalog, Partition, TableEntry, Window};
@@ -43,6 +46,9 @@ pub struct Trash {
     /// Each column that was dropped or renamed after one of the windows had expired: when, its position, and what it was.
     #[serde(default, deserialize_with = "since_18")]
     former_columns: Vec<(Stamp, usize, Declared)>,
+    /// The ids of the windows that were [dropped].
+    #[serde(default, deserialize_with = "since_18")]
+    dropped: BTreeSet<PartitionId>,
 }
 
 /// A window that is in the trash.
@@ -283,9 +289,10 @@ impl Catalog {
     pub(crate) fn restore_unexpired(&mut self, stamp: Stamp) {
         let now = self.time.for_retention(stamp);
         for entry in self.tables.values_mut() {
-            while let Some((&first, newest)) = entry.trash.windows.last_key_value()
-                && !has_expired(&entry.table, newest.window.time, now)
-            {
+            let newest_first = entry.trash.windows.values().rev().map(|it| &it.window);
+            let covered = newest_first.take_while(|it| !has_expired(&entry.table, it.time, now));
+            let returning = covered.filter(|it| entry.retains(it, now));
+            for first in Vec::from_iter(returning.map(|it| it.time.first)) {
                 Arc::make_mut(entry).restore_window(stamp, first);
             }
         }
@@ -413,6 +420,7 @@ impl TableEntry {
 
     pub(crate) fn trash_window(&mut self, stamp: Stamp, first: i64) {
         let Some(window) = self.windows.remove(&first) else { return };
+        self.trash.dropped.remove(&window.id());
         self.trash.windows.insert(first, Expired { at: stamp, window });
         self.trash.changed = stamp;
     }
@@ -439,7 +447,7 @@ impl TableEntry {
     /// Whether a window's grace period is over at the stamp `now`, whose `time` is that which retention goes by.
     fn is_overdue(&self, (expired, window): (Stamp, &Window), now: Stamp, time: i64) -> bool {
         self.trash.kept_until(expired, self.table.window_grace()) < now
-            && has_expired(&self.table, window.time, time)
+            && !self.retains(window, time)
     }
 
     pub(crate) fn has_overdue_windows(&self, now: Stamp, time: i64) -> bool {
@@ -454,6 +462,8 @@ impl TableEntry {
         outdated.retain(|key, window| !self.is_overdue((key.1, window), now, time));
         let trash = &mut self.trash;
         (trash.windows, trash.outdated) = (windows, outdated);
+        let left = BTreeSet::from_iter(trash.all().map(|it| it.1.id()));
+        trash.dropped.retain(|id| left.contains(id));
         let oldest = trash.oldest_expiry();
         trash.former_columns.retain(|it| oldest.is_some_and(|oldest| oldest < it.0));
         trash.window_absences.retain(|(absence, _)| now.horizon() < absence.end);

@@ -11,12 +11,11 @@ use trefoil_model::{
 };
 
 use super::TrashKey;
-use crate::retention::has_expired;
 use crate::{Catalog, TableEntry, Window};
 
 impl Window {
     /// Tells it from any other window, even of the same time.
-    pub(crate) fn id(&self) -> PartitionId {
+    pub fn id(&self) -> PartitionId {
         self.partitions[0].id
     }
 }
@@ -154,7 +153,7 @@ impl Catalog {
     pub fn trash_problems(&self) -> impl Iterator<Item = Problem> {
         let now = self.time.for_retention(self.changed);
         let lacks_rows = move |entry: &&Arc<TableEntry>| {
-            entry.trash.outdated.values().any(|it| !has_expired(&entry.table, it.time, now))
+            entry.trash.outdated.values().any(|it| entry.retains(it, now))
         };
         self.tables_at(self.changed).filter(lacks_rows).map(|entry| {
             let name = &entry.table.name;

@@ -15,12 +15,17 @@
 //!
 //! A final bucket is never filled. It is opened only when the very windows that it was computed from are back, or
 //! when a user asks for that. A bucket is also final while it is *kept* through a deletion of its raw rows.
+//! Mostly just some of its [groups] are kept. A group that is final or kept is *frozen*, and takes no rows.
 
+mod groups;
 mod replay;
 mod windows;
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
+pub use self::groups::Groups;
 use crate::timeline::Timeline;
 use crate::{Buckets, Stamp, TableId, TimeRange, TimeSet};
 
@@ -41,7 +46,7 @@ enum Bucket {
     Shelved,
     /// Open, but with the rows that were last stored, which count if its raw rows go.
     Outdated,
-    /// Stored, and to stay so although raw rows have been deleted. Writes pass it by.
+    /// Stored, and to stay so although raw rows have been deleted or its own have been corrected.
     Kept,
 }
 
@@ -79,6 +84,8 @@ pub struct Holdings {
     changed: Stamp,
     /// What it was until each of the rare changes after which an earlier snapshot cannot turn to the raw rows instead.
     former: Vec<(Stamp, Holdings)>,
+    #[serde(default, deserialize_with = "crate::format::since_18")]
+    groups: Arc<Vec<groups::Kept>>,
 }
 
 impl Holdings {
@@ -86,7 +93,7 @@ impl Holdings {
     pub fn new(grid: Buckets) -> Self {
         let buckets = Timeline::always((Bucket::Open, LONG_AGO));
         let raw = Timeline::always((Raw::Kept, LONG_AGO));
-        Self { grid, buckets, raw, changed: LONG_AGO, former: Vec::new() }
+        Self { grid, buckets, raw, changed: LONG_AGO, former: Vec::new(), groups: Arc::default() }
     }
 
     /// The buckets that have any of these times.
@@ -109,6 +116,11 @@ impl Holdings {
         self.buckets.times_where(|it| matches!(it.0, Bucket::Held | Bucket::Kept))
     }
 
+    /// The same, with those that wait in the aggregate's own trash.
+    pub fn right(&self) -> TimeSet {
+        self.held().union(&self.buckets.times_where(|it| it.0 == Bucket::Shelved))
+    }
+
     /// The buckets that are stored, though a write may have come since.
     pub fn last_stored(&self) -> TimeSet {
         self.buckets.times_where(|it| !matches!(it.0, Bucket::Open | Bucket::Shelved))
@@ -121,8 +133,11 @@ impl Holdings {
 
     /// The buckets that follow no write: the [expired](Self::expired) ones, and those that are [kept](Self::keep).
     pub fn finals(&self) -> TimeSet {
-        let kept = self.buckets.times_where(|it| it.0 == Bucket::Kept);
-        self.expired().iter().chain(kept.iter()).collect()
+        self.expired().union(&self.wholly_kept())
+    }
+
+    fn wholly_kept(&self) -> TimeSet {
+        self.buckets.times_where(|it| it.0 == Bucket::Kept)
     }
 
     /// The buckets that no job need store, or can.
@@ -175,6 +190,7 @@ impl Holdings {
             _ => (Bucket::Outdated, LONG_AGO),
         });
         then.raw.update(all, |it| if it.1 > stamp { (Raw::Kept, LONG_AGO) } else { it });
+        then.rewind_groups(stamp);
         Some(then)
     }
 
@@ -182,6 +198,7 @@ impl Holdings {
         Self {
             buckets: self.buckets.clone(),
             raw: self.raw.clone(),
+            groups: self.groups.clone(),
             ..Self::new(self.grid.clone())
         }
     }
@@ -217,7 +234,8 @@ impl Holdings {
             Bucket::Held | Bucket::Shelved | Bucket::Kept => false,
         };
         let others = times.without(&self.buckets.times_where(is_free));
-        let are_final = |it: &Self| others.without(&it.deletable()).is_empty();
+        let are_final =
+            |it: &Self| others.without(&it.deletable().union(&it.partly_kept())).is_empty();
         self.remembers(read) && are_final(self) && self.as_of(read).iter().all(are_final)
     }
 
@@ -248,24 +266,26 @@ impl Holdings {
         self.reopen_as(stamp, times, Bucket::Outdated);
     }
 
-    /// Makes these buckets final as they were last stored, for a deletion of their raw rows.
+    /// As format 18 [keeps](Self::keep_groups) all groups. It passes over buckets that are final or in the aggregate's trash.
     pub fn keep(&mut self, stamp: Stamp, buckets: &TimeSet) {
         let buckets = buckets.intersect(&self.live()).intersect(&self.last_stored());
         self.step(stamp, &buckets, |_| true, Bucket::Kept);
     }
 
-    /// The kept buckets within some time that can be computed again.
+    /// The buckets within some time that have kept groups, and can be computed again.
     pub fn kept_within(&self, time: TimeRange) -> TimeSet {
-        self.finals().without(&self.expired()).intersect(&self.buckets_within(time))
+        self.frozen().without(&self.expired()).intersect(&self.buckets_within(time))
     }
 
-    /// Opens the buckets that are [kept within](Self::kept_within) some time.
+    /// Opens the buckets that are [kept within](Self::kept_within) some time, with all their groups.
     pub fn release(&mut self, stamp: Stamp, time: TimeRange) {
         let buckets = self.kept_within(time);
-        if !buckets.is_empty() {
+        let whole = buckets.intersect(&self.wholly_kept());
+        if !whole.is_empty() {
             self.keep_former(stamp);
-            self.step(stamp, &buckets, |_| true, Bucket::Outdated);
+            self.step(stamp, &whole, |_| true, Bucket::Outdated);
         }
+        self.release_groups(stamp, &buckets);
     }
 
     fn reopen_as(&mut self, stamp: Stamp, times: &TimeSet, state: Bucket) {
@@ -301,6 +321,7 @@ impl Holdings {
         let (kept, all) = (|since| if since < stamp { LONG_AGO } else { since }, &TimeSet::all());
         self.buckets.update(all, |(state, since)| (state, kept(since)));
         self.raw.update(all, |(raw, since)| (raw, kept(since)));
+        self.merge_stamps_of_groups(stamp);
         self.former.retain(|it| it.0 >= stamp);
         self.changed = kept(self.changed);
     }

@@ -111,6 +111,7 @@ impl Holdings {
         let buckets = later.without(&self.live());
         self.thaw(stamp, &buckets);
         self.step(stamp, &buckets, |_| true, Bucket::Open);
+        self.release_groups(stamp, &later);
     }
 
     /// Takes note that the rows of these times are back. Their buckets must then be [reopened](Self::reopen).

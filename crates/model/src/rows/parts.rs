@@ -102,6 +102,8 @@ pub struct Gathered {
     pub may_be_partial: bool,
     /// Whether their snapshot is older than their statement. They are then saved only if nothing has been redefined since.
     pub is_presumed: bool,
+    /// If their statement has itself seen to it that each aggregate counts them once, the stamp by which it has judged that.
+    pub judged: Option<crate::Stamp>,
     /// The connection that sends them, unless the cluster does so by itself.
     pub sender: Option<Sender>,
     /// The table's columns that the statement gives values.

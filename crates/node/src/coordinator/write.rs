@@ -93,13 +93,14 @@ impl Writer {
             // Only a connection keeps its snapshot fresh.
             seen_at: by_name.then(Instant::now),
         };
-        let (total, room) = (rows.rows(), rows.room.take());
+        let (total, judged, room) = (rows.rows(), rows.judged, rows.room.take());
         let may_be_partial = rows.may_be_partial || origin.attempt.is_some();
         let writes = self.split(stamp, table, rows).await?;
 
         let catalog = self.catalog.copy.get();
         origin.premise.check(&catalog, catalog.changed)?;
-        let mut prepared = Prepared { origin, writes, rows: total, may_be_partial, _room: room };
+        let mut prepared =
+            Prepared { origin, writes, rows: total, judged, may_be_partial, _room: room };
         if is_presumed && !(prepared.writes.len() == 1 && prepared.is_plain()) {
             Box::pin(self.confirm(stamp)).await?;
             prepared.origin.is_presumed = false;
@@ -497,6 +498,8 @@ pub(super) struct Prepared {
     pub writes: Vec<Write>,
     /// How many there are.
     pub rows: usize,
+    /// See [`Gathered::judged`].
+    pub judged: Option<Stamp>,
     may_be_partial: bool,
     _room: Option<Box<dyn Send + Sync>>,
 }
@@ -512,7 +515,7 @@ impl Prepared {
         let origin = Origin { sender, attempt: None, premise, seen_at: None, is_presumed: false };
         let writes =
             vec![Write { count, rows, traits, has_values: true, ..Write::empty(partition) }];
-        Self { origin, writes, rows: count, may_be_partial: false, _room: None }
+        Self { origin, writes, rows: count, judged: None, may_be_partial: false, _room: None }
     }
 
     pub fn table(&self) -> TableId {

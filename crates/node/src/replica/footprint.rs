@@ -2,7 +2,7 @@
 
 use trefoil_catalog::{Catalog, Change, Footprint, Partition, Upkeep};
 use trefoil_model::{
-    ErrorKind, Expectation, OnConflict, Parts, Result, TableId, TimeRange, TimeSet,
+    ErrorKind, Expectation, OnConflict, Parts, Result, Stamp, TableId, TimeRange, TimeSet,
 };
 
 use super::lead::{LARGE_WRITE, Payload};
@@ -15,7 +15,7 @@ const MAX_RANGES: usize = 64;
 impl Payload {
     /// It looks at the rows only if the table has a use for that. All of the window is right as well.
     pub(super) async fn footprint(&self, partition: &Partition, catalog: &Catalog) -> Footprint {
-        let finals = || final_times(catalog, partition.table);
+        let finals = || catalog.frozen_times(partition.table);
         let found = match self {
             // The commit has the footprints of staged parts.
             Self::Install(_) | Self::Stage(..) => Some(Footprint::default()),
@@ -33,6 +33,24 @@ impl Payload {
         };
         found.unwrap_or_else(|| Footprint { times: partition.time.into(), ..Footprint::default() })
     }
+
+    /// Fails unless the aggregates of its table let it have this stamp, by a catalog that has every change below that.
+    pub(super) async fn check_buckets(
+        &self,
+        catalog: &Catalog,
+        table: TableId,
+        mut footprint: Footprint,
+        stamp: Stamp,
+    ) -> Result<()> {
+        if let Self::Rows(_, parts) = self
+            && !footprint.deletes
+            && !footprint.times.intersect(&catalog.frozen_times(table)).is_empty()
+        {
+            check_groups(catalog, table, parts).await?;
+            footprint.read = Some(catalog.changed);
+        }
+        catalog.check_footprint(table, &footprint, stamp)
+    }
 }
 
 impl CatalogClient {
@@ -43,9 +61,18 @@ impl CatalogClient {
     }
 }
 
-/// The times at which a table takes no rows, since they are in an aggregate's final buckets.
-pub(crate) fn final_times(catalog: &Catalog, table: TableId) -> TimeSet {
-    catalog.final_buckets(table).flat_map(|it| Vec::from_iter(it.1.iter())).collect()
+/// Fails if one of these rows is in a group that an aggregate of their table has frozen.
+pub(crate) async fn check_groups(catalog: &Catalog, table: TableId, parts: &Parts) -> Result<()> {
+    let (frozen, is_small, parts) =
+        (catalog.frozen(table), parts.size() < LARGE_WRITE, parts.clone());
+    let check = move || {
+        parts.iter().try_for_each(|part| {
+            let unreadable = || ErrorKind::Internal.error("the keys of some rows do not decode");
+            let (keys, rule, _) = part.keys_and_rule().ok_or_else(unreadable)?;
+            frozen.iter().try_for_each(|it| it.check(&keys, &rule))
+        })
+    };
+    if is_small { check() } else { blocking(check).await }
 }
 
 /// Covers some times and `more` in few ranges, without filling a gap that has any of the `finals`.

@@ -628,12 +628,13 @@ impl Replica {
                 if let Some(premise) = &premise {
                     premise.check(&now, first).map_err(LeaderError::Refused)?;
                 }
-                let fits = now.check_footprint(partition.table, &footprint, first);
-                fits.map_err(LeaderError::Refused)?;
-                Ok((term, Stamp(first.0 + taken - 1), commits))
+                Ok((term, first, commits, now))
             });
             let logged = async {
-                let (term, stamp, commits) = allowed?;
+                let (term, first, commits, now) = allowed?;
+                let fits = payload.check_buckets(&now, partition.table, footprint, first).await;
+                fits.map_err(LeaderError::Refused)?;
+                let stamp = Stamp(first.0 + taken - 1);
                 let entry = payload.stamped(stamp).into_entry().await;
                 let proposal = self.group.propose_after(term, entry, commits);
                 Ok(proposal.map_ok(move |index| (index, stamp)).boxed())

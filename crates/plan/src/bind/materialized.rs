@@ -1,20 +1,57 @@
 //! Materialized views. A plain one is read like a table. A continuous aggregate is the union of the buckets that it
-//! [holds](trefoil_model::Holdings), and of its query on the raw rows of the others.
+//! [holds](trefoil_model::Holdings), and of its query on the raw rows of the others. Its kept groups
+//! are read as they are stored, in whichever bucket.
 
+use std::collections::BTreeMap;
+use std::ops::Not;
 use std::sync::Arc;
 
 use arrow::datatypes::DataType;
 use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Case, Expr, lit};
 use trefoil_catalog::TableEntry;
-use trefoil_model::{AggregatePart, ErrorKind, Materialized, TimeRange, TimeSet};
+use trefoil_model::{
+    AggregatePart, Continuous, ErrorKind, Materialized, Table, TagSet, TimeRange, TimeSet,
+};
 use trefoil_sql::failure::into_datafusion;
 
 use super::stored::Stored;
 use super::{Binder, Relation, filter};
+use crate::scope::{balanced, in_set};
 
 /// Beyond so many, ranges of time share their scans and their conditions.
 const FEW_RANGES: usize = 16;
+
+/// Series, by the values of the tags at some positions, each with some times.
+type Series = Vec<(BTreeMap<usize, TagSet>, TimeSet)>;
+
+/// A table's rows of some times, with those of some series and without those of others.
+#[derive(Default)]
+pub(super) struct Selection {
+    times: TimeSet,
+    with: Series,
+    without: Series,
+}
+
+/// The groups that an aggregate keeps at some times, by its own columns.
+fn kept_at(aggregate: Option<&Continuous>, times: &TimeSet) -> Series {
+    let all = aggregate.into_iter().flat_map(|it| it.holdings.kept_groups());
+    let some = all.map(|(groups, buckets)| (groups, buckets.intersect(times)));
+    some.filter(|it| !it.1.is_empty())
+        .map(|(groups, buckets)| (groups.0.clone(), buckets))
+        .collect()
+}
+
+/// The raw rows from which an aggregate computes the buckets of some times.
+fn raw_rows(aggregate: &Continuous, times: TimeSet) -> Selection {
+    let raw = |(column, values)| {
+        Some((aggregate.keys.iter().find(|it| it.column == column)?.tag?, values))
+    };
+    let without = kept_at(Some(aggregate), &times).into_iter();
+    let without =
+        without.map(|(keys, buckets)| (keys.into_iter().filter_map(raw).collect(), buckets));
+    Selection { without: without.collect(), times, ..Selection::default() }
+}
 
 impl Binder<'_> {
     /// The rows of a materialized view, with the columns at these positions under these names.
@@ -36,6 +73,7 @@ impl Binder<'_> {
             match (part, materialized.continuous.as_ref().map(|it| &it.holdings)) {
                 (Some(AggregatePart::STORED), _) => (TimeSet::all(), none),
                 (Some(AggregatePart::Computed(time)), _) => (none, time.into()),
+                (Some(AggregatePart::Kept(_)), _) => (none.clone(), none),
                 (_, None) if materialized.is_populated => (TimeSet::all(), none),
                 (_, None) => {
                     let message = format!(
@@ -60,10 +98,21 @@ impl Binder<'_> {
                 }
             };
 
+        let aggregate = materialized.continuous.as_ref();
+        let (with, without) = match part {
+            None | Some(AggregatePart::Deletable) => {
+                (kept_at(aggregate, &TimeSet::all().without(&stored)), Series::new())
+            }
+            Some(AggregatePart::Kept(time)) => (kept_at(aggregate, &time.into()), Series::new()),
+            Some(AggregatePart::Live) => (Series::new(), kept_at(aggregate, &stored)),
+            Some(AggregatePart::Computed(_)) => Default::default(),
+        };
+
         let mut branches = Vec::new();
-        if computed.is_empty() || !stored.is_empty() {
+        if computed.is_empty() || !stored.is_empty() || !with.is_empty() {
             let rows = self.declared(name, entry.clone(), shown.into())?;
-            let rows = self.only_at(rows, &stored)?;
+            let rows =
+                self.selected(&entry.table, rows, &Selection { times: stored, with, without })?;
             if computed.is_empty() {
                 // What a query may leave out of its `GROUP BY` must not depend on what is stored.
                 return Ok(Stored { key: Vec::new(), ..rows });
@@ -74,9 +123,11 @@ impl Binder<'_> {
         if materialized.continuous.is_some() {
             self.typer.conventions.date_order = materialized.view.date_order;
         }
-        for time in computed.coarsened(FEW_RANGES, |_| true).iter() {
-            self.raw_time =
-                materialized.continuous.as_ref().map(|_| computed.intersect(&time.into()));
+        // Only these need a condition on tags, which replicas may not be able to aggregate under.
+        let mixed = aggregate.map(|it| it.holdings.partly_kept()).unwrap_or_default();
+        let parts = [computed.without(&mixed), computed.intersect(&mixed)];
+        for times in parts.iter().flat_map(in_few_scans) {
+            self.raw_rows = aggregate.map(|it| raw_rows(it, times));
             let rows = self.view_as(&entry.table, &materialized.view, shown, 0)?;
             branches.push(Relation { order: Vec::new(), ..rows });
         }
@@ -84,29 +135,62 @@ impl Binder<'_> {
         self.union_all(branches).map(Stored::without_key)
     }
 
-    /// A table's rows of some times.
-    pub(super) fn only_at(&self, mut rows: Stored, times: &TimeSet) -> Result<Stored> {
+    /// Some of a table's rows.
+    pub(super) fn selected(
+        &self,
+        table: &Table,
+        mut rows: Stored,
+        Selection { times, with, without }: &Selection,
+    ) -> Result<Stored> {
         let time = &rows.identity[0].expr;
         let DataType::Timestamp(_, zone) = self.type_of(time)? else {
             unreachable!("a stored key begins with the time");
         };
         let at = |micros| lit(ScalarValue::TimestampMicrosecond(Some(micros), zone.clone()));
-        let outside =
-            |gap: TimeRange| time.clone().lt(at(gap.first)).or(time.clone().gt(at(gap.last)));
-        let mut conditions: Vec<Expr> = match times.iter().len() <= FEW_RANGES {
-            true => times.gaps().map(outside).collect(),
-            false => vec![is_among(time, &Vec::from_iter(times.iter()), &at)],
+        let of_tag = |(&column, values): (&usize, &TagSet)| {
+            let tag =
+                table.tags.iter().position(|&it| it == column).expect("groups are kept by tags");
+            in_set(rows.identity[1 + tag].expr.clone(), &table.columns[column].ty.arrow(), values)
         };
-        match times.hull() {
-            None => conditions.push(lit(false)),
-            Some(TimeRange { first, last }) => {
-                conditions.extend((first > i64::MIN).then(|| time.clone().gt_eq(at(first))));
-                conditions.extend((last < i64::MAX).then(|| time.clone().lt_eq(at(last))));
-            }
+        let any_of = |series: &Series| {
+            let each = series.iter().map(|(tags, times)| {
+                let all = tags.iter().map(of_tag).chain(is_within(time, times, &at));
+                balanced(all.collect(), Expr::and, true)
+            });
+            balanced(each.collect(), Expr::or, false)
+        };
+        let mut conditions =
+            is_within(time, &with.iter().fold(times.clone(), |all, it| all.union(&it.1)), &at);
+        if !with.is_empty() {
+            conditions
+                .push(balanced(is_within(time, times, &at), Expr::and, true).or(any_of(with)));
         }
+        conditions.extend((!without.is_empty()).then(|| any_of(without).not()));
         rows.relation.plan = filter(rows.relation.plan, conditions)?;
         Ok(rows)
     }
+}
+
+/// Cuts some times into a few sets, each of which lies apart from the others.
+fn in_few_scans(times: &TimeSet) -> Vec<TimeSet> {
+    times.coarsened(FEW_RANGES, |_| true).iter().map(|it| times.intersect(&it.into())).collect()
+}
+
+/// The conditions under which a time is one of some.
+fn is_within(time: &Expr, times: &TimeSet, at: &impl Fn(i64) -> Expr) -> Vec<Expr> {
+    let outside = |gap: TimeRange| time.clone().lt(at(gap.first)).or(time.clone().gt(at(gap.last)));
+    let mut conditions: Vec<Expr> = match times.iter().len() <= FEW_RANGES {
+        true => times.gaps().map(outside).collect(),
+        false => vec![is_among(time, &Vec::from_iter(times.iter()), at)],
+    };
+    match times.hull() {
+        None => conditions.push(lit(false)),
+        Some(TimeRange { first, last }) => {
+            conditions.extend((first > i64::MIN).then(|| time.clone().gt_eq(at(first))));
+            conditions.extend((last < i64::MAX).then(|| time.clone().lt_eq(at(last))));
+        }
+    }
+    conditions
 }
 
 /// Searches some ranges, which are in order, for a time that is not before the first.

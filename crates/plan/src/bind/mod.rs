@@ -118,7 +118,7 @@ struct Binder<'a> {
     /// What the first use of a materialized view stands for, until that has been bound.
     aggregate_part: Option<(trefoil_model::TableId, trefoil_model::AggregatePart)>,
     /// The time to which the next table is narrowed, since it is a continuous aggregate's raw table.
-    raw_time: Option<trefoil_model::TimeSet>,
+    raw_rows: Option<materialized::Selection>,
     /// Casts of columns to text, each with the stored column that holds that text.
     stored_texts: HashMap<Expr, Column>,
     /// Whether a column so far has a type such as `numeric(10, 2)`.
@@ -191,7 +191,7 @@ impl<'a> Binder<'a> {
             views: Vec::new(),
             uses: Default::default(),
             aggregate_part: planner.aggregate_part(),
-            raw_time: None,
+            raw_rows: None,
             stored_texts: HashMap::new(),
             has_modifiers: false,
             unmodified: HashSet::new(),

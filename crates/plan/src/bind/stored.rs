@@ -77,8 +77,8 @@ impl Binder<'_> {
             return self.view_as(&table, view, &shown, 1).map(Stored::without_key);
         }
         let rows = self.declared(name, entry, shown)?;
-        match self.raw_time.take() {
-            Some(time) => self.only_at(rows, &time),
+        match self.raw_rows.take() {
+            Some(selection) => self.selected(&table, rows, &selection),
             None => Ok(rows),
         }
     }

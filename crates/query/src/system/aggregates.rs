@@ -23,7 +23,7 @@ pub(super) fn buckets(tables: &[Arc<TableEntry>]) -> Vec<Buckets> {
             false => ("computed", live.without(&held)),
         };
         for (state, times) in [
-            ("kept", holdings.finals().without(&expired)),
+            ("kept", holdings.frozen().without(&expired)),
             ("final", expired),
             ("stored", live.intersect(&held)),
             unheld,

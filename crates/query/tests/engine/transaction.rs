@@ -60,6 +60,10 @@ impl<C: Cluster> Transaction for Unbuffered<C> {
         true
     }
 
+    fn times_of_values(&self, _: TableId) -> trefoil_model::TimeSet {
+        Default::default()
+    }
+
     fn own_writes(&self) -> BoxFuture<'_, Result<BTreeMap<TableId, OwnWrites>>> {
         Box::pin(async { Ok(BTreeMap::new()) })
     }

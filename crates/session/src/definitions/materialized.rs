@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use arrow::array::{ArrayRef, Int32Array, StringArray};
 use datafusion::common::ScalarValue;
-use trefoil_catalog::{Change, Recomputation, Redefinition, TableEntry, Upkeep};
+use trefoil_catalog::{Catalog, Change, Fix, Recomputation, Redefinition, TableEntry, Upkeep};
 use trefoil_cluster::{Answer, Settings, Snapshot};
 use trefoil_model::{
     AggregatePart, Bucketing, Continuous, Declared, Edit, ErrorKind, Materialized, Result, SqlType,
@@ -31,7 +31,7 @@ const OF_THE_CONNECTION: [&str; 6] =
 
 const DROP_CHUNKS: &str = "drop_chunks";
 
-/// A row for each window that has been emptied, with its start in UTC.
+/// A row for each window that has been dropped, with its start in UTC.
 fn chunks_answer(starts: &[i64]) -> Answer {
     let text =
         |&start: &i64| chrono::DateTime::from_timestamp_micros(start).map(|it| it.to_string());
@@ -78,12 +78,9 @@ impl Session {
                 let (entry, ends) = (aggregate(self)?, self.row_of(query, parameters).await?);
                 let last = time_in(&ends[1]).map_or(i64::MAX, |it| it.saturating_sub(1));
                 let time = TimeRange { first: time_in(&ends[0]).unwrap_or(i64::MIN), last };
-                if entry
-                    .table
-                    .continuous()
-                    .is_some_and(|it| !it.holdings.kept_within(time).is_empty())
-                {
-                    Box::pin(self.leave_transaction("a refresh of kept buckets")).await?;
+                let has_kept = |it: &Continuous| !it.holdings.kept_within(time).is_empty();
+                if ends[2] == true.into() && entry.table.continuous().is_some_and(has_kept) {
+                    Box::pin(self.leave_transaction("a forced refresh of kept buckets")).await?;
                     self.engine
                         .cluster()
                         .change(Change::Upkeep(Upkeep::Release(entry.id, time)))
@@ -115,7 +112,7 @@ impl Session {
                         let entry = aggregate(self)?;
                         let has_one =
                             entry.table.continuous().is_some_and(|it| it.start_offset.is_some());
-                        (entry, Edit::StartOffset(start_offset(row.get(1))?), has_one)
+                        (entry, policy(&snapshot.catalog, &row)?, has_one)
                     }
                     Some(new) => {
                         let entry = self.find_as(snapshot, name, None)?;
@@ -305,11 +302,18 @@ fn required_time(value: &ScalarValue) -> Result<i64> {
     time_in(value).ok_or_else(|| ErrorKind::InvalidParameter.error("the time cannot be null"))
 }
 
-/// A policy's `start_offset`, given its microseconds. Null stands for none.
-fn start_offset(micros: Option<&ScalarValue>) -> Result<Option<Duration>> {
-    let Some(&ScalarValue::Int64(Some(micros))) = micros else { return Ok(None) };
+/// Sets the `start_offset` that a row of a policy's arguments has. Null stands for none.
+fn policy(catalog: &Catalog, row: &[ScalarValue]) -> Result<Edit> {
+    let [_, ScalarValue::Int64(Some(micros)), ScalarValue::IntervalMonthDayNano(Some(span))] = row
+    else {
+        return Ok(Edit::StartOffset(None));
+    };
     let negative = |_| ErrorKind::InvalidParameter.error("start_offset cannot be negative");
-    u64::try_from(micros).map(|it| Some(Duration::from_micros(it))).map_err(negative)
+    let offset = Duration::from_micros(u64::try_from(*micros).map_err(negative)?);
+    Ok(match catalog.has(Fix::KEPT_GROUPS) {
+        true => Edit::StartInterval(offset, (span.months, span.days, span.nanoseconds / 1000)),
+        false => Edit::StartOffset(Some(offset)),
+    })
 }
 
 /// The table that stores a continuous aggregate. By default it is sharded and sorted like its raw table, as far as it has the same tags.

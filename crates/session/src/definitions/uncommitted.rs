@@ -259,7 +259,8 @@ impl Uncommitted {
                 Redefinition::Edit(table, _) | Redefinition::Recompute(table, _) => {
                     about("ALTER", table, None)
                 }
-                Redefinition::Outdate(..) | Redefinition::Keep(..) => None,
+                Redefinition::Outdate(..) | Redefinition::DropWindows(..) => None,
+                Redefinition::Keep(..) | Redefinition::KeepGroups(..) => None,
                 Redefinition::Tie(..) | Redefinition::Expect(..) | Redefinition::Trace(..) => None,
                 Redefinition::CreateSchema(name) => {
                     Some(format!("CREATE SCHEMA {}", quote_name(name)))

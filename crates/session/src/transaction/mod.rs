@@ -105,6 +105,11 @@ impl Transaction {
         Ok(rows.own_writes().await?.remove(&table).map(|it| it.times).unwrap_or_default())
     }
 
+    /// Covers the times of those that it has inserted or updated.
+    pub fn times_of_values(&self, table: TableId) -> trefoil_model::TimeSet {
+        self.rows.as_ref().map(|it| it.times_of_values(table)).unwrap_or_default()
+    }
+
     /// Whether it changes definitions, rights or users.
     fn changes_catalog(&self) -> bool {
         !self.definitions.is_empty() || !self.users.is_empty()

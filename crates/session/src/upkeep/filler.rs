@@ -14,8 +14,8 @@ use futures::TryStreamExt;
 use trefoil_catalog::{Change, TableEntry, Upkeep};
 use trefoil_cluster::{Answer, Commit, Distribute, Settings, Snapshot, Transaction, recency};
 use trefoil_model::{
-    AggregatePart, Author, Buckets, Deletion, ErrorKind, GroupKey, MAX_TAG_BYTES, Result, Sender,
-    Table, TableId, TimeRange, TimeSet,
+    AggregatePart, Author, Buckets, Deletion, ErrorKind, GroupKey, Holdings, MAX_TAG_BYTES, Result,
+    Sender, Table, TableId, TimeRange, TimeSet,
 };
 use trefoil_query::Engine;
 use trefoil_scalar::quote_name;
@@ -191,6 +191,9 @@ impl Filler {
         if count > 0 {
             transaction.delete(self.id, old).await?;
         }
+        if !look.holdings().partly_kept().intersect(&job.time.into()).is_empty() {
+            self.store_piece(transaction, &look, AggregatePart::Kept(job.time), None).await?;
+        }
         self.in_pieces(transaction, job).await?;
         if !transaction.is_empty() {
             let change = Some(Change::Upkeep(Upkeep::Expect(self.id, job.number, job.time)));
@@ -266,8 +269,9 @@ impl Filler {
             left.extend((last < time.last).then(|| TimeRange { first: last + 1, ..time }));
             match is_piece {
                 true => {
-                    let (look, time) = (self.look_for(job).await?, TimeRange { first, last });
-                    most = most.max(self.store_piece(transaction, &look, time, values).await?);
+                    let look = self.look_for(job).await?;
+                    let part = AggregatePart::Computed(TimeRange { first, last });
+                    most = most.max(self.store_piece(transaction, &look, part, values).await?);
                 }
                 false => left.push(TimeRange { first, last }),
             }
@@ -302,12 +306,12 @@ impl Filler {
         })
     }
 
-    /// Stores the groups of some buckets whose key lies between two values, and returns how many there are.
+    /// Stores those groups of a part whose key lies between two values, and returns how many there are.
     async fn store_piece(
         &self,
         transaction: &dyn Transaction,
         look: &Look,
-        time: TimeRange,
+        part: AggregatePart,
         values: Values<'_>,
     ) -> Result<usize> {
         let table = &look.snapshot.catalog.tables[&self.id].table_as_of(look.snapshot.stamp);
@@ -324,7 +328,7 @@ impl Filler {
             sql += &format!(" WHERE {} BETWEEN $1 AND $2", column_name(table, key.column));
             parameters.extend(values.map(ScalarValue::clone));
         }
-        let aggregate_part = Some((self.id, AggregatePart::Computed(time)));
+        let aggregate_part = Some((self.id, part));
         let settings = Settings { aggregate_part, ..look.settings() };
         let answer = self.engine.run(&Query::new(&sql), parameters, &settings).await?;
         let target = (&look.snapshot, self.id, table);
@@ -333,14 +337,17 @@ impl Filler {
 }
 
 impl Look {
+    fn holdings(&self) -> &Holdings {
+        &self.aggregate.continuous().expect("only aggregates are looked at").holdings
+    }
+
     fn grid(&self) -> &Buckets {
-        &self.aggregate.continuous().expect("only aggregates are looked at").holdings.grid
+        &self.holdings().grid
     }
 
     /// Those of a job's buckets that it still has.
     fn left_to(&self, job: Job) -> TimeSet {
-        let own = self.aggregate.continuous().map(|it| it.holdings.given_to(job.number));
-        own.unwrap_or_default().intersect(&job.time.into())
+        self.holdings().given_to(job.number).intersect(&job.time.into())
     }
 
     /// The first range of some buckets, as far as so many windows of the raw table reach.

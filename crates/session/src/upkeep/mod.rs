@@ -5,8 +5,12 @@
 //! One of the catalog's voters does it. If two believe that they should, the catalog keeps them apart.
 
 mod chunks;
-mod consequences;
 mod filler;
+mod keeping;
+mod outdating;
+mod policy;
+mod touched;
+mod watch;
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -20,6 +24,7 @@ use trefoil_sql::failure::contain;
 
 use self::filler::Filler;
 pub(crate) use self::filler::{rows_of, sql_name};
+pub(crate) use self::watch::Watch;
 use crate::Budget;
 
 const ROUND: Duration = Duration::from_secs(2);

@@ -1,14 +1,14 @@
 //! Writes a continuous aggregate's own rows. No client is behind them.
-//! Keeps clients' rows out of its final buckets.
+//! Keeps clients' rows out of its frozen groups.
 
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::RecordBatch;
 use futures::TryStreamExt;
-use trefoil_catalog::bucket_is_final;
+use trefoil_catalog::{Frozen, Redefinition};
 use trefoil_cluster::{Answer, Snapshot, Transaction};
 use trefoil_model::{
-    Error, Gathered, OnConflict, PART_BYTES, Result, Rows, Table, TableId, TimeSet,
+    Error, ErrorKind, Gathered, PART_BYTES, Result, Rows, Stamp, Table, TableId, TimeSet,
 };
 use trefoil_scalar::{TimeStyle, Zone};
 use trefoil_sql::failure::from_arrow;
@@ -18,20 +18,74 @@ use super::conform::conform;
 use super::declared::Rules;
 use super::ingest::batch_bytes;
 use super::{Load, Reservation};
+use crate::upkeep::Watch;
 
-/// The final buckets of each aggregate of a load's table at its snapshot, with the error for a row of them.
-pub(super) type Finals = OnceLock<Vec<(TimeSet, Error)>>;
+/// What the aggregates of a load's table have frozen at its snapshot, and the times of the windows that its own transaction drops.
+pub(super) type Finals = OnceLock<(Vec<Frozen>, TimeSet)>;
 
 impl Load {
-    /// A leader would refuse it too, but with all its partition's rows, and after others have saved theirs.
+    /// Shows the keys of all its rows to a watch.
+    pub fn watched_by(self, watch: Option<Arc<Watch>>) -> Self {
+        Self { watch, ..self }
+    }
+
+    /// If its watch judges which rows may be in frozen groups, the stamp that it goes by.
+    pub(super) fn judged(&self) -> Option<Stamp> {
+        self.watch.as_ref().filter(|it| it.follows_moved_rows()).map(|it| it.stamp)
+    }
+
+    fn finals(&self) -> &(Vec<Frozen>, TimeSet) {
+        self.finals.get_or_init(|| {
+            let dropped = self.uncommitted.iter().filter_map(|change| match change {
+                Redefinition::DropWindows(table, windows) if *table == self.id => {
+                    Some(self.committed.tables.get(table)?.times_of(windows))
+                }
+                _ => None,
+            });
+            let dropped = dropped.fold(TimeSet::default(), |all, it| all.union(&it));
+            (self.snapshot.catalog.frozen(self.id), dropped)
+        })
+    }
+
+    fn frozen(&self) -> impl Iterator<Item = &Frozen> {
+        self.finals().0.iter().filter(|it| self.judged().is_none() && it.minds(&self.on_conflict))
+    }
+
+    /// The first of some times at which no series takes a row. A leader would refuse it too, but with all its partition's
+    /// rows, and after others have saved theirs.
     pub(super) fn first_in_final_bucket(&self, times: &[i64]) -> Option<(usize, Error)> {
-        (!matches!(self.on_conflict, OnConflict::DeleteAsRead(_))).then_some(())?;
-        let finals = self.finals.get_or_init(|| {
-            let all = self.snapshot.catalog.final_buckets(self.id);
-            all.map(|(aggregate, buckets)| (buckets, bucket_is_final(aggregate))).collect()
-        });
-        finals.iter().find_map(|(buckets, error)| {
-            Some((times.iter().position(|&it| buckets.contains(it))?, error.clone()))
+        let dropped = Some(&self.finals().1).filter(|it| !it.is_empty());
+        if let Some(row) = dropped.and_then(|all| times.iter().position(|&it| all.contains(it))) {
+            let error = ErrorKind::ActiveTransaction
+                .error("the row belongs to a window that this transaction has dropped");
+            return Some((row, error.with_hint("COMMIT first, and then write the row.")));
+        }
+        self.frozen().find_map(|frozen| {
+            let row = times.iter().position(|&it| frozen.covers(it))?;
+            Some((row, frozen.refusal(times[row])))
+        })
+    }
+
+    /// Likewise all those of some rows whose own groups take none.
+    pub(super) fn in_kept_groups<'a>(
+        &'a self,
+        rows: &'a Rows,
+    ) -> impl Iterator<Item = (usize, Error)> + 'a {
+        self.frozen().flat_map(|frozen| {
+            let places = frozen.rows_among(&rows.keys).into_iter();
+            places.map(|(burst, row)| (row, frozen.refusal(rows.keys.times[burst])))
+        })
+    }
+
+    /// Refuses the next rows if an aggregate would ignore or lose one.
+    pub(super) fn check_groups(&self, rows: &Rows) -> Result<()> {
+        if self.watch.is_none() && self.frozen().next().is_none() {
+            return Ok(());
+        }
+        off_the_reactor(rows.len(), || {
+            self.watch.iter().try_for_each(|it| it.note(&rows.keys, &self.on_conflict))?;
+            let locate = |(row, error)| Err(self.numbering.locate(error, self.next_row() + row));
+            self.in_kept_groups(rows).next().map_or(Ok(()), locate)
         })
     }
 }

@@ -130,6 +130,7 @@ pub(super) struct Load {
     /// What its client's own numbering has given out, in a table with a time and no key.
     lanes: Option<lanes::Lanes>,
     finals: buckets::Finals,
+    watch: Option<Arc<crate::upkeep::Watch>>,
     /// The table's name, with its schema.
     name: TableName,
     id: TableId,
@@ -199,6 +200,7 @@ impl Load {
             is_moving: false,
             lanes: None,
             finals: Default::default(),
+            watch: None,
             name: TableName::new(table.schema(), table.own_name()),
             id,
             rules: Rules::of(&table, session.time_style()).map(Arc::new),
@@ -508,7 +510,9 @@ impl Load {
         self.memory.grow_to(own + bytes.min(MAX_PART_BYTES)).await?;
         self.keep_fresh().await?;
         self.check_scope(rows)?;
-        let Some((burst, error)) = self.first_bad_time(&rows.keys.times) else { return Ok(()) };
+        let Some((burst, error)) = self.first_bad_time(&rows.keys.times) else {
+            return self.check_groups(rows);
+        };
         Err(self.numbering.locate(error, self.next_row() + rows.keys.rows_of(burst).start))
     }
 

@@ -448,6 +448,12 @@ impl Target {
                     .add(line, || at_line(self.load.mismatch_with(&format!("line {other}")), line));
             });
         }
+        for (row, error) in self.load.in_kept_groups(&rows) {
+            let line = origins[row].line as usize;
+            if !std::mem::replace(&mut origins[row].is_refused, true) {
+                refusals.add(line, || at_line(error, line));
+            }
+        }
         self.load.spare_stored_values(&mut rows, |row| origins[row].line);
         rows.rounded.skips_collisions = !rows.rounded.is_empty();
         if origins.iter().any(|origin| origin.is_refused) {

@@ -106,7 +106,7 @@ impl Load {
         (self.held.attempt, self.held.room) = (self.attempt, Some(self.memory.pin()));
         (self.held.sender, self.held.columns) = (Some(self.sender.clone()), self.columns.clone());
         self.held.may_be_partial = !matches!(self.destination, Destination::Transaction { .. });
-        self.held.is_presumed = self.is_presumed;
+        (self.held.is_presumed, self.held.judged) = (self.is_presumed, self.judged());
         let rows = std::mem::take(&mut self.held);
         if rows.rows() == 0 { Ok(()) } else { self.write(rows, is_last).await }
     }

@@ -42,7 +42,7 @@ pub enum Materialization {
     Create(Box<NewMaterializedView>),
     /// `REFRESH MATERIALIZED VIEW`, and whether that is `WITH DATA`.
     Refresh(bool),
-    /// `CALL refresh_continuous_aggregate`, with a query for the start and the end of its time.
+    /// `CALL refresh_continuous_aggregate`, with a query for the start and the end of its time, and for `force`.
     Store(Query),
     /// `ALTER MATERIALIZED VIEW ... COMPUTE FROM`.
     Recompute {
@@ -59,7 +59,7 @@ pub enum Materialization {
         function: &'static str,
         /// The retention that it sets, if it is about that.
         retention: Option<Option<Duration>>,
-        /// If it adds one, a query for `if_not_exists`, and for the microseconds of any `start_offset`.
+        /// If it adds one, a query for `if_not_exists`, and for the microseconds and the interval of any `start_offset`.
         arguments: Option<Query>,
     },
 }
@@ -92,10 +92,13 @@ pub(super) fn parse(
             (name, Materialization::Refresh(with_data))
         }
         "call" if lexer.keywords("refresh_continuous_aggregate") => {
-            // Every bucket that may be out of date is stored again, so there is nothing to force.
             let required = ["continuous_aggregate", "window_start", "window_end"];
-            let ([name, start, end], _) = arguments(lexer, required, ["force", "options"])?;
-            let query = format!("SELECT {} AS first, {} AS last", time(start), time(end));
+            let ([name, start, end], [force, _]) =
+                arguments(lexer, required, ["force", "options"])?;
+            let (start, end, force) = (time(start), time(end), force.unwrap_or("false"));
+            let query = format!(
+                "SELECT {start} AS first, {end} AS last, CAST(({force}) AS boolean) AS force"
+            );
             (relation(name)?, Materialization::Store(allowance.parse(&query)?))
         }
         "select" if let Some(function) = policy(lexer) => policy_call(function, lexer, allowance)?,
@@ -230,9 +233,11 @@ fn policy_call(
     }
     let mut query = |if_not_exists: Option<&str>, offset: Option<&str>| {
         let (keeps, offset) = (if_not_exists.unwrap_or("false"), offset.unwrap_or("NULL"));
-        let micros =
-            format!("CAST(extract(epoch FROM CAST(({offset}) AS interval)) * 1000000 AS bigint)");
-        allowance.parse(&format!("SELECT CAST(({keeps}) AS boolean) AS keeps, {micros} AS micros"))
+        let interval = format!("CAST(({offset}) AS interval)");
+        let micros = format!("CAST(extract(epoch FROM {interval}) * 1000000 AS bigint)");
+        allowance.parse(&format!(
+            "SELECT CAST(({keeps}) AS boolean) AS keeps, {micros} AS micros, {interval} AS span"
+        ))
     };
     let (name, retention, arguments) = match function {
         "add_retention_policy" => {

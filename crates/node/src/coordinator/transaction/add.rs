@@ -20,7 +20,7 @@ use crate::coordinator::write::{Prepared, Traits};
 use crate::locks::LockHolder;
 use crate::replica::branches::{CountInBranch, Judge};
 use crate::replica::delete::Count;
-use crate::replica::footprint::{final_times, joined};
+use crate::replica::footprint::{check_groups, joined};
 use crate::replica::lead::LARGE_WRITE;
 use crate::runtime::threads::blocking;
 
@@ -125,7 +125,7 @@ impl Coordinator {
     ) -> Result<Vec<Pieces>> {
         let table = prepared.table();
         let locks_keys = holder.is_some() && prepared.rows <= MOST_LOCKED_KEYS;
-        let finals = final_times(&self.writer.catalog.copy.get(), table);
+        let finals = self.writer.catalog.copy.get().frozen_times(table);
         let writes =
             prepared.writes.iter().map(|it| (it.partition.clone(), it.traits, it.rows.clone()));
         let writes = Vec::from_iter(writes);
@@ -171,8 +171,9 @@ impl Coordinator {
         };
         self.changes.lock().begin_call(prepared.premise(), &self.writer.catalog.copy.get());
 
-        let skips_collisions = prepared.skips_collisions();
-        let add = |pieces| self.add_pieces(pieces, (held, fresh), skips_collisions);
+        let (judged, skips_collisions) =
+            (self.check_groups(prepared, &all).await?, prepared.skips_collisions());
+        let add = |pieces| self.add_pieces(pieces, (held, fresh, judged), skips_collisions);
         let adding = stream::iter(Vec::from_iter(all.into_iter().map(add)));
         let each: Vec<Saved> = adding.buffer_unordered(ASKED_AT_ONCE).try_collect().await?;
         if self.changes.lock().is_full() {
@@ -181,15 +182,31 @@ impl Coordinator {
         Ok(each.into_iter().fold(Saved::default(), Saved::and))
     }
 
+    /// Fails if an aggregate would ignore one of some rows. Returns a stamp up to which none has frozen their groups.
+    async fn check_groups(&self, prepared: &Prepared, all: &[Pieces]) -> Result<Stamp> {
+        let (catalog, TablePremise { table, seen, .. }) =
+            (self.writer.catalog.copy.get(), prepared.premise());
+        if let Some(judged) = prepared.judged {
+            return Ok(judged);
+        }
+        let frozen = catalog.frozen_times(table);
+        for (write, (.., pieces)) in prepared.writes.iter().zip(all) {
+            if pieces.iter().any(|it| !it.times.intersect(&frozen).is_empty()) {
+                check_groups(&catalog, table, &write.rows).await?;
+            }
+        }
+        Ok(seen.max(catalog.changed))
+    }
+
     /// Adds one partition's pieces. It stops at the first whose collisions have it refused.
     async fn add_pieces(
         &self,
         (partition, traits, pieces): Pieces,
-        (held, fresh): (Option<Stamp>, Option<Stamp>),
+        (held, fresh, judged): (Option<Stamp>, Option<Stamp>, Stamp),
         skips_collisions: bool,
     ) -> Result<Saved> {
         let catalog = self.writer.catalog.copy.get();
-        let finals = final_times(&catalog, partition.table);
+        let finals = catalog.frozen_times(partition.table);
         let mut all = Saved::default();
         for piece in pieces {
             let since = piece.read().into_iter().chain(held).min();
@@ -220,7 +237,13 @@ impl Coordinator {
                 guard,
                 rows,
                 keys: piece.keys.as_deref(),
-                footprint: footprint(&catalog, partition.table, piece.times, read, deletes),
+                footprint: footprint(
+                    &catalog,
+                    partition.table,
+                    piece.times,
+                    (read, judged),
+                    deletes,
+                ),
                 rewrites: read.is_some(),
                 traits: Some(traits),
             };
@@ -342,7 +365,7 @@ impl Coordinator {
             &catalog,
         );
         changes.note_mends(&mends);
-        let finals = final_times(&catalog, table);
+        let finals = catalog.frozen_times(table);
         for (partition, content) in partitions {
             let times = rows.time.intersect(partition.time).into();
             let new = NewPart {
@@ -353,7 +376,7 @@ impl Coordinator {
                 guard,
                 rows: 0,
                 keys: None,
-                footprint: footprint(&catalog, table, times, Some(stamp), true),
+                footprint: footprint(&catalog, table, times, (Some(stamp), stamp), true),
                 rewrites: true,
                 traits: None,
             };
@@ -362,14 +385,15 @@ impl Coordinator {
     }
 }
 
-/// Only a continuous aggregate's own rows say when they were `read`, so that the footprints of other tables can be merged.
+/// That of rows which may have been `read`, and have been `judged` by their table's aggregates.
 fn footprint(
     catalog: &Catalog,
     table: TableId,
     times: TimeSet,
-    read: Option<Stamp>,
+    (read, judged): (Option<Stamp>, Stamp),
     deletes: bool,
 ) -> Footprint {
     let is_aggregate = catalog.tables.get(&table).is_some_and(|it| it.table.continuous().is_some());
-    Footprint { times, read: read.filter(|_| is_aggregate), deletes }
+    let read = if is_aggregate || deletes { read } else { Some(judged) };
+    Footprint { times, read: read.filter(|_| catalog.watches_writes(table)), deletes }
 }

@@ -199,8 +199,14 @@ impl Changes {
         summary.rewrites |= new.rewrites;
         summary.traits = summary.traits.zip(new.traits).map(|(all, more)| all.and(more));
         let Footprint { times, read, deletes, .. } = &new.footprint;
-        match summary.footprints.iter_mut().find(|it| (&it.read, &it.deletes) == (read, deletes)) {
-            Some(like) => like.times = joined(&like.times, times.iter(), finals),
+        let is_like =
+            |it: &Footprint| (it.read.is_some(), it.deletes) == (read.is_some(), *deletes);
+        match summary.footprints.iter_mut().find(|it| is_like(it)) {
+            Some(like) => {
+                // The older stamp is the stricter.
+                like.read = like.read.min(*read);
+                like.times = joined(&like.times, times.iter(), finals);
+            }
             None => summary.footprints.push(new.footprint),
         }
 
@@ -345,6 +351,11 @@ impl Share {
     /// Covers the times of its rows.
     pub fn times(&self) -> TimeSet {
         self.summary.footprints.iter().flat_map(|it| it.times.iter()).collect()
+    }
+
+    /// Covers the times of those that it inserts or updates.
+    pub fn times_of_values(&self) -> impl Iterator<Item = trefoil_model::TimeRange> {
+        self.summary.footprints.iter().filter(|it| !it.deletes).flat_map(|it| it.times.iter())
     }
 
     /// False only if none of its parts touches a row with one of these keys, which have these times.

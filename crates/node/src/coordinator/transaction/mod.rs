@@ -22,6 +22,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
+use trefoil_catalog::buckets_have_changed;
 use trefoil_cluster::recency::for_unpinned;
 use trefoil_cluster::{Commit, Counted, OwnWrites, Savepoint, Snapshot, Transaction};
 use trefoil_model::{
@@ -232,7 +233,7 @@ impl Coordinator {
             };
             self.changes.lock().roll_back_to(before);
             judgings -= 1;
-            if judgings == 0 || error != rows_have_changed() {
+            if judgings == 0 || error != rows_have_changed() && error != buckets_have_changed() {
                 return Err(error);
             }
         }
@@ -319,6 +320,12 @@ impl Transaction for Owner {
 
     fn is_empty(&self) -> bool {
         self.0.changes.lock().is_empty()
+    }
+
+    fn times_of_values(&self, table: TableId) -> trefoil_model::TimeSet {
+        let changes = self.0.changes.lock();
+        let shares = changes.live_shares().filter(|it| it.partition.table == table);
+        shares.flat_map(|it| it.times_of_values()).collect()
     }
 
     fn own_writes(&self) -> BoxFuture<'_, Result<BTreeMap<TableId, OwnWrites>>> {

@@ -1,0 +1,60 @@
+//! Windows that `drop_chunks` has put in the trash, whatever the retention.
+//!
+//! Such a window is like an expired one, except that no retention brings it back or keeps it from being purged. The
+//! table takes new rows for its time, and the window is then [outdated](super::outdated).
+
+use std::sync::Arc;
+
+use trefoil_model::{PartitionId, Result, Stamp, TableId, TimeRange, TimeSet};
+
+use crate::retention::has_expired;
+use crate::{Catalog, TableEntry, Window};
+
+impl Catalog {
+    /// Puts those of some windows in the trash that are still live.
+    pub(crate) fn drop_windows(
+        &mut self,
+        stamp: Stamp,
+        table: TableId,
+        windows: &[PartitionId],
+    ) -> Result<()> {
+        let entry = Arc::make_mut(self.table_mut(table)?);
+        let changed = entry.trash.changed.max(stamp);
+        for first in Vec::from_iter(entry.windows_among(windows).map(|it| it.time.first)) {
+            entry.trash_window(stamp, first);
+        }
+        // A transaction sees its own change at its snapshot, which may be old.
+        entry.trash.changed = changed;
+        entry.trash.dropped.extend(windows);
+        self.reconcile_aggregates_of(stamp, table);
+        Ok(())
+    }
+}
+
+impl TableEntry {
+    fn windows_among(&self, ids: &[PartitionId]) -> impl Iterator<Item = &Arc<Window>> {
+        self.windows.values().filter(|it| ids.contains(&it.id()))
+    }
+
+    /// The times of those of some windows that are live.
+    pub fn times_of(&self, windows: &[PartitionId]) -> TimeSet {
+        self.windows_among(windows).map(|it| it.time).collect()
+    }
+
+    /// The times of the dropped windows that can return.
+    pub(crate) fn dropped_times(&self) -> TimeSet {
+        let all = self.trash.windows.values().map(|it| &it.window);
+        all.filter(|it| self.trash.dropped.contains(&it.id())).map(|it| it.time).collect()
+    }
+
+    /// Whether a window in the trash would be live but for being there, at the time `now`.
+    pub(crate) fn retains(&self, window: &Window, now: i64) -> bool {
+        !has_expired(&self.table, window.time, now) && !self.trash.dropped.contains(&window.id())
+    }
+
+    /// Gets a dropped window out of the way of a new one.
+    pub(crate) fn outdate_dropped(&mut self, time: TimeRange) {
+        let dropped = self.trash.dropped.clone();
+        self.outdate_windows(|it| it.time.overlaps(time) && dropped.contains(&it.id()));
+    }
+}
