@@ -1,5 +1,6 @@
 """`trefoil sql`, from scripts and at a terminal, and the shells' completions."""
 
+import contextlib
 import csv
 import io
 import json
@@ -74,14 +75,15 @@ def test_a_closed_output_is_forgiven_only_in_the_last_statement(shared_cluster):
     assert [exit_code(f"{long}\n-- done\n"), exit_code(f"SELECT 1; {long}")] == [0, 0]
 
 
-def test_at_a_terminal_ctrl_c_cancels_a_statement_and_the_shell_goes_on(shared_cluster, tmp_path):
+@contextlib.contextmanager
+def at_a_terminal(cluster, home):
     terminal, other_end = pty.openpty()
     shell = subprocess.Popen(
-        ["setsid", "--ctty", "--wait", BINARY, "sql", "--url", shared_cluster.url],
+        ["setsid", "--ctty", "--wait", BINARY, "sql", "--url", cluster.url],
         stdin=other_end,
         stdout=other_end,
         stderr=other_end,
-        env=environment({"HOME": str(tmp_path), "TERM": "xterm"}),
+        env=environment({"HOME": str(home), "TERM": "xterm"}),
     )
 
     def type_and_see(keys, *expected):
@@ -95,6 +97,17 @@ def test_at_a_terminal_ctrl_c_cancels_a_statement_and_the_shell_goes_on(shared_c
 
     try:
         type_and_see("", "trefoil=> ")
+        yield type_and_see
+        type_and_see("\x04")
+        assert shell.wait(PATIENCE) == 0
+    finally:
+        shell.kill()
+        os.close(terminal)
+        os.close(other_end)
+
+
+def test_at_a_terminal_ctrl_c_cancels_a_statement_and_the_shell_goes_on(shared_cluster, tmp_path):
+    with at_a_terminal(shared_cluster, tmp_path) as type_and_see:
         type_and_see("SELECT 6 *\r", "trefoil-> ")
         type_and_see("700;\r", "4200", "(1 row)", "trefoil=> ")
         type_and_see(f"{ENDLESS};\r")
@@ -103,14 +116,36 @@ def test_at_a_terminal_ctrl_c_cancels_a_statement_and_the_shell_goes_on(shared_c
         type_and_see("\x03", "57014", "trefoil=> ")
         type_and_see("ALTER USER nobody PASSWORD 'secret';\r", "error", "trefoil=> ")
         type_and_see("VERIFY BACKUP FROM '/nowhere' WITH (aws_session_token = 'secret');\r", "error", "trefoil=> ")
-        type_and_see("\x04")
-        assert shell.wait(PATIENCE) == 0
-    finally:
-        shell.kill()
-        os.close(terminal)
-        os.close(other_end)
     history = (tmp_path / ".trefoil_history").read_text()
     assert "700" in history and "secret" not in history
+
+
+def pasted(*lines):
+    return "\x1b[200~" + "\n".join(lines) + "\x1b[201~\r"
+
+
+def test_nothing_that_was_meant_for_a_block_runs_outside_it(shared_cluster, tmp_path):
+    def end_its_connection():
+        others = "FROM pg_stat_activity WHERE application_name = 'paster'"
+        assert shared_cluster.sql(f"SELECT pg_terminate_backend(pid) {others}") == [(True,)]
+        wait_until(lambda: not shared_cluster.value(f"SELECT count(*) {others}"), "it has ended")
+
+    shared_cluster.sql("CREATE TABLE spared AS SELECT 1 AS n")
+    name, delete = "SET application_name = 'paster';\r", "DELETE FROM spared;"
+    with at_a_terminal(shared_cluster, tmp_path) as type_and_see:
+        type_and_see(pasted("BEGIN;", delete, "COPY spared FROM STDIN;", "COMMIT;"), "cannot COPY", "not run", "trefoil=!> ")
+        type_and_see("COMMIT;\r", "rolled back", "trefoil=> ")
+
+        type_and_see("BEGIN; SAVEPOINT s;\r", "trefoil=*> ")
+        type_and_see("SELEC 1;\r", "42601", "trefoil=!> ")
+        type_and_see("ROLLBACK TO s;\r", "ok", "trefoil=*> ")
+        type_and_see("COMMIT;\r", "ok", "trefoil=> ")
+
+        type_and_see(name, "ok", "trefoil=> ")
+        end_its_connection()
+        type_and_see(pasted("BEGIN;", delete), "error", "not run", "trefoil=!> ")
+        type_and_see(f"{delete}\r", "end it with ROLLBACK", "trefoil=!> ")
+    assert shared_cluster.sql("TABLE spared") == [(1,)]
 
 
 def test_bash_completes_commands_and_flags():

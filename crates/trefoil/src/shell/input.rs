@@ -63,15 +63,7 @@ impl Pending {
     /// At the end of the input, the last statement needs no semicolon.
     pub fn finish(&mut self) -> Option<Request> {
         let sql = std::mem::take(&mut self.0);
-        let is_copy = |statement: &[Token]| matches!(statement.first(), Some(Token::Word(word)) if word.keyword == Keyword::COPY);
-        match tokens(&sql) {
-            Some(tokens) if tokens.is_empty() => None,
-            Some(tokens) if tokens.split(|token| *token == Token::SemiColon).any(is_copy) => {
-                let instead = "use `trefoil import`, `trefoil export` or psql";
-                Some(Request::Refused(format!("this shell cannot COPY: {instead}")))
-            }
-            _ => Some(Request::Sql(sql)),
-        }
+        tokens(&sql).is_none_or(|it| !it.is_empty()).then_some(Request::Sql(sql))
     }
 }
 
@@ -86,9 +78,18 @@ fn end_of_statements(sql: &str) -> usize {
     above + lines.flat_map(str::chars).take(at.column as usize).map(char::len_utf8).sum::<usize>()
 }
 
-/// How many statements a text has, if that can be told.
-pub fn count_statements(sql: &str) -> Option<usize> {
-    Some(tokens(sql)?.split(|token| *token == Token::SemiColon).filter(|it| !it.is_empty()).count())
+/// A text's statements, if they can be told apart.
+pub fn statements(sql: &str) -> Option<Vec<Vec<Token>>> {
+    let tokens = tokens(sql)?;
+    let each = tokens.split(|token| *token == Token::SemiColon).filter(|it| !it.is_empty());
+    Some(each.map(<[Token]>::to_vec).collect())
+}
+
+/// Whether one of a text's statements is a `COPY`.
+pub fn has_copy(sql: &str) -> bool {
+    let is_copy =
+        |it: &Vec<Token>| matches!(&it[0], Token::Word(it) if it.keyword == Keyword::COPY);
+    statements(sql).is_some_and(|all| all.iter().any(is_copy))
 }
 
 /// Whether a text may hold a password or a store's key, even if it is mistyped.

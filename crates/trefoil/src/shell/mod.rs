@@ -1,11 +1,13 @@
 //! `trefoil sql`: a small shell, so that trying Trefoil needs no other client.
 //!
-//! At a terminal it edits lines, keeps a history and carries on after an error. From a file, a pipe
-//! or `-c` it stops at the first error, and fails.
+//! At a terminal it edits lines and keeps a history, and an error ends only the paste that it is in. From a file,
+//! a pipe or `-c` it stops at the first error, and fails.
 
+mod block;
 mod input;
 mod output;
 
+use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, BufWriter, IsTerminal, Write};
 use std::ops::ControlFlow;
@@ -13,7 +15,7 @@ use std::path::PathBuf;
 use std::pin::pin;
 use std::time::Instant;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use console::style;
 use futures::future::join;
 use futures::{FutureExt, TryStreamExt};
@@ -22,7 +24,8 @@ use rustyline::error::ReadlineError;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio_postgres::SimpleQueryMessage;
 
-use self::input::{HELP, Pending, Request, count_statements, may_hold_secret};
+use self::block::{Block, Step};
+use self::input::{HELP, Pending, Request, has_copy, may_hold_secret, statements};
 use self::output::{Format, Listing};
 use crate::client::{self, Client};
 use crate::display::{self, counted};
@@ -55,6 +58,8 @@ struct Shell {
     interrupts: Signal,
     /// Whether a reader such as `head` has seen enough. That is no failure unless a statement is left to run.
     is_output_closed: bool,
+    /// How many statements of the last request have succeeded. There is none if it was not sent.
+    succeeded: Option<usize>,
 }
 
 pub async fn run(Options { command, file, csv, client: options }: Options) -> Result<()> {
@@ -68,8 +73,14 @@ pub async fn run(Options { command, file, csv, client: options }: Options) -> Re
     // The editor comes first, since it replaces any handler of SIGINT that is there already.
     let editor = is_interactive.then(DefaultEditor::new).transpose()?;
     let interrupts = signal(SignalKind::interrupt())?;
-    let mut shell =
-        Shell { client, format, shows_times: false, interrupts, is_output_closed: false };
+    let mut shell = Shell {
+        client,
+        format,
+        shows_times: false,
+        interrupts,
+        is_output_closed: false,
+        succeeded: None,
+    };
     match (editor, file) {
         (Some(editor), _) => shell.converse(editor, &options.url).await,
         (_, Some(path)) => {
@@ -125,19 +136,20 @@ impl Shell {
         say!("Connected. End statements with a semicolon; \\? shows the other commands.");
         self.shows_times = true;
 
-        let mut pending = Pending::default();
+        let (mut pending, mut block) = (Pending::default(), Block::None);
         loop {
-            let prompt = if pending.is_empty() { "trefoil=> " } else { "trefoil-> " };
-            let line = match editor.readline(prompt) {
+            let (is_whole, sign) = (if pending.is_empty() { '=' } else { '-' }, block.sign());
+            let paste = match editor.readline(&format!("trefoil{is_whole}{sign}> ")) {
                 Err(ReadlineError::Interrupted) => {
                     pending = Pending::default();
                     continue;
                 }
                 Err(ReadlineError::Eof) => return Ok(()),
-                line => line?,
+                paste => paste?,
             };
             // A paste arrives as one text of many lines.
-            for line in line.lines() {
+            let mut requests = VecDeque::new();
+            for line in paste.lines() {
                 let is_alone = pending.is_empty();
                 let Some(request) = pending.push(line) else { continue };
                 let typed = match &request {
@@ -148,16 +160,63 @@ impl Shell {
                     editor.add_history_entry(typed)?;
                     history.iter().for_each(|file| _ = editor.append_history(file));
                 }
-                match self.serve_or_reconnect(request, url).await {
+                requests.push_back(request);
+            }
+            while let Some(request) = requests.pop_front() {
+                let (outcome, left_out) = self.serve_within(&mut block, request, url).await;
+                let error = match outcome {
                     Ok(ControlFlow::Break(())) => return Ok(()),
-                    Ok(ControlFlow::Continue(())) => {}
-                    Err(error) => {
-                        let label = style("error:").for_stderr().red().bold();
-                        eprintln!("{label} {}", display::failure(&error));
-                    }
+                    Ok(ControlFlow::Continue(())) => continue,
+                    Err(error) => error,
+                };
+                let label = style("error:").for_stderr().red().bold();
+                eprintln!("{label} {}", display::failure(&error));
+                requests.extend(pending.finish());
+                if !requests.is_empty() {
+                    eprintln!("The rest of the paste was not run.");
                 }
+                let rest = requests.drain(..).flat_map(|it| steps_of(&it));
+                block = block.after_failure(&Vec::from_iter(left_out.into_iter().chain(rest)));
             }
         }
+    }
+
+    /// Serves a request, and moves the block past the statements that have had their effect. Also returns the others.
+    async fn serve_within(
+        &mut self,
+        block: &mut Block,
+        request: Request,
+        url: &str,
+    ) -> (Result<ControlFlow<()>>, Vec<Step>) {
+        let mut steps = steps_of(&request);
+        self.succeeded = None;
+        let outcome = match (*block, &request, &steps[..]) {
+            (Block::Failed, _, [Step::Commit { .. }, ..]) => {
+                let outcome = self.serve_or_reconnect(Request::Sql("ROLLBACK".into()), url).await;
+                if outcome.is_ok() {
+                    *block = Block::None;
+                }
+                let failure = anyhow!("the transaction had failed, and has been rolled back");
+                return (outcome.and(Err(failure)), steps);
+            }
+            (Block::Failed, _, [Step::Rollback { .. } | Step::RollbackToSavepoint, ..]) => {
+                self.serve_or_reconnect(request, url).await
+            }
+            (Block::Failed, Request::Sql(_), _) => {
+                Err(anyhow!("the transaction has failed: end it with ROLLBACK"))
+            }
+            _ => self.serve_or_reconnect(request, url).await,
+        };
+        let done = match self.succeeded {
+            // A `COMMIT` that was sent ends its block even if it fails.
+            Some(count) if steps.get(count..) == Some(&[Step::Commit { chains: false }]) => {
+                count + 1
+            }
+            count => count.unwrap_or(0).min(steps.len()),
+        };
+        let left_out = steps.split_off(done);
+        *block = block.after(&steps);
+        (outcome, left_out)
     }
 
     /// A statement is never sent over a new connection unannounced: its `SET`s would be missing.
@@ -173,6 +232,9 @@ impl Shell {
 
     async fn serve(&mut self, request: Request) -> Result<ControlFlow<()>> {
         match request {
+            Request::Sql(sql) if has_copy(&sql) => {
+                bail!("this shell cannot COPY: use `trefoil import`, `trefoil export` or psql")
+            }
             Request::Sql(sql) => self.run_until_interrupted(&sql).await?,
             Request::ToggleExpanded if self.format == Format::Expanded => {
                 self.format = Format::Table
@@ -192,7 +254,8 @@ impl Shell {
         ensure!(self.interrupts.recv().now_or_never().is_none(), "interrupted");
         ensure!(!self.is_output_closed, OUTPUT_CLOSED);
         let began = Instant::now();
-        let mut printing = pin!(print_answers(&self.client, sql, self.format));
+        let succeeded = self.succeeded.insert(0);
+        let mut printing = pin!(print_answers(&self.client, sql, self.format, succeeded));
         self.is_output_closed = tokio::select! {
             outcome = &mut printing => outcome?,
             _ = self.interrupts.recv() => {
@@ -210,13 +273,21 @@ impl Shell {
     }
 }
 
+fn steps_of(request: &Request) -> Vec<Step> {
+    if let Request::Sql(sql) = request { Step::all_of(sql) } else { Vec::new() }
+}
+
 /// Returns whether the output was closed while the last statement was being answered.
-async fn print_answers(client: &Client, sql: &str, format: Format) -> Result<bool> {
+async fn print_answers(
+    client: &Client,
+    sql: &str,
+    format: Format,
+    printed: &mut usize,
+) -> Result<bool> {
     let is_broken_pipe = |error: &io::Error| error.kind() == io::ErrorKind::BrokenPipe;
-    let mut printed = 0;
-    match print_each(client, sql, format, &mut printed).await {
+    match print_each(client, sql, format, printed).await {
         Err(error) if error.downcast_ref().is_some_and(is_broken_pipe) => {
-            ensure!(count_statements(sql).is_some_and(|all| printed + 1 >= all), OUTPUT_CLOSED);
+            ensure!(statements(sql).is_some_and(|all| *printed + 1 >= all.len()), OUTPUT_CLOSED);
             Ok(true)
         }
         outcome => outcome.map(|()| false),
