@@ -5,12 +5,14 @@ import json
 import re
 import shutil
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import pytest
 from playwright.sync_api import expect
 
 from harness import PATIENCE, readings, wait_until
 from harness.browser import launch
+from harness.lost_answers import losing_answers
 from harness.readings import LAYOUTS, grid
 from harness.steps.users import ENDLESS
 
@@ -106,7 +108,7 @@ def test_an_admin_cancels_a_query_of_another_node_and_a_reader_cannot_see_it(bro
         expect(page.locator("#spent canvas")).to_be_visible()
 
 
-@pytest.mark.parametrize("way", ["double click", "slow double click", "held keys"])
+@pytest.mark.parametrize("way", ["double click", "slow double click", "held keys", "held Enter"])
 def test_one_gesture_runs_a_statement_once(browser, secure, way):
     secure.sql("DROP TABLE IF EXISTS counter; CREATE TABLE counter AS SELECT 0 AS n")
     with as_admin(browser, secure, "#sql") as page:
@@ -120,6 +122,12 @@ def test_one_gesture_runs_a_statement_once(browser, secure, way):
             expect(page.locator("#outcome")).to_contain_text("UPDATE in")
             page.mouse.down(click_count=2)
             page.mouse.up(click_count=2)
+        elif way == "held Enter":
+            page.focus("#run")
+            page.keyboard.down("Enter")
+            expect(page.locator("#outcome")).to_contain_text("UPDATE in")
+            page.keyboard.down("Enter")
+            page.keyboard.up("Enter")
         else:
             page.keyboard.down("Control")
             page.keyboard.down("Enter")
@@ -136,6 +144,49 @@ def test_one_gesture_runs_a_statement_once(browser, secure, way):
             expect(page.locator("#outcome")).to_contain_text("UPDATE in")
     assert secure.value("SELECT n FROM counter") == 3
     secure.sql("DROP TABLE counter")
+
+
+def test_a_write_whose_answer_is_lost_is_saved_once_and_said_to_be_unknown(browser, node):
+    node.sql("CREATE TABLE counter AS SELECT 0 AS n")
+    with losing_answers(node.node(1).http_port, to=b"UPDATE counter") as port:
+        with console(browser, SimpleNamespace(authorities=None, http_port=port), "#sql") as page:
+            run(page, "SELECT n AS before FROM counter")
+            expect(page.locator("#result")).to_have_text("before0")
+            run(page, "UPDATE counter SET n = n + 1")
+            expect(page.locator("#result .bad")).to_contain_text("before you run it again")
+    assert node.value("SELECT n FROM counter") == 1
+
+
+def test_stop_does_not_say_that_nothing_was_saved(browser, secure):
+    with as_admin(browser, secure, "#sql") as page:
+        run(page, f"CREATE TABLE stopped AS {ENDLESS}")
+        page.dblclick("#stop")
+        expect(page.locator("#result .bad")).to_contain_text("may have been saved")
+        expect(page.locator("#statement")).to_have_value(re.compile("CREATE TABLE stopped"))
+
+
+def test_arrays_and_bars_misstate_no_value(browser, secure):
+    with as_admin(browser, secure, "#sql") as page:
+        run(page, "SELECT ARRAY[1, NULL, 3], ARRAY['a,b', 'c'], ARRAY['NULL', '', '\"']")
+        expect(page.locator("#result td")).to_have_text(["{1,NULL,3}", '{"a,b",c}', r'{"NULL","","\""}'])
+        run(page, "SELECT 'T' || n, CASE n WHEN 2 THEN -1148279 ELSE 1148279 END FROM generate_series(1, 80) n")
+        expect(page.locator("#plot h3")).to_contain_text("The first 30 of 80 rows")
+        expect(page.locator(".ranking .quiet").first).to_have_text("1148279")
+        colours = page.locator(".ranking i").evaluate_all("all => all.map(it => getComputedStyle(it).backgroundColor)")
+        assert colours[0] == colours[2] != colours[1]
+
+
+def test_a_chart_has_every_row_and_room_for_its_labels(browser, secure):
+    with as_admin(browser, secure, "#sql") as page:
+        page.evaluate("() => { const Plot = uPlot; uPlot = function (...all) { return (window.plot = new Plot(...all)); }; }")
+        run(page, "SELECT date '2026-03-01' + n / 2, 700000000 + n AS kw FROM generate_series(0, 5) n")
+        expect(page.locator("#plot canvas")).to_be_visible()
+        assert page.evaluate("plot.data.slice(1).flat().sort()") == [700000000 + n for n in range(6)]
+        page.wait_for_function("() => plot.axes[0]._values?.includes('3/2/26')")
+        assert page.evaluate("""() => {
+            plot.ctx.font = plot.axes[1].font[0];
+            return plot.axes[1]._values.every((it) => plot.ctx.measureText(it).width < plot.bbox.left);
+        }""")
 
 
 def test_cancel_reaches_only_the_query_that_the_pointer_was_aimed_at(browser, secure):
@@ -166,7 +217,7 @@ def test_numbers_are_shown_with_all_their_digits(browser, secure):
     numbers = ["99999999999999.99", "1.50", "0.10000000000000000001", "1000000000000000000000000"]
     with as_admin(browser, secure, "#sql") as page:
         run(page, f"SELECT {', '.join(numbers)}, ARRAY[{numbers[0]}]")
-        expect(page.locator("#result td")).to_have_text([*numbers, numbers[0]])
+        expect(page.locator("#result td")).to_have_text([*numbers, f"{{{numbers[0]}}}"])
 
 
 @pytest.mark.parametrize("zone", ["America/Los_Angeles", "Pacific/Auckland"])

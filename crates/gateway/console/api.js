@@ -3,7 +3,8 @@
 /** An answer is cut off at this many characters, which cancels its query. */
 const MAX_ANSWER = 4e6;
 
-const failure = ({ message, hint }) => new Error(hint ? `${message}. ${hint}` : message);
+/** Only an error with a `sqlstate` is the node's own answer. */
+const failure = ({ message, hint, sqlstate }) => Object.assign(new Error(hint ? `${message}. ${hint}` : message), { sqlstate });
 
 async function request(path, options) {
   // The page's own address may hold a password, and then a relative one would be refused.
@@ -27,12 +28,12 @@ function asWritten(_, value, context) {
   return typeof value === "number" && context ? context.source : value;
 }
 
-/** Runs one statement. It gives `columns` and `rows`, or else the `command` that it was. */
-export async function sql(query, { parameters = [], settings = {}, signal, numbersAsText = false } = {}) {
+/** Runs one statement. It gives `columns` and `rows`, or else the `command` that it was. With `once`, the node refuses the browser's own repeat. */
+export async function sql(query, { parameters = [], settings = {}, signal, numbersAsText = false, once = false } = {}) {
   const reviver = numbersAsText ? asWritten : exactly;
   const response = await request(`sql?${new URLSearchParams({ ...settings, late_errors: "body" })}`, {
     method: "POST",
-    headers: { "Content-Type": "application/json" },
+    headers: { "Content-Type": "application/json", ...(once && { "Trefoil-Request": crypto.getRandomValues(new Uint32Array(4)).join() }) },
     body: JSON.stringify({ query, parameters }),
     signal,
   });

@@ -8,11 +8,15 @@ export const colour = (name) => getComputedStyle(document.documentElement).getPr
 const SECOND_STEPS = [0.001, 0.01, 0.1, 1, 5, 15, 30, 60, 120, 300, 900, 1800, 3600, 10800, 21600];
 const TIME_STEPS = [...SECOND_STEPS, ...[1, 2, 7, 30, 90, 365, 3650].map((days) => days * 86400)];
 
+/** A midnight is labelled with its date. */
 function timeLabel(seconds, step, timeZone) {
   const date = new Date(1000 * seconds);
-  if (step >= 86400) return date.toLocaleDateString([], { dateStyle: "short", timeZone });
+  if (step >= 86400 || (step >= 1 && clock(date, timeZone) === "00:00:00")) return date.toLocaleDateString([], { dateStyle: "short", timeZone });
   return step >= 60 ? clock(date, timeZone).slice(0, 5) : clock(date, timeZone);
 }
+
+/** The width of an axis that has room for its longest label. */
+const widthFor = (_, labels) => Math.max(56, 16 + 7 * Math.max(0, ...(labels ?? []).map((it) => it.length)));
 
 export class Chart {
   /**
@@ -82,7 +86,7 @@ export class Chart {
           incrs: TIME_STEPS,
           values: (_, times, _axis, _space, step) => times.map((time) => timeLabel(time, step, this.timeZone)),
         },
-        { ...axis, size: 56, grid: { stroke: () => colour("line"), width: 1 }, values: (_, all) => all.map(this.format) },
+        { ...axis, size: widthFor, grid: { stroke: () => colour("line"), width: 1 }, values: (_, all) => all.map(this.format) },
       ],
       series: [{}, ...this.series.map(line)],
     };

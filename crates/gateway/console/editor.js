@@ -18,7 +18,8 @@ const isNumber = ({ type }) => /^(int|float|numeric)/.test(type);
 const isTime = ({ type }) => /^(timestamp|date)/.test(type);
 const quoted = (name) => (/^[a-z_][a-z0-9_]*$/.test(name) && !RESERVED.has(name) ? name : `"${name.replaceAll('"', '""')}"`);
 const RESERVED = new Set("all end from group order select table to user where".split(" "));
-const plain = new Intl.NumberFormat("en", { maximumSignificantDigits: 5 });
+const plain = new Intl.NumberFormat("en", { maximumSignificantDigits: 15 });
+const UNKNOWN = "If it changes anything, that may have been saved: see before you run it again.";
 
 let running = null;
 /** The text of the statement whose answer has yet to come. */
@@ -30,6 +31,9 @@ export function start() {
   // The first run may have ended before a double click's second click, or a held key's repeat.
   byId("run").onclick = (event) => {
     if (event.detail < 2) run();
+  };
+  byId("run").onkeydown = (event) => {
+    if (event.key === "Enter" && event.repeat) event.preventDefault();
   };
   byId("stop").onclick = () => running.abort();
   byId("statement").onkeydown = (event) => {
@@ -43,7 +47,9 @@ export function show(overview, table) {
   if (JSON.stringify(table) === examplesOf) return;
   examplesOf = JSON.stringify(table);
   const button = ([, order], position) => {
-    async function onclick() {
+    async function onclick(event) {
+      // The second click on Stop lands here, once that has gone.
+      if (event.detail > 1) return;
       byId("statement").value = await example(table, order).catch((error) => `-- ${error.message}`);
       run();
     }
@@ -77,7 +83,7 @@ async function stoppable(work) {
     if (running !== own) return;
     byId("outcome").textContent = "";
     byId("result").hidden = false;
-    fill(byId("result"), el("p.bad", own.signal.aborted ? "Stopped." : error.message));
+    fill(byId("result"), el("p.bad", error.sqlstate ? error.message : `${own.signal.aborted ? "Stopped." : `No whole answer came (${error.message}).`} ${UNKNOWN}`));
   }
   if (running === own) byId("stop").hidden = true;
 }
@@ -85,19 +91,22 @@ async function stoppable(work) {
 function run() {
   const statement = byId("statement").value;
   if (statement === awaited) return;
+  const ofEarlier = awaited === null ? "" : `. The statement before it was stopped. ${UNKNOWN}`;
   awaited = statement;
   byId("outcome").textContent = "Running…";
   fill(byId("plot"));
   fill(byId("costs"), el("p.quiet", "Run a query on a table to see."));
   return stoppable(async (signal) => {
     const began = performance.now();
-    const answer = await sql(statement, { signal, numbersAsText: true }).finally(() => {
-      if (awaited === statement) awaited = null;
-    });
+    const answer = await sql(statement, { signal, numbersAsText: true, once: true })
+      .catch((error) => Promise.reject(Object.assign(new Error(error.message + ofEarlier), { sqlstate: error.sqlstate })))
+      .finally(() => {
+        if (awaited === statement) awaited = null;
+      });
     const what = answer.columns ? `${answer.isCut ? "The first " : ""}${counted(answer.rows.length, "row")}` : answer.command;
     const hasWritten = !answer.columns && (Number(answer.rows) > 0 || WRITES_ROWS.test(answer.command));
     const written = hasWritten ? `: ${counted(Number(answer.rows), "row")}` : "";
-    byId("outcome").textContent = `${what} in ${duration((performance.now() - began) / 1000)}${written}`;
+    byId("outcome").textContent = `${what} in ${duration((performance.now() - began) / 1000)}${written}${ofEarlier}`;
     byId("result").hidden = !answer.columns;
     if (!answer.columns) return;
     showRows(answer);
@@ -108,8 +117,16 @@ function run() {
   });
 }
 
+/** A value as PostgreSQL writes it. */
+function textOf(value) {
+  if (!Array.isArray(value)) return String(value);
+  const needsQuotes = (text) => /^$|^null$|[\s{},"\\]/i.test(text);
+  const element = (it) => (it === null ? "NULL" : needsQuotes(it) ? `"${it.replace(/["\\]/g, "\\$&")}"` : it);
+  return `{${value.map(element)}}`;
+}
+
 function showRows({ columns, rows }) {
-  const cell = (value) => (value === null ? el("span.quiet", "null") : el("code", { style: { "white-space": "pre" } }, String(value)));
+  const cell = (value) => (value === null ? el("span.quiet", "null") : el("code", { style: { "white-space": "pre" } }, textOf(value)));
   const shown = columns.map((column, at) => [column.name, (row) => cell(row[at]), isNumber(column) ? "number" : ""]);
   const more = rows.length > SHOWN_ROWS && el("p.quiet", `Only the first ${SHOWN_ROWS} rows are shown.`);
   fill(byId("result"), table(rows.slice(0, SHOWN_ROWS), shown, "No rows."), more);
@@ -139,20 +156,25 @@ function plot({ columns, rows }) {
     const shown = rows.slice(0, SHOWN_BARS);
     const most = Math.max(...shown.map((row) => Math.abs(value(row, at))));
     const line = (row) => [
-      el("span", names.map((at) => row[at]).join(" ")),
-      bar({ fraction: Math.abs(value(row, at)) / most }),
-      el("span.quiet", value(row, at) === null ? "–" : plain.format(value(row, at))),
+      el("span", names.map((at) => textOf(row[at])).join(" ")),
+      bar({ fraction: Math.abs(value(row, at)) / most, colour: value(row, at) < 0 && "var(--bad)" }),
+      el("span.quiet", String(row[at] ?? "–")),
     ];
-    return fill(byId("plot"), el("div.card", el("h3", columns[at].name), el("div.ranking", shown.map(line))));
+    const note = rows.length > shown.length && el("span.quiet", `The first ${shown.length} of ${counted(rows.length, "row")}`);
+    return fill(byId("plot"), el("div.card", el("h3", columns[at].name, note), el("div.ranking", shown.map(line))));
   }
 
   // The axis shows the times as the rows do, whatever the browser's zone.
   const shift = offsetOf(rows.find((row) => OFFSET.test(row[time]))?.[time]);
-  const lines = new Map();
+  const [lines, counts] = [new Map(), new Map()];
   for (const row of rows) {
     const seconds = secondsOf(row[time]) + shift;
     for (const at of Number.isNaN(seconds) ? [] : numbers) {
-      const label = [...labels.map((at) => row[at]), ...(labels.length && numbers.length < 2 ? [] : [columns[at].name])].join(" ");
+      const name = [...labels.map((at) => textOf(row[at])), ...(labels.length && numbers.length < 2 ? [] : [columns[at].name])].join(" ");
+      // A line has one point for a time, so each further row of that time goes to another line.
+      const nth = (counts.get(`${seconds} ${name}`) ?? 0) + 1;
+      counts.set(`${seconds} ${name}`, nth);
+      const label = nth > 1 ? `${name} (${nth})` : name;
       if (!lines.has(label)) lines.set(label, new Map());
       lines.get(label).set(seconds, value(row, at));
     }

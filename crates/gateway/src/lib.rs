@@ -79,7 +79,7 @@ pub async fn serve(
         budget
     });
     let logins = Arc::new(Logins::new(engine.clone(), security));
-    let shared = Shared { engine, logins, loads, messages };
+    let shared = Shared { engine, logins, loads, messages, repeats: Arc::default() };
     let flight = flight::serve(shared.clone(), listeners.flight, Handle::current());
     let flight = AbortOnDropHandle::new(intake.spawn(flight));
     let upkeep =
@@ -101,6 +101,7 @@ struct Shared {
     loads: Arc<Budget>,
     /// The long messages that all connections hold while they arrive.
     messages: Arc<Budget>,
+    repeats: Arc<http::repeats::Repeats>,
 }
 
 impl Shared {

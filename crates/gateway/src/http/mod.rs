@@ -6,6 +6,7 @@ mod console;
 mod failure;
 mod metrics;
 mod rejection;
+pub(crate) mod repeats;
 pub(crate) mod results;
 mod sql;
 mod stalls;

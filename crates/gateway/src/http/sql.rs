@@ -71,6 +71,7 @@ pub(super) async fn run(
 ) -> Result<Response, Failure> {
     let ((head, body), mut memory) = (request.into_parts(), shared.messages.reservation());
     let body = body::read(&head, body, &mut memory).await?;
+    shared.repeats.check(&head.headers)?;
     let mut session = shared.session(client);
     check_cluster(&mut session, &head.headers).await?;
     let mut format =
