@@ -4,7 +4,7 @@
 //! `-(2 ^ 2)`, and `a = b ~ c` as `(a = b) ~ c`. It also takes any expression after `interval`, and
 //! recurses there without a bound. And it parses each argument of a call twice, in case it is a name,
 //! which doubles the time for each level of nested calls. It takes `NOT EXISTS (...)` for one operand,
-//! and forgets the side in `trim(leading a, b)`.
+//! forgets the side in `trim(leading a, b)`, and takes what follows `LIKE ANY (a)` into its array.
 
 use std::any::TypeId;
 use std::cell::Cell;
@@ -142,10 +142,17 @@ impl Dialect for Grammar {
         };
         let lists_brackets =
             is_next(parser, is_negated.into(), "in") && is_bracket(1) && is_bracket(2);
+        let is_word = |ahead, words: [&str; 2]| {
+            words.iter().any(|it| is_next(parser, usize::from(is_negated) + ahead, it))
+        };
+        let matches_array =
+            is_word(0, ["like", "ilike"]) && is_word(1, ["any", "all"]) && is_bracket(2);
         let left = || Box::new(left.clone());
         Some(if ends_in_escape && precedence > self.prec_value(Precedence::Like) {
             // The operator would be applied to the outcome of the match, and not to the escape.
             parser.expected("the end of ESCAPE", parser.peek_token())
+        } else if matches_array {
+            like_array(parser, left())
         } else if lists_brackets {
             (0..2 + usize::from(is_negated)).for_each(|_| parser.advance_token());
             in_list(parser, left(), is_negated)
@@ -240,6 +247,20 @@ fn is_column_with_alias(parser: &mut Parser) -> bool {
         }
     };
     is_quoted && matches!(parser.maybe_parse(ty), Ok(Some(())))
+}
+
+/// `[NOT] LIKE ANY (...)`, or the same with `ILIKE` or `ALL`, which ends at its bracket.
+fn like_array(parser: &mut Parser, expr: Box<Expr>) -> Parsed {
+    let (negated, ignores_case) = (parser.parse_keyword(Keyword::NOT), is_next(parser, 0, "ilike"));
+    parser.advance_token();
+    // `ALL (...)` is read as a call.
+    let any = parser.parse_keyword(Keyword::ANY);
+    let (pattern, escape_char) =
+        (parser.parse_subexpr(u8::MAX)?.into(), parser.parse_escape_char()?);
+    Ok(match ignores_case {
+        true => Expr::ILike { negated, any, expr, pattern, escape_char },
+        false => Expr::Like { negated, any, expr, pattern, escape_char },
+    })
 }
 
 /// What follows `x IN (`. The parser would insist that `(SELECT ...)` is all of it.
