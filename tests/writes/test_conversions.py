@@ -415,3 +415,23 @@ def test_flight_reads_the_quotients_of_a_materialized_view(node):
     with flight.connect(node) as connection, connection.cursor() as cursor:
         cursor.execute("TABLE sevenths")
         assert cursor.fetchall() == [(1 / 7,)]
+
+
+def test_flight_rounds_no_exact_numeric_for_a_quotient_that_only_chooses_it(node):
+    node.sql("""CREATE TABLE ledger (time timestamptz PRIMARY KEY, days int, amount numeric);
+        INSERT INTO ledger VALUES ('2026-03-01Z', 14, 1234567890.123456789012);
+        CREATE MATERIALIZED VIEW totals AS SELECT sum(amount) AS exact, sum(amount) / 7 AS share FROM ledger;
+        CREATE MATERIALIZED VIEW of_totals AS TABLE totals;
+        CREATE MATERIALIZED VIEW daily WITH (timescaledb.continuous) AS
+            SELECT time_bucket('1 day', time), sum(amount) AS exact, avg(amount) / 7 AS share FROM ledger GROUP BY 1""")
+    views = ["totals", "of_totals", "daily"]
+    choices = ["sum(CASE WHEN days / 7.0 = 2 THEN amount END)", "last(amount, days / 2.0)", "sum(amount) FILTER (WHERE amount / 2 > 1)",
+               "amount + days / 7", "max(amount) OVER (ORDER BY amount / 2)"]  # fmt: skip
+    with flight.connect(node) as connection, connection.cursor() as cursor:
+        for query in [f"SELECT {it} FROM ledger" for it in choices] + [f"SELECT exact FROM {it}" for it in views]:
+            with pytest.raises(Exception, match="22003"):
+                cursor.execute(query)
+                cursor.fetchall()
+        for view in views:
+            cursor.execute(f"SELECT share FROM {view}")
+            assert cursor.fetchall() == node.sql(f"SELECT share::float8 FROM {view}")

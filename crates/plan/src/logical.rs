@@ -93,6 +93,8 @@ pub struct Named {
     pub may_be_hidden: bool,
     /// What else a definition must pin down.
     pub loose: Loose,
+    /// Those of the materialized views whose numerics it reads.
+    pub digits: crate::provenance::StoredDigits,
 }
 
 /// The parts of a query's text that another connection, or a later statement, would read otherwise.

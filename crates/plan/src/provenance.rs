@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use arrow::datatypes::{Field, Schema};
+use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, NullEquality, ScalarValue};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan};
@@ -39,6 +39,35 @@ const INEXACT: [&str; 16] = [
     "variance",
 ];
 
+/// How a number compares with a double.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Digits {
+    /// It is made of numbers that doubles hold.
+    Short,
+    /// It may have more digits, all of which count.
+    Long,
+    /// It comes of a quotient, a mean or the like.
+    Rounded,
+}
+
+/// The digits of materialized views' columns, by their tables and positions. Only the views' queries tell them.
+pub type StoredDigits = HashMap<(TableId, usize), Digits>;
+
+/// The digits of some expressions over a plan, which must be as it was bound.
+pub(crate) fn digits_of<'a>(
+    exprs: impl Iterator<Item = &'a Expr>,
+    plan: &LogicalPlan,
+    stored: &StoredDigits,
+) -> Vec<Digits> {
+    let definitions = Definitions::of(plan, stored);
+    let digits = |expr| match () {
+        () if definitions.is_rounded(expr) => Digits::Rounded,
+        () if definitions.is_long(expr) => Digits::Long,
+        () => Digits::Short,
+    };
+    exprs.map(digits).collect()
+}
+
 /// The numbers in the brackets of a [described] column's type, as in `numeric(10, 2)`.
 pub fn modifiers(field: &Field) -> Vec<i32> {
     let numbers = field.metadata().get(MODIFIERS).into_iter().flat_map(|it| it.split(','));
@@ -62,8 +91,8 @@ pub fn origin(field: &Field) -> Option<(TableId, usize)> {
 }
 
 /// The schema of a plan's answer, with all of those. The plan must be as it was bound.
-pub fn described(schema: &Schema, plan: &LogicalPlan) -> Schema {
-    let definitions = Definitions::of(plan);
+pub fn described(schema: &Schema, plan: &LogicalPlan, stored: &StoredDigits) -> Schema {
+    let definitions = Definitions::of(plan, stored);
     let fields = schema.fields().iter().zip(plan.schema().columns()).map(|(field, column)| {
         let (mut metadata, column) = (field.metadata().clone(), Expr::Column(column));
         if let Some(numbers) = definitions.modifiers(&column) {
@@ -109,34 +138,38 @@ struct Definitions {
     origins: HashMap<Column, (TableId, usize)>,
     /// The stored columns that can hold a number which no double does.
     long: HashSet<Column>,
-    /// The stored columns that may hold quotients, as those of materialized views do.
+    /// The stored columns that may hold quotients.
     derived: HashSet<Column>,
     /// The casts of floats to numerics, which round them.
     of_floats: HashSet<Expr>,
+    /// The divisions of integers, which have no digits to choose.
+    whole: HashSet<Expr>,
 }
 
 impl Definitions {
-    fn of(plan: &LogicalPlan) -> Self {
+    fn of(plan: &LogicalPlan, stored: &StoredDigits) -> Self {
         let mut all = Self::default();
         let _ = plan.apply_with_subqueries(|node| {
-            all.note(node);
+            all.note(node, stored);
             Ok(table_of(node).map_or(TreeNodeRecursion::Continue, |_| TreeNodeRecursion::Jump))
         });
         all
     }
 
-    fn note(&mut self, node: &LogicalPlan) {
-        let is_float = |expr: &Expr| {
-            node.inputs()
-                .iter()
-                .any(|it| expr.get_type(it.schema()).is_ok_and(|it| it.is_floating()))
+    fn note(&mut self, node: &LogicalPlan, stored: &StoredDigits) {
+        let has_type = |expr: &Expr, test: fn(&DataType) -> bool| {
+            node.inputs().iter().any(|it| expr.get_type(it.schema()).is_ok_and(|it| test(&it)))
         };
+        let is_float = |expr: &Expr| has_type(expr, DataType::is_floating);
         // A numeric that is only held as a double has a cast of another name.
         let is_plain = |it: &Expr| matches!(it, Expr::ScalarFunction(it) if it.name() == "numeric");
         let mut note_cast = |expr: &Expr| {
             if matches!(called(expr), Some(("numeric", [value])) if is_float(value) && is_plain(expr))
             {
                 self.of_floats.insert(expr.clone());
+            } else if matches!(called(expr), Some(("/", _))) && has_type(expr, DataType::is_integer)
+            {
+                self.whole.insert(expr.clone());
             }
             Ok(TreeNodeRecursion::Continue)
         };
@@ -150,10 +183,15 @@ impl Definitions {
                     Some(ty) => matches!((&*ty.name, &ty.modifiers[..]), ("numeric", [..=15, _])),
                     None => !matches!(table.columns[at].ty, ColumnType::Int64 | ColumnType::Text),
                 };
-                if table.materialized().is_some() || table.declaration.rounded.contains(&at) {
-                    self.derived.insert(column.clone());
-                } else if !is_short {
-                    self.long.insert(column.clone());
+                let own = match () {
+                    () if table.declaration.rounded.contains(&at) => Digits::Rounded,
+                    () if is_short => Digits::Short,
+                    () => Digits::Long,
+                };
+                match stored.get(&(source.entry.id, at)).unwrap_or(&own) {
+                    Digits::Rounded => self.derived.extend([column.clone()]),
+                    Digits::Long => self.long.extend([column.clone()]),
+                    Digits::Short => {}
                 }
             }
             let declared = |(at, column)| Some((column, source.entry.table.converted(at)?.clone()));
@@ -251,9 +289,9 @@ impl Definitions {
         found
     }
 
-    /// Whether it is a product of numbers that doubles hold. Any further digits come only of multiplying.
-    fn is_product_of_short_numbers(&self, expr: &Expr) -> bool {
-        let is_long = |part: &Expr| match part {
+    /// Whether it comes of a number that no double may hold.
+    fn is_long(&self, expr: &Expr) -> bool {
+        self.takes_value_of(expr, |part| match part {
             Expr::Column(column) => self.long.contains(column),
             Expr::Literal(ScalarValue::LargeBinary(Some(bytes)), _) => {
                 !Numeric::decode(bytes).is_a_double()
@@ -263,22 +301,53 @@ impl Definitions {
             }
             Expr::Placeholder(_) => true,
             _ => false,
-        };
-        self.comes_of(expr, |it| matches!(called(it), Some(("*", _))))
-            && !self.comes_of(expr, is_long)
+        })
+    }
+
+    /// Whether it is a product of numbers that doubles hold. Any further digits come only of multiplying.
+    fn is_product_of_short_numbers(&self, expr: &Expr) -> bool {
+        self.takes_value_of(expr, |it| matches!(called(it), Some(("*", _)))) && !self.is_long(expr)
     }
 
     fn is_rounded(&self, expr: &Expr) -> bool {
         self.is_product_of_short_numbers(expr)
-            || self.comes_of(expr, |part| {
+            || self.takes_value_of(expr, |part| {
                 part.try_as_col().is_some_and(|it| self.derived.contains(it))
                     || self.of_floats.contains(part)
-                    || INEXACT.contains(&match part {
-                        Expr::AggregateFunction(call) => call.func.name(),
-                        Expr::WindowFunction(call) => call.fun.name(),
-                        _ => called(part).map_or("", |it| it.0),
-                    })
+                    || !self.whole.contains(part)
+                        && INEXACT.contains(&match part {
+                            Expr::AggregateFunction(call) => call.func.name(),
+                            Expr::WindowFunction(call) => call.fun.name(),
+                            _ => called(part).map_or("", |it| it.0),
+                        })
             })
+    }
+
+    /// Whether any part that gives an expression its value passes a test. Conditions and keys only choose among values.
+    fn takes_value_of(&self, expr: &Expr, test: impl Fn(&Expr) -> bool) -> bool {
+        let (mut left, mut seen) = (vec![expr], HashSet::new());
+        while let Some(expr) = left.pop() {
+            if test(expr) {
+                return true;
+            }
+            left.extend(self.behind(expr, &mut seen).unwrap_or_default());
+            match expr {
+                Expr::Case(it) => {
+                    left.extend(it.when_then_expr.iter().map(|it| &*it.1));
+                    left.extend(it.else_expr.as_deref());
+                }
+                Expr::AggregateFunction(it) => left.extend(it.params.args.first()),
+                // The third is the default of `lag` and `lead`.
+                Expr::WindowFunction(it) => left.extend(it.params.args.iter().step_by(2)),
+                _ => {
+                    let _ = expr.apply_children(|child| {
+                        left.push(child);
+                        Ok(TreeNodeRecursion::Continue)
+                    });
+                }
+            }
+        }
+        false
     }
 
     /// Whether any part of what an expression is computed from passes a test.

@@ -58,7 +58,7 @@ impl Bound {
         let (bound, plan) = (plan.clone(), planner.analyze(plan)?);
         let mut schema = query.wanted.schema(&plan);
         if query.wanted == Wanted::Rows {
-            schema = provenance::described(&schema, &bound).into();
+            schema = provenance::described(&schema, &bound, &named.digits).into();
         }
         let (sources, loose) =
             (std::mem::take(&mut named.sources), std::mem::take(&mut named.loose));

@@ -95,8 +95,8 @@ struct Binder<'a> {
     typer: Typer<'a>,
     /// The doubles that stand for what is a `numeric` in PostgreSQL, and so round as that does.
     decimals: RefCell<HashSet<Expr>>,
-    /// The positions of such columns in the materialized views that have been met.
-    stored_decimals: HashMap<trefoil_model::TableId, Vec<usize>>,
+    /// What is known of the columns of the materialized views that have been met.
+    stored_numbers: HashMap<trefoil_model::TableId, Vec<stored::Number>>,
     /// The texts that stand for a type of PostgreSQL's catalog, such as `name`.
     labels: RefCell<HashMap<Expr, Label>>,
     /// The texts that are a `varchar` or padded, each with whether the columns that are defined as it are too.
@@ -197,7 +197,7 @@ impl<'a> Binder<'a> {
             unmodified: HashSet::new(),
             bound: Vec::new(),
             subquery_name: String::new(),
-            stored_decimals: HashMap::new(),
+            stored_numbers: HashMap::new(),
             size: 0,
         }
     }

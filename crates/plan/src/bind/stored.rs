@@ -20,6 +20,7 @@ use trefoil_sql::statement::{parse_query, with_cut_names};
 
 use super::scope::Named;
 use super::{Binder, Relation, error, extend, foreign, has_column, replace};
+use crate::provenance::{Digits, digits_of};
 use crate::statement;
 use crate::table::{UserTable, scans_of};
 
@@ -33,6 +34,14 @@ pub(super) struct Stored {
     pub key: Vec<Column>,
     /// The stored key, which tells all rows apart, under its [`stored_name`]s.
     pub identity: Vec<Named>,
+}
+
+/// What the stored type of a materialized view's column does not tell.
+#[derive(Clone, Copy)]
+pub(super) struct Number {
+    /// Whether its doubles must round as the [`Type::Decimal`]s that its query gives.
+    is_decimal: bool,
+    digits: Digits,
 }
 
 impl Stored {
@@ -66,10 +75,15 @@ impl Binder<'_> {
             let rows = self.materialized(name, (&entry, materialized), &shown)?;
             for ((at, _), Named { expr, .. }) in shown.iter().zip(&rows.relation.columns) {
                 let ty = self.common_sql_type(&[expr])?;
-                if ty.element().unwrap_or(ty) == Type::Float8
-                    && self.decimals_of(&entry, &materialized.view).contains(at)
+                let ty = ty.element().unwrap_or(ty);
+                if let Type::Float8 | Type::Numeric = ty
+                    && let Some(number) =
+                        self.numbers_of(&entry, &materialized.view).get(*at).copied()
                 {
-                    self.note_type(expr, Type::Decimal);
+                    self.planner.named.borrow_mut().digits.insert((entry.id, *at), number.digits);
+                    if number.is_decimal && ty == Type::Float8 {
+                        self.note_type(expr, Type::Decimal);
+                    }
                 }
             }
             return Ok(rows);
@@ -83,24 +97,27 @@ impl Binder<'_> {
         }
     }
 
-    /// The columns of a materialized view that are stored as doubles, and must round as the [`Type::Decimal`]s that its
-    /// query gives. None is known if that has lost its tables.
-    fn decimals_of(&mut self, entry: &TableEntry, view: &View) -> &[usize] {
-        if !self.stored_decimals.contains_key(&entry.id) {
+    /// What a materialized view's query tells of each of its columns. Nothing is known if that has lost its tables.
+    fn numbers_of(&mut self, entry: &TableEntry, view: &View) -> &[Number] {
+        if !self.stored_numbers.contains_key(&entry.id) {
             // The plan is thrown away, and must leave no trace.
             let (planner, mut apart) = (self.planner, Binder::new(self.planner, &[]));
             let (named, reads_catalog) = (planner.named.take(), planner.reads_catalog.get());
             apart.views.clone_from(&self.views);
-            apart.stored_decimals = std::mem::take(&mut self.stored_decimals);
-            let columns = apart.view(&entry.table, view).map(|it| it.columns).unwrap_or_default();
-            let decimals =
-                (0..columns.len()).filter(|&at| apart.is_decimal(&columns[at].expr)).collect();
-            self.stored_decimals = apart.stored_decimals;
-            self.stored_decimals.insert(entry.id, decimals);
-            planner.named.replace(named);
+            apart.stored_numbers = std::mem::take(&mut self.stored_numbers);
+            let relation = apart.view(&entry.table, view);
+            let stored = planner.named.replace(named).digits;
             planner.reads_catalog.set(reads_catalog);
+            let numbers = relation.map(|Relation { plan, columns, .. }| {
+                let exprs = columns.iter().map(|it| &it.expr);
+                let each = exprs.clone().zip(digits_of(exprs, &plan, &stored));
+                each.map(|(it, digits)| Number { is_decimal: apart.is_decimal(it), digits })
+                    .collect()
+            });
+            self.stored_numbers = apart.stored_numbers;
+            self.stored_numbers.insert(entry.id, numbers.unwrap_or_default());
         }
-        &self.stored_decimals[&entry.id]
+        &self.stored_numbers[&entry.id]
     }
 
     /// A view's query, with the columns that are `shown`. The `first` of its own has this position in the view.
