@@ -48,9 +48,9 @@ ANSWERS = {
 _ROWS = "SELECT timestamptz '2026-03-01Z' + n * interval '1 minute', n % 8 + {}, {} FROM generate_series(1, 3000) a(n)"
 
 
-def create(nodes: Sequence[Node], schema: str) -> None:
+def create(nodes: Sequence[Node], schema: str, statements: Sequence[str] = (*STATEMENTS, THINNING)) -> None:
     """Sends the statements through these nodes in turn."""
-    for number, statement in enumerate([*STATEMENTS, THINNING]):
+    for number, statement in enumerate(statements):
         nodes[number % len(nodes)].sql(statement.format(s=schema))
 
 

@@ -1,6 +1,7 @@
 """A cluster of the previous release is upgraded one node at a time while it serves, and can go back until that is finished."""
 
 import shutil
+import urllib.request
 
 import psycopg
 import pytest
@@ -59,6 +60,16 @@ def assert_commits_and_withdrawals_work(cluster):
                 visitor.execute("TABLE tally")
 
 
+def assert_tables_grow(cluster, stage):
+    """Through each node, by a collector's new field and by a transaction that has rows too."""
+    for node in cluster.nodes:
+        name, url = f"{stage}_{node.number}", f"http://127.0.0.1:{node.http_port}/api/v2/write?bucket=first"
+        urllib.request.urlopen(url, f"fed,source={name} {name}=1".encode()).close()
+        node.sql(f"BEGIN; ALTER TABLE tally ADD {name} int; UPDATE tally SET {name} = 1; COMMIT")
+        for other in cluster.nodes:
+            assert other.sql(f"SELECT (SELECT sum({name}) FROM fed), sum({name}) FROM tally") == [(1, 20)]
+
+
 def test_a_cluster_under_load_is_upgraded_put_back_and_upgraded_again(up):
     cluster = with_fixed_rows(up)
     first, second, third = cluster.nodes
@@ -69,11 +80,12 @@ def test_a_cluster_under_load_is_upgraded_put_back_and_upgraded_again(up):
     cluster.sql("CREATE USER visitor PASSWORD 'visitor-secret'; CREATE TABLE tally (time timestamptz PRIMARY KEY, n int) WITH (time_window = '1 day')")
     cluster.sql("INSERT INTO tally SELECT timestamptz '2026-03-01Z' + n * interval '3 hours', 0 FROM generate_series(1, 20) a(n)")
 
-    def assert_serves(new_schema=None):
+    def assert_serves(stage, makes_objects=False):
         load.advance()
-        if new_schema:
-            objects.create(cluster.nodes, new_schema)
-            schemas.append(new_schema)
+        if makes_objects:
+            objects.create(cluster.nodes, stage)
+            schemas.append(stage)
+        assert_tables_grow(cluster, stage)
         assert_commits_and_withdrawals_work(cluster)
         for node in cluster.nodes:
             assert answers(node) == expected, node
@@ -87,19 +99,19 @@ def test_a_cluster_under_load_is_upgraded_put_back_and_upgraded_again(up):
         for node in (first, second):
             with pytest.raises(psycopg.Error, match="not ready for the upgrade"):
                 node.sql("FINISH UPGRADE")
-        assert_serves("one_new")
+        assert_serves("one_new", makes_objects=True)
 
         restart(second, current)
         restart(third, previous)
         assert formats(cluster) == [(PREVIOUS_FORMAT, FORMAT)] * 2 + [(PREVIOUS_FORMAT, PREVIOUS_FORMAT)]
-        assert_serves("two_new")
+        assert_serves("two_new", makes_objects=True)
 
         # The new release alone writes files, which the old one must then read.
         restart(third, current)
         cluster.sql("CHECKPOINT")
         for node in cluster.nodes:
             restart(node, previous)
-        assert_serves()
+        assert_serves("put_back")
         assert_catalogs_agree(cluster)
 
         for node in cluster.nodes:
@@ -107,12 +119,31 @@ def test_a_cluster_under_load_is_upgraded_put_back_and_upgraded_again(up):
         cluster.sql("FINISH UPGRADE")
         releases.until_current_format(cluster)
         assert "UPGRADE" not in trefoil("status", "--url", first.url).stdout
-        assert_serves()
+        assert_serves("finished")
     for schema in schemas:
         objects.assert_can_change(cluster, schema)
     assert cluster.value("SELECT max(incarnation) FROM system.nodes") == 0
     assert_catalogs_agree(cluster)
     assert_sound(cluster, load)
+
+
+def test_a_statement_that_needs_the_new_format_is_refused_and_listed_until_then(up):
+    with previous():
+        cluster = up()
+    first, *others = cluster.nodes
+    restart(first, current)
+    since_18.create(cluster.nodes, "mixed", since_18.STATEMENTS)
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="must wait until the upgrade is finished"):
+        since_18.create([first], "mixed", [since_18.THINNING])
+    assert first.value("SELECT count(*) FROM mixed_work.wind") == 192
+    assert "only after FINISH UPGRADE: old rows can be deleted" in trefoil("status", "--url", first.url).stdout
+
+    for node in others:
+        restart(node, current)
+    first.sql("FINISH UPGRADE")
+    since_18.create([others[0]], "mixed", [since_18.THINNING])
+    since_18.assert_whole(first, "mixed")
+    assert_catalogs_agree(cluster)
 
 
 def test_an_empty_node_of_either_release_is_filled_by_the_other(up):
