@@ -6,6 +6,7 @@
 
 mod certificates;
 mod client;
+mod handshakes;
 mod listener;
 pub mod password;
 pub mod scram;

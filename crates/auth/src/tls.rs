@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 use aws_lc_rs::digest;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use rustls::client::{Resumption, verify_server_cert_signed_by_trust_anchor, verify_server_name};
 use rustls::crypto::aws_lc_rs::{cipher_suite, default_provider};
 use rustls::pki_types::pem::PemObject;
@@ -24,6 +24,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 use trefoil_model::{ErrorKind, Protocol, Result, Verifier};
 use x509_parser::{oid_registry as oid, parse_x509_certificate};
 
+use crate::handshakes::Handshakes;
 use crate::{Stream, password};
 
 /// The name that every node's certificate has besides its host's. No public authority may issue it.
@@ -55,6 +56,7 @@ pub struct Tls {
     current: RwLock<Arc<Loaded>>,
     /// Counts the changes to `current`, so that a connection can notice one cheaply.
     generation: AtomicU64,
+    handshakes: Mutex<Handshakes>,
 }
 
 struct Loaded {
@@ -96,7 +98,12 @@ impl Tls {
                 .with_hint("Give a node the folder that `trefoil certs` made for its host.")
         })?;
         let current = RwLock::new(Arc::new(loaded));
-        Ok(Arc::new(Self { dir: dir.to_owned(), current, generation: 0.into() }))
+        Ok(Arc::new(Self {
+            dir: dir.to_owned(),
+            current,
+            generation: 0.into(),
+            handshakes: Mutex::default(),
+        }))
     }
 
     /// Follows changes to the folder for ever, on the calling thread.
@@ -150,6 +157,11 @@ impl Tls {
         socket: TcpStream,
         protocol: Protocol,
     ) -> io::Result<(Stream, Option<Arc<[u8]>>)> {
+        let wait = self.handshakes.lock().wait(socket.peer_addr()?.ip(), Instant::now());
+        match wait.ok_or_else(|| io::Error::other("too many handshakes from this address"))? {
+            Duration::ZERO => {}
+            wait => tokio::time::sleep(wait).await,
+        }
         let loaded = self.loaded();
         let config = match protocol {
             Protocol::Postgres => &loaded.postgres,
