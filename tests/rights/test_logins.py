@@ -283,31 +283,34 @@ def test_a_login_that_is_drawn_out_does_not_outlast_its_password(shared_secure_c
     assert not login.is_let_in("stolen")
 
 
-def test_an_open_connection_outlives_its_password_but_cannot_take_the_account_back(shared_secure_cluster):
+def test_a_new_password_ends_its_users_other_connections(shared_secure_cluster):
     cluster = shared_secure_cluster
     cluster.sql("CREATE USER robbed PASSWORD 'first' IN ROLE reader")
     with User(cluster.node(2), "robbed", "first").postgres() as connection:
         for password in "second", "stolen":
             connection.execute(f"ALTER USER CURRENT_USER PASSWORD '{password}'")
-        cluster.sql("ALTER USER robbed PASSWORD 'replaced'")
-        with pytest.raises(psycopg.Error) as refusal:
-            connection.execute("ALTER USER CURRENT_USER PASSWORD 'mine'")
-        assert refusal.value.sqlstate == "28000"
+        with User(cluster.node(2), "robbed", "stolen").postgres() as reading:
+            cluster.sql("ALTER USER robbed PASSWORD 'replaced'")
+            for thief, statement in (connection, "ALTER USER CURRENT_USER PASSWORD 'mine'"), (reading, "TABLE system.nodes"):
+                with pytest.raises(psycopg.errors.InvalidAuthorizationSpecification):
+                    thief.execute(statement)
+                with pytest.raises(psycopg.OperationalError):
+                    thief.execute("SELECT 1")
+                assert thief.closed
     User(cluster.node(3), "robbed", "replaced").http("/sql", "ALTER USER robbed PASSWORD 'last'")
 
 
-def test_a_connection_that_outlives_its_password_brings_no_admin_from_a_backup(up, tmp_path):
+def test_a_connection_whose_password_was_replaced_brings_no_admin_from_a_backup(up, tmp_path):
     cluster = up(nodes=1, secure=True)
     cluster.sql("CREATE USER accomplice PASSWORD 'known' IN ROLE admin")
     trefoil("backup", tmp_path / "backups", "--url", cluster.url)
     cluster.sql("DROP USER accomplice; CREATE USER robbed PASSWORD 'stolen' IN ROLE admin")
-    with User(cluster.node(1), "robbed", "stolen").postgres() as thief:
-        cluster.sql("ALTER USER robbed PASSWORD 'replaced'")
-        for statement in "RESTORE FROM", "BACKUP TO":
-            with pytest.raises(psycopg.errors.InvalidAuthorizationSpecification):
-                thief.execute(f"{statement} '{tmp_path / 'backups'}'")
-        with pytest.raises(psycopg.errors.InvalidAuthorizationSpecification):
-            thief.execute("RECOVER WITHOUT NODE 2")
+    statements = [f"RESTORE FROM '{tmp_path / 'backups'}'", f"BACKUP TO '{tmp_path / 'backups'}'", "RECOVER WITHOUT NODE 2"]
+    thieves = [User(cluster.node(1), "robbed", "stolen").postgres() for _ in statements]
+    cluster.sql("ALTER USER robbed PASSWORD 'replaced'")
+    for thief, statement in zip(thieves, statements, strict=True):
+        with thief, pytest.raises(psycopg.errors.InvalidAuthorizationSpecification):
+            thief.execute(statement)
 
 
 @pytest.mark.parametrize("shutting_out", ["ALTER USER robbed PASSWORD 'replaced'", "DROP USER robbed"])

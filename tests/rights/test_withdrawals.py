@@ -5,53 +5,14 @@ import pytest
 
 from harness import eventually
 from harness.relays import Relays
-from harness.steps.users import new_user, refused
-
-PAY = """CREATE TABLE pay (name text NOT NULL, firm text, note text);
-    INSERT INTO pay VALUES ('ann', 'acme', '1'), ('zed', 'other', 'hidden')"""
-
-
-class Office:
-    """An admin, `ada` and `bob`, each connected, with a schema of their own in which `ada` may create."""
-
-    def __init__(self, cluster):
-        self.users = {it: new_user(cluster) for it in ["ada", "bob"]}
-        self.names = {it: user.name for it, user in self.users.items()}
-        self.connections = {"admin": cluster.connect()} | {it: user.postgres() for it, user in self.users.items()}
-        self.admin("CREATE SCHEMA {ada}; GRANT CREATE ON SCHEMA {ada} TO {ada}")
-        for who in self.connections:
-            self.run(who, "SET search_path = {ada}")
-        self.admin(PAY)
-
-    def run(self, who, *statements):
-        for sql in statements:
-            cursor = self.connections[who].execute(sql.format(**self.names), prepare=False)
-        return cursor.description and cursor.fetchall()
-
-    def admin(self, *statements):
-        return self.run("admin", *statements)
-
-    def denies(self, who, *statements):
-        for sql in statements:
-            with refused("42501"):
-                self.run(who, sql)
-                pytest.fail(f"allowed: {sql}")
-
-    def reads(self, who, sql):
-        """Often enough for its plan to be cached."""
-        return [self.run(who, sql) for _ in range(3)][-1]
-
-    def pin(self):
-        return f"SET trefoil.snapshot = {self.admin('SELECT trefoil_snapshot()')[0][0]}"
+from harness.steps.office import PAY, Office
+from harness.steps.users import refused
 
 
 @pytest.fixture
 def o(shared_secure_cluster):
-    office = Office(shared_secure_cluster)
-    yield office
-    office.admin("DROP SCHEMA {ada} CASCADE")
-    for connection in office.connections.values():
-        connection.close()
+    with Office(shared_secure_cluster) as office:
+        yield office
 
 
 def test_a_revoke_closes_every_view_whose_owner_has_lost_the_table(o):
@@ -88,6 +49,15 @@ def test_no_view_opens_a_snapshot_from_before_the_grant_of_its_table(o):
     o.run("ada", pin)
     o.denies("ada", "TABLE mine", "EXPLAIN SELECT name FROM shown")
     assert o.run("ada", "SELECT name FROM shown WHERE note::int > 0") == [("ann",)]
+
+
+def test_a_view_that_has_its_text_again_for_another_table_is_closed_at_earlier_snapshots(o):
+    o.admin("CREATE VIEW v AS TABLE pay; GRANT SELECT ON v TO {ada}")
+    o.run("ada", o.pin())
+    o.admin("ALTER TABLE pay RENAME TO old", "CREATE TABLE pay (name text, firm text, note text)")
+    assert len(o.reads("ada", "TABLE v")) == 2
+    o.admin("CREATE OR REPLACE VIEW v AS TABLE pay")
+    o.denies("ada", "TABLE v")
 
 
 def test_a_grant_on_one_column_lifts_no_guard_of_a_view(o):

@@ -52,7 +52,7 @@ impl Usage {
         })
     }
 
-    fn share(self, percent: u64) -> u64 {
+    pub(crate) fn share(self, percent: u64) -> u64 {
         self.room * percent / 100
     }
 }

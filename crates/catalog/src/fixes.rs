@@ -28,8 +28,18 @@ impl Fix {
         format: 20,
         gain: "old rows can be deleted while an aggregate keeps their statistics",
     };
+    /// All nodes must work a client's pid out alike.
+    pub const PIDS_NAME_THEIR_NODES: Self = Self {
+        format: 20,
+        gain: "connections from one host to different nodes have different pids",
+    };
 
-    const ALL: &[Self] = &[Self::NEW_SERIES_REFUSED_ALONE, Self::UNDATED_LINES, Self::KEPT_GROUPS];
+    const ALL: &[Self] = &[
+        Self::NEW_SERIES_REFUSED_ALONE,
+        Self::UNDATED_LINES,
+        Self::KEPT_GROUPS,
+        Self::PIDS_NAME_THEIR_NODES,
+    ];
 }
 
 impl Catalog {

@@ -59,6 +59,13 @@ impl Catalog {
         }
     }
 
+    /// Whether a plain view, whose source at a position was once this table, is now tied to an unrelated one.
+    pub fn has_left_source(&self, view: &TableEntry, at: usize, table: &TableEntry) -> bool {
+        view.table.view().is_some()
+            && view.lineage.ties.get(&at).is_some_and(|it| *it != table.first_id())
+            && self.successors(table).is_none()
+    }
+
     /// The table that a continuous aggregate is tied to, be it live or in the trash.
     pub(crate) fn tied_table(&self, aggregate: &TableEntry) -> Option<&Arc<TableEntry>> {
         self.tables.get(aggregate.lineage.ties.get(&0)?).filter(|it| !it.is_purged())

@@ -166,20 +166,14 @@ impl Users {
         self.by_name.get(name)
     }
 
-    /// The user that a client logged in as, unless it has been dropped or locked out since, or the login
-    /// has ended with its password.
+    /// The user that a client logged in as, unless it has been dropped, locked out or given a new password since.
     pub fn of(&self, client: &Client) -> Option<&Arc<User>> {
         let user = self.get(&client.user).filter(|user| user.id == client.user_id)?;
-        // Nothing else could end the connections of one who has stolen the first user's password.
-        let outlives = client.outlives_password && !user.has(Role::Admin);
-        let is_logged_in = outlives || user.password_id == client.password_id;
-        (user.can_login && is_logged_in).then_some(user)
+        (user.can_login && user.password_id == client.password_id).then_some(user)
     }
 
     /// Fails unless a client may make this change now. Its node has looked too, but the change may have
     /// been on its way while the client lost the right.
-    ///
-    /// Even a connection that outlives its password changes no user, or it could take the account back.
     pub(crate) fn check_author(&self, client: &Client, change: &UserChange) -> Result<()> {
         let is_own_password = matches!(change, UserChange::Alter(names, edits)
             if names.iter().all(|it| *it == client.user) && matches!(edits[..], [UserEdit::Password(_)]));
@@ -202,7 +196,7 @@ impl Users {
 
     fn with_password_of(&self, client: &Client) -> Result<&Arc<User>> {
         let name = &client.user;
-        self.of(client).filter(|it| it.password_id == client.password_id).ok_or_else(|| {
+        self.of(client).ok_or_else(|| {
             ErrorKind::LoginRefused
                 .error(format!("user \"{name}\" has been dropped, locked or given a new password"))
                 .with_hint("Log in again.")
@@ -447,8 +441,7 @@ mod tests {
         assert!(replaced.of(&client).is_none());
         let replaced = demoted.after(3, &own).unwrap();
         assert_eq!(may(&replaced), [false, false]);
-        assert!(replaced.of(&client).is_some());
-        assert!(replaced.of(&Client { outlives_password: false, ..client }).is_none());
+        assert!(replaced.of(&client).is_none());
     }
 
     #[test]

@@ -60,6 +60,8 @@ pub struct Settings {
     pub trashed_windows: Option<(TableId, Vec<trefoil_catalog::TrashKey>)>,
     /// Who is asking. Every session has a client. Without one, it is the node itself, which sees all.
     pub client: Option<Arc<Client>>,
+    /// The node that it is connected to.
+    pub node: trefoil_model::NodeId,
     /// What that client may read.
     pub clearance: Clearance,
     /// The version of the catalog that says so, and the stamp of its last change.
@@ -163,6 +165,7 @@ impl Default for Settings {
             aggregate_part: None,
             trashed_windows: None,
             client: None,
+            node: Default::default(),
             clearance: Clearance::default(),
             cleared_at: Default::default(),
         }

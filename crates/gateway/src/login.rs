@@ -331,7 +331,7 @@ impl<'a> Attempt<'a> {
             user: self.name.to_owned(),
             user_id: user.id,
             password_id: user.password_id,
-            outlives_password: self.protocol == Protocol::Postgres && self.is_current,
+            outlives_password: false,
             role: None,
             address: self.slot.address,
             protocol: self.protocol,

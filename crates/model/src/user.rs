@@ -93,8 +93,7 @@ pub struct Client {
     pub user_id: UserId,
     /// The id of the password that this user had then.
     pub password_id: u64,
-    /// Whether it stays logged in if that password is replaced. Only a PostgreSQL connection does, and only
-    /// if its node made sure that the password had not been replaced already.
+    /// Only 0.3.0 goes by this, to keep a PostgreSQL connection logged in once that password is replaced.
     pub outlives_password: bool,
     /// Where it connected from.
     pub address: SocketAddr,
@@ -123,9 +122,9 @@ impl Client {
         self.role.as_ref().map_or(&self.user, |it| &it.0)
     }
 
-    /// What stands for the id of PostgreSQL's process, for the client at an address.
-    pub fn pid_at(address: SocketAddr) -> i32 {
-        let hash = xxhash_rust::xxh3::xxh3_64(address.to_string().as_bytes());
+    /// A positive number that stands for a connection, given what tells that from all others.
+    pub fn pid_for(connection: &str) -> i32 {
+        let hash = xxhash_rust::xxh3::xxh3_64(connection.as_bytes());
         ((hash >> 33) as i32).max(1)
     }
 }

@@ -68,6 +68,8 @@ pub struct Size {
 /// A client that is connected, or that has a query running.
 #[derive(Clone, Debug)]
 pub struct Activity {
+    /// What stands for the id of its process.
+    pub pid: i32,
     /// Its user.
     pub user: String,
     /// Where it is.

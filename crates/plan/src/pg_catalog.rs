@@ -11,7 +11,7 @@ use datafusion::common::ScalarValue;
 use datafusion::sql::sqlparser::ast;
 use futures::StreamExt;
 use trefoil_cluster::{Answer, Settings, Snapshot};
-use trefoil_model::{Client, ErrorKind, FIRST_USER, Result};
+use trefoil_model::{Client, ErrorKind, FIRST_USER, NodeId, Result};
 use trefoil_pgcatalog::{Activity, Database, User};
 use trefoil_scalar::Value;
 use trefoil_scan::states::ZoneStates;
@@ -54,7 +54,7 @@ pub fn database(snapshot: &Snapshot, system: &dyn SystemTables, settings: &Setti
         schemas: catalog.schemas_at(*stamp).into_iter().map(Into::into).collect(),
         sizes: Default::default(),
         activity: Vec::new(),
-        pid: settings.client.as_ref().map_or(0, |client| Client::pid_at(client.address)),
+        pid: settings.client.as_ref().map_or(0, |client| catalog.pid(settings.node, client)),
         system_tables: system::TABLES.iter().filter_map(columns).collect(),
         users: users.collect(),
         session_user: settings.client.as_ref().map_or(FIRST_USER, |client| &client.user).into(),
@@ -100,13 +100,21 @@ pub async fn ask_the_nodes(
         }
     }
     if mentions(text, ACTIVITY) {
-        let columns =
-            ["client", "user_name", "application_name", "state", "state_changed", "connected"];
+        let columns = [
+            "client",
+            "user_name",
+            "application_name",
+            "state",
+            "state_changed",
+            "connected",
+            "pid",
+        ];
         for row in rows("connections", &columns).await? {
             let Ok(address) = row[0].text().parse() else { continue };
             let [user, application, state] = [1, 2, 3].map(|at| row[at].text().into());
             let since = (row[4].int(), Some(row[5].int()));
             database.activity.push(Activity {
+                pid: row[6].int() as i32,
                 user,
                 address,
                 application,
@@ -115,18 +123,23 @@ pub async fn ask_the_nodes(
                 query: None,
             });
         }
-        for row in
-            rows("queries", &["state", "id", "user_name", "client", "started", "sql"]).await?
+        for row in rows(
+            "queries",
+            &["state", "id", "user_name", "client", "started", "sql", "node", "protocol"],
+        )
+        .await?
         {
             let (Ok(address), "running") = (row[3].text().parse(), row[0].text()) else { continue };
             let (query, all) =
                 (Some((row[1].int(), row[4].int(), row[5].text().into())), &mut database.activity);
-            match all.iter_mut().find(|it| it.address == address && it.query.is_none()) {
+            let pid = snapshot.catalog.pid_of(NodeId(row[6].int() as u32), row[7].text(), address);
+            match all.iter_mut().find(|it| it.pid == pid && it.query.is_none()) {
                 Some(connection) => connection.query = query,
                 None => {
                     let [user, application, state] =
                         [row[2].text(), "", "active"].map(String::from);
                     all.push(Activity {
+                        pid,
                         user,
                         address,
                         application,

@@ -319,7 +319,13 @@ impl Engine {
         settings: &Settings,
     ) -> Result<Answer> {
         let running = Arc::new(self.system.queries.begin(&query.text, &settings.client));
-        self.start(running, query, parameters, settings).await
+        let answer = self.start(running, query, parameters, settings).await?;
+        let catalog = self.cluster.catalog();
+        let user = settings.client.as_ref().and_then(|it| catalog.users.get(&it.user));
+        Ok(match user.and_then(|it| it.most_statement_time()) {
+            Some(limit) => crate::time_limit::within(limit, answer),
+            None => answer,
+        })
     }
 
     async fn start(
@@ -380,6 +386,7 @@ impl Engine {
         settings: &Settings,
     ) -> Result<(trefoil_model::Deletion, trefoil_model::Fit)> {
         contain(async {
+            running.check_limits(&self.cluster.catalog().users)?;
             let fingerprint =
                 QueryFingerprint::of(&query.text, (settings.shortcuts, &settings.layout));
             let run = Some((running, self.admission.enter(fingerprint, None)?));
@@ -618,7 +625,7 @@ impl QueryService for Engine {
         self: Arc<Self>,
         request: MonitorRequest,
     ) -> BoxFuture<'static, Result<Bytes>> {
-        match self.system.queries.answer_about_connections(request) {
+        match self.system.queries.answer_about_connections(request, &self.cluster.catalog()) {
             Some(reply) => Box::pin(std::future::ready(Ok(reply.into()))),
             None => Box::pin(self.monitor.clone().answer(request)),
         }

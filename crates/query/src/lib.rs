@@ -16,10 +16,12 @@ mod stages;
 mod statement;
 mod system;
 mod template;
+mod time_limit;
 mod worker;
 
 pub use engine::Engine;
 pub use monitor::{Overview, is_refusal};
 pub use prepared::PreparedQuery;
 pub use system::{ConnectionState, Connections, ListedConnection, Queries, Running};
+pub use time_limit::timed_out;
 pub use worker::{WorkerCommand, run_worker};

@@ -125,6 +125,16 @@ impl Session {
             Access::Anyone | Access::Read => {
                 return self.command(statement, parameters, types).await;
             }
+            Access::Write if let Some(table) = self.lasting_table_emptied_by(&statement.0) => {
+                let kind =
+                    if self.is_admin() { EventKind::Statement } else { EventKind::Definition };
+                let entry = audit.begin(kind, &self.client, &format!("TRUNCATE {table}")).await?;
+                let emptied = match self.command(statement, parameters, types).await {
+                    Ok(done) => self.commit_if_alone().await.map(|()| done),
+                    failed => failed,
+                };
+                return self.record(entry, emptied.map_err(recency::for_unpinned)).await;
+            }
             Access::Write => {
                 let written = self.command(statement, parameters, types).await;
                 return written.map_err(recency::for_unpinned);

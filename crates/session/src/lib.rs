@@ -85,6 +85,7 @@ impl Session {
         let mut variables =
             Variables::of(&client, engine.cluster().catalog().users.of(&client).map(|it| &**it));
         variables.connect_to(engine.cluster().id());
+        variables.settings.node = engine.cluster().node();
         let mut session = Self {
             engine,
             client,

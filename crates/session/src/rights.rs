@@ -93,6 +93,13 @@ impl Session {
         self.recorded(outcome, || "read the metrics or the console".into())
     }
 
+    /// Whether its user has got a new password through another connection. This one can then never be used again.
+    pub fn has_lost_its_password(&self) -> bool {
+        let catalog = self.engine.cluster().catalog();
+        let user = catalog.users.get(&self.client.user).filter(|it| it.id == self.client.user_id);
+        user.is_some_and(|it| it.password_id != self.client.password_id)
+    }
+
     /// Fails unless the connection may go on reading from a cursor or a portal that is open.
     pub async fn check_fetch(&self) -> Result<()> {
         self.check_not_aborted()?;

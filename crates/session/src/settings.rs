@@ -56,7 +56,7 @@ impl Session {
                 return std::future::pending().await;
             }
             tokio::time::sleep(limit.saturating_sub(start.elapsed())).await;
-            ErrorKind::Cancelled.error("canceling statement due to statement timeout")
+            trefoil_query::timed_out()
         }
     }
 

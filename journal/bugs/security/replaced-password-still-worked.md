@@ -21,7 +21,7 @@ majority.
 [a restore](restore-let-a-thief-back-in.md) was one.
 
 **`RECOVER`.** Another independent review found that a connection which had outlived its password could still run it. That is now refused, as
-`test_a_connection_that_outlives_its_password_brings_no_admin_from_a_backup` shows. Such a connection keeps its other rights, as in PostgreSQL, so that a gateway's password can be replaced while it writes.
+`test_a_connection_whose_password_was_replaced_brings_no_admin_from_a_backup` shows. Such a connection kept its other rights, as in PostgreSQL, so that a gateway's password could be replaced while it wrote. [It no longer does.](lesser-holes.md)
 
 **Still open.** A node that missed the change and reaches no majority lets `trefoil` recover it with the old password. No check on that node can help: it sees just what it
 would if the others had been destroyed before any change, and then it must let that password in. Asking for the node's key as well would end it, but no client could then recover a cluster from

@@ -10,7 +10,7 @@ backup, which holds the new password's verifier. And a restore from a slow store
 restores the tables and no user, and says so. To fail instead would cost hours to an operator who changes a password meanwhile. The
 catalog checks once more as it adds the users.
 
-**The tests.** `test_a_connection_that_outlives_its_password_brings_no_admin_from_a_backup` and
+**The tests.** `test_a_connection_whose_password_was_replaced_brings_no_admin_from_a_backup` and
 `test_a_restore_that_is_drawn_out_until_its_user_is_shut_out_brings_only_tables`.
 
 **The cost.** A connection from before its password was replaced must log in again to take, verify or restore a backup.

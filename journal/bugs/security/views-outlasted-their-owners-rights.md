@@ -17,6 +17,9 @@ view, and passed over an owner that it could not find.
 view's owner at the query's snapshot. An owner who is gone reads nothing. Cached plans repeat the check.
 [The decision](../../one-check-of-rights.md) has the design.
 
+Reading the code showed one more: a view that was replaced by the same text, which now meant another table, stayed open at
+earlier snapshots. The check now compares the tables too.
+
 **Tests.** `no_history_of_rights_gives_more_than_the_model_does` in `crates/cluster/src/rights/model.rs`, and in
 `tests/rights/test_withdrawals.py`: `test_a_revoke_closes_every_view_whose_owner_has_lost_the_table`,
 `test_no_view_opens_a_snapshot_from_before_the_grant_of_its_table` and `test_a_view_whose_owner_is_gone_reads_nothing_until_it_has_another`.

@@ -47,9 +47,13 @@ impl Clearance {
                 it.restoring.is_none() && it.table_as_of(stamp).query() == bound.query()
             });
             let owners = known.map(|it| owners_of(committed, it, stamp));
-            for source in bound.query().iter().flat_map(|it| &it.sources) {
+            for (at, source) in bound.query().iter().flat_map(|it| &it.sources).enumerate() {
                 // The binder reports a source that is gone, and a materialized view does without it.
                 let Some(entry) = snapshot.source(source) else { continue };
+                // The same text may have been given again, under another search path.
+                if is_run && known.is_some_and(|it| committed.has_left_source(it, at, entry)) {
+                    return Err(Refusal::GrantedLater.error(&named.table));
+                }
                 let checked = match &owners {
                     None => check_source(granted.get(&entry.id), entry, source, stamp),
                     Some(owners) => owners.iter().try_for_each(|&owner| {

@@ -45,7 +45,12 @@ impl Registry {
     }
 
     /// Adds a connection, unless its user already has as many as its `limit`.
-    pub fn register(&self, client: &Client, limit: Option<u32>) -> Result<Registration<'_>> {
+    pub fn register(
+        &self,
+        client: &Client,
+        pid: i32,
+        limit: Option<u32>,
+    ) -> Result<Registration<'_>> {
         let (mut counts, user) = (self.counts.lock(), client.user_id);
         if limit.is_some_and(|limit| counts.get(&user).copied().unwrap_or(0) >= limit) {
             let message = format!("too many connections for role \"{}\"", client.user);
@@ -53,7 +58,7 @@ impl Registry {
         }
         *counts.entry(user).or_default() += 1;
         let secret = (rand::random::<i32>() & !NODE_BITS) | (self.node.0 as i32 & NODE_BITS);
-        let key = Key { pid: Client::pid_at(client.address), secret };
+        let key = Key { pid, secret };
         let signal = self.connections.lock().entry(key).or_default().clone();
         Ok(Registration { key, user, signal, registry: self })
     }
@@ -123,7 +128,7 @@ mod tests {
     #[test]
     fn only_the_right_key_cancels_and_only_what_is_running() {
         let registry = Registry::default();
-        let connection = registry.register(&client(), Some(1)).unwrap();
+        let connection = registry.register(&client(), 1, Some(1)).unwrap();
         registry.cancel(connection.key);
 
         let mut running = Box::pin(connection.cancelled());
@@ -136,12 +141,12 @@ mod tests {
     #[test]
     fn a_user_at_its_limit_is_refused_until_a_connection_closes() {
         let registry = Registry::default();
-        let first = registry.register(&client(), Some(1)).unwrap();
+        let first = registry.register(&client(), 1, Some(1)).unwrap();
         assert_eq!(
-            registry.register(&client(), Some(1)).err().unwrap().kind,
+            registry.register(&client(), 1, Some(1)).err().unwrap().kind,
             ErrorKind::TooManyConnections
         );
         drop(first);
-        assert!(registry.register(&client(), Some(1)).is_ok());
+        assert!(registry.register(&client(), 1, Some(1)).is_ok());
     }
 }

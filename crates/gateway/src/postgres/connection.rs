@@ -124,8 +124,12 @@ impl<'a> Connection<'a> {
             }
             is_ready = matches!(tag, b'S' | b'Q' | b'F');
             if is_ready {
-                skipping = false;
+                let has_failed = std::mem::take(&mut skipping);
                 self.ready().await?;
+                // A pool replaces only a connection that has been closed.
+                if has_failed && self.session.has_lost_its_password() {
+                    return Ok(());
+                }
             } else if tag == b'H' || skipping || (self.outbox.is_full() && !self.is_batching()) {
                 self.outbox.flush().await?;
             }

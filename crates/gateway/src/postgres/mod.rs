@@ -109,7 +109,9 @@ async fn attend(door: Arc<Door>, socket: TcpStream, slot: Slot) {
         let (client, limit) = Box::pin(login).await?;
         logins.admit(&slot, &client)?;
         startup.check_database()?;
-        let registration = door.registry.register(&client, limit)?;
+        let cluster = door.shared.engine.cluster();
+        let pid = cluster.catalog().pid(cluster.node(), &client);
+        let registration = door.registry.register(&client, pid, limit)?;
         let dropped = until_dropped(&door.shared, client.clone());
         let connections = &door.shared.engine.queries().connections;
         let listed = connections.list(client.clone(), registration.signal.clone());

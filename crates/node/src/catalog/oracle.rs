@@ -516,6 +516,7 @@ impl LeaderTerm {
         trial.apply(stamp, &change).map_err(LeaderError::Refused)?;
         trial.check_schemas(&before, stamp, &change).map_err(LeaderError::Refused)?;
         trial.check_references(&before, &change).map_err(LeaderError::Refused)?;
+        trial.check_temporary_room(&before).map_err(LeaderError::Refused)?;
         super::size::check(&change, &before, &trial, stamp).map_err(LeaderError::Refused)?;
         let last_write = |id| self.recent.last_write(id, &self.watermarks);
         let change = trial.with_fillings(&before, change, last_write);

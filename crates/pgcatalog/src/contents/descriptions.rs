@@ -49,8 +49,8 @@ pub(super) fn pg_depend(rows: &mut Rows, catalog: &Catalog) {
 pub(super) fn pg_stat_activity(rows: &mut Rows, catalog: &Catalog) {
     for it in &catalog.database.activity {
         let user = catalog.roles().find(|role| role.1 == it.user).map(|role| role.0);
-        let (pid, query) = (trefoil_model::Client::pid_at(it.address), it.query.as_ref());
-        row!(rows, datid: DATABASE_OID, datname: DATABASE, pid: i64::from(pid), usesysid: user,
+        let query = it.query.as_ref();
+        row!(rows, datid: DATABASE_OID, datname: DATABASE, pid: i64::from(it.pid), usesysid: user,
             usename: &*it.user, application_name: &*it.application, client_addr: it.address.ip().to_string(),
             client_port: i64::from(it.address.port()), backend_start: it.since.1, state_change: it.since.0,
             state: &*it.state, query_id: query.map(|it| it.0), query_start: query.map(|it| it.1),

@@ -8,10 +8,11 @@ use chrono::Utc;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
-use trefoil_cluster::{Selection, Signal};
+use trefoil_cluster::{Cluster, MonitorRequest, Selection, Signal};
 use trefoil_model::{Client, NodeId};
 
 use super::computed::Columns;
+use crate::monitor::rows_of_all;
 
 /// Those of one node.
 #[derive(Default)]
@@ -70,10 +71,10 @@ impl Connections {
     }
 
     /// Says for each connection with the signal's process id whether it has got it.
-    pub(super) fn signal(&self, signal: Signal) -> Vec<bool> {
+    pub(super) fn signal(&self, signal: Signal, pid_of: impl Fn(&Client) -> i32) -> Vec<bool> {
         let all = Vec::from_iter(self.0.lock().values().cloned());
         let send = |shared: &Arc<Shared>| {
-            let is_allowed = reaches(signal, &shared.report.lock().client)?;
+            let is_allowed = reaches(signal, &shared.report.lock().client, &pid_of)?;
             match (is_allowed, signal.terminates) {
                 (true, true) => shared.terminated.notify_one(),
                 (true, false) => shared.cancelled.notify_waiters(),
@@ -86,9 +87,12 @@ impl Connections {
 }
 
 /// If a signal is for this client, whether it may be sent it.
-pub(super) fn reaches(signal: Signal, client: &Client) -> Option<bool> {
-    (Client::pid_at(client.address) == signal.pid)
-        .then(|| signal.only.is_none_or(|it| it == client.user_id))
+pub(super) fn reaches(
+    signal: Signal,
+    client: &Client,
+    pid_of: impl Fn(&Client) -> i32,
+) -> Option<bool> {
+    (pid_of(client) == signal.pid).then(|| signal.only.is_none_or(|it| it == client.user_id))
 }
 
 impl ListedConnection<'_> {
@@ -116,11 +120,21 @@ impl Drop for ListedConnection<'_> {
     }
 }
 
-pub(super) fn columns(columns: &mut Columns<'_, (NodeId, Report)>) {
+/// Those of all nodes, each with its node and its pid.
+pub(super) async fn list(
+    cluster: Arc<dyn Cluster>,
+    wanted: Selection,
+) -> Vec<((NodeId, i32), Report)> {
+    let all = rows_of_all::<Report>(cluster.clone(), MonitorRequest::Connections(wanted)).await;
+    let catalog = cluster.catalog();
+    all.into_iter().map(|(node, it)| ((node, catalog.pid(node, &it.client)), it)).collect()
+}
+
+pub(super) fn columns(columns: &mut Columns<'_, ((NodeId, i32), Report)>) {
     const STATES: [&str; 4] =
         ["active", "idle", "idle in transaction", "idle in transaction (aborted)"];
-    columns.integer("node", |(node, _)| Some(node.0));
-    columns.integer("pid", |(_, it)| Some(Client::pid_at(it.client.address)));
+    columns.integer("node", |((node, _), _)| Some(node.0));
+    columns.integer("pid", |((_, pid), _)| Some(*pid));
     columns.text("user_name", |(_, it)| Some(it.client.user.clone()));
     columns.text("client", |(_, it)| Some(it.client.address.to_string()));
     columns.text("application_name", |(_, it)| Some(it.application.clone()));

@@ -164,7 +164,7 @@ impl SystemTables for System {
                 || Ok(()),
                 move || {
                     let wanted = Selection::new(&*cluster, only());
-                    rows_of_all(cluster.clone(), MonitorRequest::Connections(wanted))
+                    connections::list(cluster.clone(), wanted)
                 },
             ),
             "query_totals" => self.personal(

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use chrono::Utc;
 use futures::future::join_all;
 use parking_lot::Mutex;
-use trefoil_catalog::Users;
+use trefoil_catalog::{Catalog, Users};
 use trefoil_cluster::{
     Answer, Cluster, MonitorRequest, Phase, PhaseTimes, QueriesRequest, QueryReport, Signal,
     Stopwatch,
@@ -137,24 +137,29 @@ impl Queries {
     }
 
     /// The reply to a request that is about connections.
-    pub(crate) fn answer_about_connections(&self, request: MonitorRequest) -> Option<Vec<u8>> {
+    pub(crate) fn answer_about_connections(
+        &self,
+        request: MonitorRequest,
+        catalog: &Catalog,
+    ) -> Option<Vec<u8>> {
         let reply = match request {
             MonitorRequest::Connections(wanted) => {
                 postcard::to_stdvec(&self.connections.reports(wanted))
             }
-            MonitorRequest::Signal(signal) => postcard::to_stdvec(&self.signal(signal)),
+            MonitorRequest::Signal(signal) => postcard::to_stdvec(&self.signal(signal, catalog)),
             _ => return None,
         };
         Some(reply.expect("replies always serialise"))
     }
 
     /// A client of another protocol has no connection that is listed, and only its queries can be stopped.
-    fn signal(&self, signal: Signal) -> Vec<bool> {
-        let mut outcomes = self.connections.signal(signal);
+    fn signal(&self, signal: Signal, catalog: &Catalog) -> Vec<bool> {
+        let pid_of = |client: &Client| catalog.pid(self.node, client);
+        let mut outcomes = self.connections.signal(signal, pid_of);
         if outcomes.is_empty() {
             let running = Vec::from_iter(self.records.lock().running.values().cloned());
             for record in running {
-                let is_allowed = record.client.as_ref().and_then(|it| reaches(signal, it));
+                let is_allowed = record.client.as_ref().and_then(|it| reaches(signal, it, pid_of));
                 if is_allowed == Some(true) {
                     self.answer(&QueriesRequest::Cancel(record.id));
                 }

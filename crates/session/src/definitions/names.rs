@@ -112,6 +112,17 @@ impl Session {
         !names.is_empty() && statement.has_name(|name| names.contains(&name))
     }
 
+    /// The table that a command names, if it is a `TRUNCATE` of one that is not temporary.
+    pub(crate) fn lasting_table_emptied_by<'a>(
+        &self,
+        command: &'a Command,
+    ) -> Option<&'a TableName> {
+        let Command::Modify(statement) = command else { return None };
+        let is_lasting =
+            || self.guess(&statement.table).is_none_or(|it| it.table.schema() != TEMPORARY);
+        (statement.is_truncate && is_lasting()).then_some(&statement.table)
+    }
+
     /// Whether a command defines only temporary tables, for which its user need be no admin.
     pub(crate) fn defines_only_temporary(&self, command: &Command) -> bool {
         let is_temporary = |name: &TableName| match &name.schema {

@@ -72,7 +72,7 @@ fn check_one(
             check_may_create(catalog, user, schema)
         }
         (Drop(_), Some(table)) if owns_schema(table.schema()) => Ok(()),
-        (Edit(_, edit), Some(table)) if only_extends(edit) => {
+        (Edit(_, edit), Some(table)) if only_extends(table, edit) => {
             let may = table.declaration.rights.allow(user, Privilege::Extend);
             may.then_some(()).ok_or_else(|| {
                 not_owner(table.noun(), &table.name)
@@ -102,10 +102,14 @@ fn check_one(
 }
 
 /// Whether an edit adds a column that other writers need not know of.
-fn only_extends(edit: &Edit) -> bool {
+fn only_extends(table: &Table, edit: &Edit) -> bool {
     match edit {
         Edit::Reserve(_) | Edit::ReserveTag(_) => true,
-        Edit::Show(_, it) => !it.not_null && it.default.iter().all(|it| it == EMPTY_TEXT),
+        Edit::Show(stored, column) => {
+            // Earlier rows have the empty text in a new tag. Any other default must be written to each of them.
+            let is_tag = table.column(stored).is_some_and(|at| table.tags.contains(&at));
+            !column.not_null && column.default.iter().all(|it| is_tag && it == EMPTY_TEXT)
+        }
         _ => false,
     }
 }

@@ -11,7 +11,7 @@ use trefoil_catalog::{Expected, Redefinition, TableEntry, table_was_dropped};
 use trefoil_cluster::Snapshot;
 use trefoil_model::{
     Declared, Edit, ErrorKind, OnDuplicate, Result, Rights, Table, TableChanges, TableDefinition,
-    TableId, TableKind, cut_name,
+    TableId, TableKind,
 };
 use trefoil_sql::Query;
 use trefoil_sql::statement::{Alteration, Hypertable, Key, TableName};
@@ -121,10 +121,10 @@ impl Session {
         self.fill_unseen(TableName::new(schema, name), &created, (&query, Vec::new(), &settings))
             .await?;
 
-        let (id, aside) = (created.new_table(), format!("replaced_{}_{name}", old.id.0));
+        let (id, aside) = (created.new_table(), old.name_once_replaced());
         let mut changes = Uncommitted::from(vec![
             Redefinition::Expect(old.id, Expected::Definition(old.table.clone())),
-            Redefinition::Edit(old.id, Edit::Move(schema.into(), cut_name(&aside).into())),
+            Redefinition::Edit(old.id, Edit::Move(schema.into(), aside)),
         ]);
         changes.append(created);
         changes.append(views.into());
