@@ -67,6 +67,7 @@ def test_a_write_that_is_overwritten_is_kept_unless_the_new_log_has_it(unstarted
     cluster.verify()
     if not is_sent_again:
         [(message,)] = wait_until(lambda: warnings(cluster), "status names the file")
+        assert "cannot tell whether clients were told that they are saved" in message
         [file] = [it for it in kept(holder) if str(it) in message]
         assert json.loads(trefoil("inspect", file, "--json").stdout)["row"] == ["2020-01-01T00:00:00.000000Z", key, "7"]
         os.utime(file, (0, 0))

@@ -166,10 +166,28 @@ impl Remains {
         Ok(print)
     }
 
-    /// Keeps what is left of a group's entries after `index` as a [`Tail`] in `dir`.
+    /// Its groups, each with the last index that it is known to have had.
+    pub fn groups(&self) -> impl Iterator<Item = (PartitionId, LogIndex)> {
+        self.0.iter().map(|(&group, GroupRemains { commit, entries, .. })| {
+            let last = entries.keys().next_back().map_or(*commit, |last| *last.max(commit));
+            (PartitionId(group), LogIndex(last))
+        })
+    }
+
+    /// What is left of a group's entries after `index`.
+    pub fn entries_after(
+        &self,
+        group: PartitionId,
+        index: LogIndex,
+    ) -> impl Iterator<Item = Result<Entry>> {
+        let group = self.0.get(&group.0).into_iter();
+        let later = group.flat_map(move |it| it.entries.range(index.0 + 1..));
+        later.map(|it| read_entry(it.1).map(Entry::of))
+    }
+
+    /// Keeps those as a [`Tail`] in `dir`.
     pub fn keep_tail(&self, group: PartitionId, index: LogIndex, dir: &Path) -> Result<()> {
-        let later = self.0.get(&group.0).into_iter().flat_map(|it| it.entries.range(index.0 + 1..));
-        Tail::write(dir, group, later.map(|it| read_entry(it.1).map(Entry::of))).map(drop)
+        Tail::write(dir, group, self.entries_after(group, index)).map(drop)
     }
 }
 

@@ -1,38 +1,68 @@
-//! Showing a person what a segment holds, from the files alone.
+//! Reading what a replica holds from its files alone, for a person.
+//!
+//! These files may be the last copy of some rows. So whatever can be read is, and the rest is named as a failure.
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
+use arrow::array::{Array, ArrayRef};
 use arrow::util::display::array_value_to_string;
 use serde::Serialize;
-use trefoil_model::{ColumnRole, ErrorKind, LogPosition, Result, Stamp, TimeRange};
+use trefoil_model::{
+    ColumnRole, Error, LogPosition, Part, PartitionId, Result, Stamp, Table, TimeRange,
+    TransactionId,
+};
 
-use crate::files::directory::{MANIFEST, StoredFile, failed};
+use crate::files::directory::{Kind, MANIFEST, StoredFile, corrupt, failed, unreadable};
 use crate::files::manifest::Manifest;
+use crate::memtable::Chunk;
+use crate::predicate::Predicate;
 use crate::replacements::WithReplacements;
-use crate::rowset::{RowSet, Visibility};
+use crate::rowset::{RowSet, Visibility, range_of};
 use crate::segment::Segment;
 use crate::version::Version;
 
 /// How often to start again on a replica whose node merges its files away meanwhile.
 const ATTEMPTS: usize = 8;
 
-/// What one segment file holds.
+/// What a replica's files hold.
+#[derive(Debug)]
+pub struct Inspection {
+    /// Whose replica it is.
+    pub partition: PartitionId,
+    /// Its table as it is stored. Only the catalog knows what SQL calls the columns by now.
+    pub table: Arc<Table>,
+    /// The last entry of the log that the files hold.
+    pub flushed: LogPosition,
+    /// No commit after this stamp that has changed the table's definition is in the files.
+    pub last_commit: Option<Stamp>,
+    /// The segments and the packs, by their first times.
+    pub files: Vec<FileDescription>,
+    /// The parts of transactions whose outcome the replica had yet to apply, each with its file.
+    pub staged: Vec<(PathBuf, TransactionId, Part)>,
+    /// What could not be read.
+    pub failures: Vec<Error>,
+}
+
+/// The saved rows of one file.
 #[derive(Clone, Debug, Serialize)]
-pub struct SegmentDescription {
+pub struct FileDescription {
     /// The file.
     pub path: PathBuf,
-    /// The table's name.
-    pub table: String,
+    /// `segment` or `pack`. A pack's rows are in no order, so it has no layout, order or grain.
+    pub kind: &'static str,
     /// The name of the layout that the rows are in, which may not be the replica's yet.
     pub layout: String,
     /// The key columns, most significant first.
-    pub order: Vec<String>,
+    #[serde(skip)]
+    pub order: Vec<ColumnRole>,
     /// The length, in microseconds, of the periods by which `order` sorts time. Rows of one period are
     /// sorted by the tags that follow the time, and then by their exact time.
     pub grain: i64,
-    /// The columns of `stored_rows`: those of `order`, then the values.
-    pub columns: Vec<String>,
+    /// The columns of `stored_rows`: those of `order`, the rest of the key, and then the values.
+    #[serde(skip)]
+    pub columns: Vec<ColumnRole>,
     /// Rows, replaced ones included.
     pub rows: u64,
     /// Those in blocks of pages, which are larger and quicker to aggregate.
@@ -45,7 +75,7 @@ pub struct SegmentDescription {
     pub time: TimeRange,
     /// The last entry of the log that the replica's files hold.
     pub flushed: LogPosition,
-    /// Every block.
+    /// Every block of a segment.
     pub blocks: Vec<BlockDescription>,
     /// The first rows, in stored order.
     pub stored_rows: Vec<StoredRow>,
@@ -66,141 +96,245 @@ pub struct BlockDescription {
     pub last_key: Vec<String>,
 }
 
-/// One row of a segment.
+/// One row of a segment or a pack.
 #[derive(Clone, Debug, Serialize)]
 pub struct StoredRow {
-    /// Its columns as text, or nothing for a null. Times are in RFC 3339, with six decimals.
+    /// Its stored values as text, or nothing for a null.
     pub cells: Vec<Option<String>>,
     /// When it was written, unless the horizon has passed that.
     pub stamp: Option<Stamp>,
-    /// When it was replaced, if it was.
+    /// When it was replaced or deleted, if it was.
     pub replaced_at: Option<Stamp>,
 }
 
-/// Describes the segment at `path`, or every segment under that directory, with at most
-/// `max_rows` of each one's rows in stored order. Safe while the node runs.
-pub fn inspect(path: &Path, max_rows: usize) -> Result<Vec<SegmentDescription>> {
-    if fs::metadata(path).map_err(failed(path))?.is_dir() {
-        return inspect_tree(path, max_rows);
-    }
-    let dir = path.parent().unwrap_or(Path::new("."));
-    let wanted = |segment: &Path| segment.file_name() == path.file_name();
-    let found = match dir.join(MANIFEST).exists() {
-        true => inspect_replica(dir, &wanted, max_rows)?,
-        false => Vec::new(),
-    };
-    if found.is_empty() {
-        let message = format!("{} is not a segment of a replica", path.display());
-        let hint = "Name a .segment file beside its manifest, or a directory that holds some.";
-        return Err(ErrorKind::InvalidParameter.error(message).with_hint(hint));
-    }
-    Ok(found)
-}
-
-fn inspect_tree(dir: &Path, max_rows: usize) -> Result<Vec<SegmentDescription>> {
-    if dir.join(MANIFEST).is_file() {
-        return inspect_replica(dir, &|_| true, max_rows);
-    }
-    let mut children = Vec::new();
-    for entry in fs::read_dir(dir).map_err(failed(dir))? {
-        let entry = entry.map_err(failed(dir))?;
-        if entry.file_type().map_err(failed(dir))?.is_dir() {
-            children.push(entry.path());
-        }
-    }
-    children.sort();
-    let mut found = Vec::new();
-    for child in children {
-        match inspect_tree(&child, max_rows) {
-            Err(_) if !child.exists() => {}
-            described => found.extend(described?),
-        }
-    }
-    Ok(found)
-}
-
-fn inspect_replica(
+/// Reads the `wanted` files of the replica in `dir`, with at most `max_rows` of each one's rows in stored order.
+/// `None` if the folder has no file of a replica. Safe while the node runs.
+pub fn inspect(
     dir: &Path,
     wanted: &dyn Fn(&Path) -> bool,
     max_rows: usize,
-) -> Result<Vec<SegmentDescription>> {
-    let attempt = || {
+) -> Result<Option<Inspection>> {
+    let path = dir.join(MANIFEST);
+    let names = fs::read_dir(dir).map_err(failed(dir))?.map(|entry| Ok(entry?.file_name()));
+    let names = names.collect::<std::io::Result<Vec<_>>>().map_err(failed(dir))?;
+    let is_of_replica = |name: &str| name == MANIFEST || Kind::number_in(name).is_some();
+    if !names.iter().filter_map(|name| name.to_str()).any(is_of_replica) {
+        return Ok(None);
+    }
+    let mut attempts = 1..;
+    loop {
+        let before = fs::read(&path).map_err(unreadable(&path))?;
+        let found = Inspection::of(dir, wanted, max_rows)?;
+        let has_moved_on = || fs::read(&path).is_ok_and(|now| now != before);
+        if found.failures.is_empty() || attempts.next() == Some(ATTEMPTS) || !has_moved_on() {
+            return Ok(Some(found));
+        }
+    }
+}
+
+impl Inspection {
+    fn of(dir: &Path, wanted: &dyn Fn(&Path) -> bool, max_rows: usize) -> Result<Self> {
         let manifest = Manifest::read(&dir.join(MANIFEST))?;
         let version = manifest.load(|kind, number| Ok(StoredFile::listed(dir, kind, number)))?;
-        let version = std::sync::Arc::new(version).awake()?;
-        // The newest are the likeliest to be merged away, so they are read first.
-        let segments = version.segments.iter().rev().filter(|found| wanted(&found.data.file.path));
-        let described = segments.map(|segment| describe(&version, segment, max_rows));
-        let mut described = described.collect::<Result<Vec<_>>>()?;
-        described.sort_by_key(|segment| segment.time.first);
-        Ok(described)
-    };
-    (1..ATTEMPTS).fold(attempt(), |outcome: Result<_>, _| outcome.or_else(|_| attempt()))
+        let version = Arc::new(version);
+        let mut found = Self {
+            partition: version.owner.partition,
+            table: Arc::clone(&version.table),
+            flushed: version.flushed.position,
+            last_commit: version.transactions.last_commits.values().copied().max(),
+            files: Vec::new(),
+            staged: Vec::new(),
+            failures: Vec::new(),
+        };
+        let awake = version.awake();
+        for kind in Kind::ALL {
+            match (kind, &awake) {
+                (Kind::Segment, Ok(version)) => {
+                    // The newest are the likeliest to be merged away, so they are read first.
+                    let all = version.segments.iter().rev();
+                    for segment in all.filter(|it| wanted(&it.data.file.path)) {
+                        let outcome = found.add_segment(version, segment, max_rows);
+                        found.failures.extend(outcome.err());
+                    }
+                }
+                (Kind::Pack, Ok(version)) => {
+                    for file in version.packs().filter(|it| wanted(&it.path)) {
+                        let outcome = found.add_pack(version, file, max_rows);
+                        found.failures.extend(outcome.err());
+                    }
+                }
+                (Kind::Staged, _) => found.add_staged(&version, wanted),
+                // It has the tags of all rows in segments and packs.
+                (Kind::Series, _) => found.failures.extend(awake.clone().err()),
+                (Kind::Segment | Kind::Pack, Err(_)) => {}
+                // These only repeat what segments and the manifest say.
+                (Kind::Rollup | Kind::Checkpoint, _) => {}
+            }
+        }
+        found.files.sort_by_key(|file| file.time.first);
+        Ok(found)
+    }
+
+    /// Each block is read by itself, so that a damaged one costs no other.
+    fn add_segment(
+        &mut self,
+        version: &Version,
+        segment: &WithReplacements<Segment>,
+        max_rows: usize,
+    ) -> Result<()> {
+        let (table, index, path) = (&version.table, &segment.data.index, &segment.data.file.path);
+        let order = Vec::from_iter(index.layout.order.iter().map(|&column| table.role(column)));
+        let mut file = FileDescription {
+            layout: index.layout.name.clone(),
+            grain: index.grain,
+            rows: index.rows,
+            paged_rows: index.paged_rows,
+            series: index.series.ranks.into(),
+            bytes: segment.data.index_extent.end(),
+            time: index.time,
+            ..FileDescription::empty(version, (path, "segment"), order)
+        };
+        let (all, mut rows, mut lost) = (Predicate::ALL, RowSet::new(table), Vec::new());
+        for at in 0..index.blocks.len() as u32 {
+            rows.clear();
+            let mut read = || {
+                let lists = index.lists(path, &[at])?;
+                if !segment.stored(&all, vec![at], &rows)?.read(&mut rows)? {
+                    return Err(corrupt(path, "has an empty block"));
+                }
+                let texts = Texts::of(version, &rows)?;
+                let key = |row| file.order.iter().filter_map(|&it| texts.cell(row, it)).collect();
+                file.blocks.push(BlockDescription {
+                    rows: lists.block(at).rows.into(),
+                    bytes: lists.parts(at).iter().map(|part| u64::from(part.len)).sum(),
+                    time: lists.block(at).bounds.time,
+                    first_key: key(0),
+                    last_key: key(rows.len() - 1),
+                });
+                file.add_rows(&texts, max_rows);
+                Ok(())
+            };
+            lost.extend(read().err());
+        }
+        let unread = file.rows - file.blocks.iter().map(|block| block.rows).sum::<u64>();
+        self.files.push(file);
+        let first = lost.into_iter().next();
+        first.map_or(Ok(()), |why| Err(why.context(format!("{unread} rows are not shown"))))
+    }
+
+    fn add_pack(&mut self, version: &Version, pack: &StoredFile, max_rows: usize) -> Result<()> {
+        if let Some(unread) = version.unread.iter().find(|it| it.home.file.number == pack.number) {
+            return Err(unread.why.clone());
+        }
+        let is_own = |chunk: &&WithReplacements<Chunk>| {
+            chunk.data.home.as_ref().is_some_and(|home| home.file.number == pack.number)
+        };
+        let chunks = Vec::from_iter(version.packed().iter().filter(is_own));
+        let mut file = FileDescription {
+            bytes: fs::metadata(&pack.path).map_err(unreadable(&pack.path))?.len(),
+            time: range_of(chunks.iter().flat_map(|it| [it.time.first, it.time.last])),
+            ..FileDescription::empty(version, (&pack.path, "pack"), Vec::new())
+        };
+        let (all, mut rows) = (Predicate::ALL, RowSet::new(&version.table));
+        let mut is_here = vec![false; version.series()];
+        for chunk in chunks {
+            for part in chunk.data.parts(&all) {
+                rows.clear();
+                chunk.read_stored_part((&all, part), &mut rows)?;
+                rows.series.iter().for_each(|&id| is_here[id as usize] = true);
+                file.rows += rows.len() as u64;
+                file.add_rows(&Texts::of(version, &rows)?, max_rows);
+            }
+        }
+        file.series = is_here.into_iter().map(u64::from).sum();
+        self.files.push(file);
+        Ok(())
+    }
+
+    fn add_staged(&mut self, version: &Version, wanted: &dyn Fn(&Path) -> bool) {
+        for ((transaction, _), part) in version.transactions.parts() {
+            let path = &part.file().expect("a manifest lists only what has been flushed").path;
+            match wanted(path).then(|| part.read()) {
+                Some(Ok(part)) => self.staged.push((path.clone(), transaction, part)),
+                Some(Err(why)) => self.failures.push(why),
+                None => {}
+            }
+        }
+    }
 }
 
-fn describe(
-    version: &Version,
-    segment: &WithReplacements<Segment>,
-    max_rows: usize,
-) -> Result<SegmentDescription> {
-    let (table, index) = (&version.table, &segment.data.index);
-    let order = &index.layout.order;
-    let columns = || order.iter().chain(&table.values).copied();
-    let name = |column: usize| table.columns[column].name.clone();
+impl FileDescription {
+    fn empty(
+        version: &Version,
+        (path, kind): (&Path, &'static str),
+        order: Vec<ColumnRole>,
+    ) -> Self {
+        let table = &version.table;
+        // A layout need not name a tag that was added after it.
+        let key = [table.time].into_iter().chain(table.tags_in_key_order());
+        let all = key.chain(table.values.iter().copied()).map(|column| table.role(column));
+        Self {
+            path: path.into(),
+            kind,
+            layout: String::new(),
+            columns: order.iter().copied().chain(all.filter(|it| !order.contains(it))).collect(),
+            order,
+            grain: 0,
+            rows: 0,
+            paged_rows: 0,
+            series: 0,
+            bytes: 0,
+            time: TimeRange::default(),
+            flushed: version.flushed.position,
+            blocks: Vec::new(),
+            stored_rows: Vec::new(),
+        }
+    }
 
-    let all: Vec<u32> = (0..index.blocks.len() as u32).collect();
-    let lists = index.lists(&segment.data.file.path, &all)?;
-    let (mut blocks, mut stored_rows) = (Vec::new(), Vec::new());
-    segment.for_each_block(&mut RowSet::new(table), |rows| {
-        let values = rows.values.iter().map(|cells| cells.clone().into_arrow());
-        let values = values.collect::<Result<Vec<_>>>()?;
-        let series = version.dictionary.read();
-        let cell = |row: usize, column: usize| match table.role(column) {
-            ColumnRole::Time => Some(time_text(rows.times[row])),
-            ColumnRole::Tag(tag) => Some(series.value(rows.series[row], tag).to_string()),
-            ColumnRole::Value(value) if values[value].is_null(row) => None,
-            ColumnRole::Value(value) => array_value_to_string(&values[value], row).ok(),
-        };
-        let key = |row: usize| order.iter().filter_map(|&column| cell(row, column)).collect();
-
-        let (block, parts) = (lists.block(blocks.len() as u32), lists.parts(blocks.len() as u32));
-        blocks.push(BlockDescription {
-            rows: block.rows.into(),
-            bytes: parts.iter().map(|part| u64::from(part.len)).sum(),
-            time: block.bounds.time,
-            first_key: key(0),
-            last_key: key(rows.len() - 1),
-        });
-        stored_rows.extend((0..rows.len().min(max_rows - stored_rows.len())).map(|row| {
-            let visibility = rows.visibility_of(row);
-            StoredRow {
-                cells: columns().map(|column| cell(row, column)).collect(),
+    fn add_rows(&mut self, texts: &Texts, max_rows: usize) {
+        for row in 0..texts.rows.len().min(max_rows - self.stored_rows.len()) {
+            let visibility = texts.rows.visibility_of(row);
+            self.stored_rows.push(StoredRow {
+                cells: self.columns.iter().map(|&column| texts.cell(row, column)).collect(),
                 stamp: (visibility.from != Visibility::ALWAYS).then_some(visibility.from),
                 replaced_at: visibility.is_replaced().then_some(visibility.until),
-            }
-        }));
-        Ok(())
-    })?;
-    Ok(SegmentDescription {
-        path: segment.data.file.path.clone(),
-        table: table.name.clone(),
-        layout: index.layout.name.clone(),
-        order: order.iter().copied().map(name).collect(),
-        grain: index.grain,
-        columns: columns().map(name).collect(),
-        rows: index.rows,
-        paged_rows: index.paged_rows,
-        series: index.series.ranks.into(),
-        bytes: segment.data.index_extent.end(),
-        flushed: version.flushed.position,
-        time: index.time,
-        blocks,
-        stored_rows,
-    })
+            });
+        }
+    }
 }
 
-/// A time in a form that sorts as times do.
-fn time_text(micros: i64) -> String {
+/// Gives the cells of some rows as text.
+struct Texts<'a> {
+    version: &'a Version,
+    rows: &'a RowSet,
+    values: Vec<ArrayRef>,
+}
+
+impl<'a> Texts<'a> {
+    fn of(version: &'a Version, rows: &'a RowSet) -> Result<Self> {
+        let values = rows.values.iter().map(|cells| cells.clone().into_arrow());
+        Ok(Self { version, rows, values: values.collect::<Result<_>>()? })
+    }
+
+    fn cell(&self, row: usize, column: ColumnRole) -> Option<String> {
+        match column {
+            ColumnRole::Time => Some(time_text(self.rows.times[row])),
+            ColumnRole::Tag(tag) => {
+                Some(self.version.dictionary.read().value(self.rows.series[row], tag).to_string())
+            }
+            ColumnRole::Value(value) => value_text(&self.values[value], row),
+        }
+    }
+}
+
+/// A stored value as text, or nothing for a null.
+pub fn value_text(values: &dyn Array, row: usize) -> Option<String> {
+    let text = || array_value_to_string(values, row).expect("every stored type can be shown");
+    values.is_valid(row).then(text)
+}
+
+/// A time in RFC 3339 with six decimals, which sorts as times do.
+pub fn time_text(micros: i64) -> String {
     let time = arrow::temporal_conversions::timestamp_us_to_datetime(micros);
     time.map_or_else(|| micros.to_string(), |time| time.format("%FT%T%.6fZ").to_string())
 }

@@ -56,7 +56,9 @@ pub use files::export::{ExportedFile, exported_files};
 pub use files::format::check_format;
 pub use files::manifest::Reach;
 pub use files::salvage::Damage;
-pub use inspect::{BlockDescription, SegmentDescription, StoredRow, inspect};
+pub use inspect::{
+    BlockDescription, FileDescription, Inspection, StoredRow, inspect, time_text, value_text,
+};
 pub use options::{Options, Owner};
 pub use read::scan::{Morsel, View};
 pub use replica::{Arrangement, Replica};

@@ -94,17 +94,22 @@ pub(crate) fn save(disk: &Disk, catalog: &Catalog) -> Result<()> {
     disk.save(FILE, catalog)
 }
 
+/// The latest catalog that a data directory has. The directory need not be open.
+pub fn saved_catalog(root: &std::path::Path) -> Result<Catalog> {
+    // An empty catalog would make a node take itself for a founder.
+    let missing = || ErrorKind::Corrupt.error("the node's copy of the catalog is missing");
+    let saved: Catalog = crate::disk::load_from(root, FILE)?.ok_or_else(missing)?;
+    let hosted = match crate::disk::load_from::<Catalog>(root, HOSTED) {
+        Err(error) if error.kind == ErrorKind::Corrupt => None,
+        outcome => outcome?,
+    };
+    let later = hosted.filter(|it| it.epoch == saved.epoch && it.version > saved.version);
+    Ok(later.unwrap_or(saved))
+}
+
 impl CatalogCopy {
     pub fn load(disk: &Disk) -> Result<Arc<Self>> {
-        // An empty catalog would make this node take itself for a founder.
-        let missing = || ErrorKind::Corrupt.error("the node's copy of the catalog is missing");
-        let saved: Catalog = disk.load(FILE)?.ok_or_else(missing)?;
-        let hosted = match disk.load::<Catalog>(HOSTED) {
-            Err(error) if error.kind == ErrorKind::Corrupt => None,
-            outcome => outcome?,
-        };
-        let later = hosted.filter(|it| it.epoch == saved.epoch && it.version > saved.version);
-        Ok(Self::new(later.unwrap_or(saved)))
+        saved_catalog(disk.root()).map(Self::new)
     }
 
     pub fn new(catalog: Catalog) -> Arc<Self> {

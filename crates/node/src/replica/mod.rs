@@ -23,7 +23,7 @@
 //! - [delete] counts the rows of a `DELETE`, and logs it;
 //! - [backup] sends its files to a backup, or takes them from one;
 //! - [holding] says how far it has got, for a forced recovery;
-//! - [set_aside] keeps what it gives up, unless its group is known to have that;
+//! - [set_aside] keeps what it gives up, unless its group is known to have that, and [logged] reads that;
 //! - [status] adds up all replicas for the metrics;
 //! - [local] starts and removes replicas as the catalog says, unless a [departure] shows lost writes.
 
@@ -49,6 +49,7 @@ pub(crate) mod holding;
 pub(crate) mod last_writes;
 pub(crate) mod lead;
 pub(crate) mod local;
+pub(crate) mod logged;
 pub(crate) mod maintenance;
 mod memtables;
 pub(crate) mod overdue;

@@ -6,20 +6,19 @@
 
 use std::collections::{BTreeMap, HashSet};
 use std::fs::{self, File};
-use std::hash::{DefaultHasher, Hasher};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::Serialize;
 use trefoil_catalog::ClusterId;
 use trefoil_log::{Entry, Group, Tail};
-use trefoil_model::{LogIndex, LogPosition, PartitionId, Parts, Result, Severity};
+use trefoil_model::{LogIndex, LogPosition, PartitionId, Result, Severity};
 use trefoil_store::{Owner, Reach};
 
+use super::Replica;
 use super::local::LocalReplicas;
-use super::{Command, Replica, apply};
-use crate::catalog::voter::{Voter, requested_change};
+use super::logged::Logged;
+use crate::catalog::voter::Voter;
 use crate::disk::{Disk, exists, remove_dir_if_present};
 use crate::notices::Notices;
 use crate::runtime::threads::blocking;
@@ -32,60 +31,6 @@ const KIND: &str = "set_aside";
 /// Any cut can leave a tail, and must need no operator. So tails are named for only this long, unless they add up.
 const NAME_TAILS_FOR: Duration = Duration::from_secs(24 * 3600);
 const UNNAMED_BYTES: u64 = 256 << 20;
-
-/// What an entry that was given up would have done. That is the same if it is sent again.
-#[derive(Serialize)]
-pub enum GivenUp {
-    /// It would have written these.
-    Rows(Parts),
-    /// A deletion, or a change of the catalog.
-    Other(String),
-}
-
-impl GivenUp {
-    /// Nothing, for an entry that nobody could miss.
-    fn of(group: PartitionId, entry: &Entry) -> Result<Option<Self>> {
-        if group == PartitionId::CATALOG {
-            return Ok(requested_change(entry).map(|change| Self::Other(format!("{change:?}"))));
-        }
-        Ok(match apply::decode(entry)? {
-            Some(Command::Write { rows, .. }) => Some(Self::Rows(rows)),
-            Some(Command::Delete { delete, .. } | Command::DeleteAsCounted { delete, .. }) => {
-                Some(Self::Other(format!("{:?}", delete.rows)))
-            }
-            // These rows may have been committed. Unless the log has them, only this entry does.
-            Some(Command::Stage { parts, .. }) => {
-                let mut all = Parts::default();
-                for part in parts {
-                    if let trefoil_model::PartChange::Rows(rows) = part.change {
-                        all.push(rows)?;
-                    }
-                }
-                (!all.is_empty()).then_some(Self::Rows(all))
-            }
-            // Leaders log commits and rollbacks again, from what the catalog says.
-            Some(Command::Publish { .. } | Command::Discard { .. }) => None,
-            Some(Command::Verify | Command::Install { .. }) | None => None,
-        })
-    }
-
-    fn key(self) -> u64 {
-        let mut hasher = DefaultHasher::new();
-        hasher.write(&postcard::to_stdvec(&self).expect("plain data serialises"));
-        hasher.finish()
-    }
-}
-
-/// What a file of entries that were given up holds, if `path` is named like one.
-pub fn read_tail(path: &Path) -> Result<Option<Vec<(LogIndex, GivenUp)>>> {
-    let Some(tail) = Tail::at(path) else { return Ok(None) };
-    let mut all = Vec::new();
-    for entry in tail.entries()? {
-        let entry = entry?;
-        all.extend(GivenUp::of(tail.group, &entry)?.map(|it| (entry.position.index, it)));
-    }
-    Ok(Some(all))
-}
 
 /// Keeps a replica that a checkpoint is about to replace, unless its group has all of it.
 pub(super) fn keep_unless_proven(disk: &Disk, replica: &Replica, differs: bool) -> Result<()> {
@@ -165,7 +110,7 @@ impl Search {
     fn new(tail: Tail) -> Result<Self> {
         let mut missing = HashSet::new();
         for entry in tail.entries()? {
-            missing.extend(GivenUp::of(tail.group, &entry?)?.map(GivenUp::key));
+            missing.extend(Logged::of(tail.group, &entry?)?.and_then(|it| it.key()));
         }
         Ok(Self { missing, next: tail.first, looks: 0, tail })
     }
@@ -173,7 +118,7 @@ impl Search {
     /// Reads on, and leaves in the tail only what is still missing. That changes its name.
     fn advance(&mut self, group: Option<&Group>) -> Result<()> {
         let (id, before) = (self.tail.group, self.missing.len());
-        let key = |entry: &Entry| GivenUp::of(id, entry).map(|it| it.map(GivenUp::key));
+        let key = |entry: &Entry| Logged::of(id, entry).map(|it| it?.key());
         if let Some(group) = group.filter(|_| self.looks < LOOKS_FOR_A_TAIL) {
             let status = group.status().borrow().clone();
             (self.next, self.looks) = (self.next.max(status.first_index), self.looks + 1);
@@ -189,9 +134,13 @@ impl Search {
             }
         }
         if self.missing.len() < before || before == 0 {
-            let is_settled = |entry: &Entry| {
-                key(entry).is_ok_and(|key| key.is_none_or(|it| !self.missing.contains(&it)))
+            // The ends of transactions stay with the rest, since they tell which staged rows were saved.
+            let is_needed = |logged: Logged| match logged.key() {
+                Some(key) => self.missing.contains(&key),
+                None => !self.missing.is_empty(),
             };
+            let is_settled =
+                |entry: &Entry| Logged::of(id, entry).is_ok_and(|it| !it.is_some_and(is_needed));
             let rest = self.tail.entries()?.filter(|it| !it.as_ref().is_ok_and(is_settled));
             let rest = Tail::write(self.tail.path.parent().expect("it was listed"), id, rest)?;
             fs::remove_file(&self.tail.path)?;
@@ -266,9 +215,9 @@ pub(crate) async fn look_after(
                     format!(" and {} more", rest.len())
                 };
                 let message = format!(
-                    "node {node} keeps {}{more}, with writes that the cluster is not known to have; none was \
-                     confirmed and then lost, unless a disk has gone back in time; `trefoil inspect` shows them, \
-                     and deleting them ends this",
+                    "node {node} keeps {}{more}, with writes that the cluster is not known to have; it cannot tell \
+                     whether clients were told that they are saved, as they may have been if a disk has gone back \
+                     in time; read them with `trefoil inspect`, write again what is missing, and then delete them",
                     first.display()
                 );
                 notices.post(KIND, Severity::Warning.problem(KIND, message));

@@ -42,6 +42,9 @@ pub enum Kind {
 }
 
 impl Kind {
+    pub const ALL: [Self; 6] =
+        [Self::Segment, Self::Rollup, Self::Series, Self::Pack, Self::Staged, Self::Checkpoint];
+
     pub fn name(self, number: u64) -> String {
         let extension = match self {
             Self::Segment => "segment",
@@ -57,9 +60,7 @@ impl Kind {
     /// The number in `name`, if it is the name of a file of any kind.
     pub fn number_in(name: &str) -> Option<u64> {
         let number = name.split_once('.')?.0.parse().ok()?;
-        let kinds =
-            [Self::Segment, Self::Rollup, Self::Series, Self::Pack, Self::Staged, Self::Checkpoint];
-        kinds.iter().any(|kind| kind.name(number) == name).then_some(number)
+        Self::ALL.iter().any(|kind| kind.name(number) == name).then_some(number)
     }
 }
 

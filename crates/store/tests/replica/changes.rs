@@ -2,11 +2,12 @@
 
 use rand::prelude::*;
 use trefoil_model::{Deletion, ErrorKind, Filter, Function, Measure, Stamp, TagSet};
-use trefoil_store::{Cache, Options, Replica, inspect};
+use trefoil_store::{Cache, Options, Replica};
 
 use crate::aggregates::{aggregate, rows};
 use crate::groupings::{by, expected, panel};
 use crate::histories::seeds;
+use crate::inspection::segments_in;
 use crate::model::{Cell, EPOCH, Model, SECOND, open, stage, table};
 use crate::random::{Random, every_type};
 
@@ -141,7 +142,8 @@ fn a_deletion_takes_no_room_for_each_row_spares_other_summaries_and_frees_its_ro
             (by(vec![], None, vec![Measure::of(Function::Count, 9)]), Cache::new(0));
         let read =
             aggregate(&replica.view(), model.stamp(), &Filter::default(), &count, Some(&cache));
-        let stored: u64 = inspect(dir.path(), 0).unwrap().iter().map(|segment| segment.rows).sum();
+        let stored: u64 =
+            segments_in(dir.path(), 0).unwrap().iter().map(|segment| segment.rows).sum();
         (stored, dir.path().join("manifest").metadata().unwrap().len(), read.unwrap().1)
     };
     let (_, manifest_before, blocks_before) = observe(&model);

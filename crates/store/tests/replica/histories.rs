@@ -4,8 +4,9 @@ use std::ops::Range;
 
 use rand::Rng;
 use trefoil_model::{Audit, ErrorKind, Filter, Stamp};
-use trefoil_store::{Replica, View, inspect};
+use trefoil_store::{Replica, View};
 
+use crate::inspection::segments_in;
 use crate::model::{Cell, EPOCH, Model, SECOND, open, position, stage};
 use crate::random::{Random, every_type};
 
@@ -148,7 +149,7 @@ fn replaced_rows_stay_until_the_horizon_passes_them_and_then_go() {
         model.catch_up(&replica);
         replica.flush().unwrap();
         while replica.merge().unwrap() {}
-        inspect(dir.path(), 0).unwrap().iter().map(|segment| segment.rows).sum::<u64>()
+        segments_in(dir.path(), 0).unwrap().iter().map(|segment| segment.rows).sum::<u64>()
     };
     model.write(1, &[row(0, Cell::double(1.0))]);
     let first = model.stamp();

@@ -4,8 +4,9 @@ use arrow::compute::kernels::cast_utils::string_to_timestamp_nanos;
 use rand::prelude::*;
 use trefoil_model::ColumnType::{Float64, Int32, Text, Timestamp};
 use trefoil_model::{Filter, TagSet, TimeRange};
-use trefoil_store::{Fetch, Options, Reads, StoredRow, inspect, unless_it_must_read};
+use trefoil_store::{Fetch, Options, Reads, StoredRow, unless_it_must_read};
 
+use crate::inspection::segments_in;
 use crate::model::{Cell, EPOCH, Model, Row, SECOND, open, stage, table};
 use crate::random::{Random, every_type};
 
@@ -20,7 +21,7 @@ fn a_copy_keeps_its_peers_order_until_merged_and_then_has_its_own() {
     model.catch_up(&peer);
 
     let assert_stored_in = |order: [&str; 4]| {
-        let segments = inspect(dirs[1].path(), usize::MAX).unwrap();
+        let segments = segments_in(dirs[1].path(), usize::MAX).unwrap();
         assert!(segments.len() > 1);
         for segment in segments {
             // The time counts first at the grain, and last exactly. Replaced rows follow a series' live ones.
@@ -38,12 +39,14 @@ fn a_copy_keeps_its_peers_order_until_merged_and_then_has_its_own() {
                     order.iter().zip(row.cells.iter().flatten().cloned()).map(cell).collect();
                 (cells, row.replaced_at.is_some(), if row.replaced_at.is_some() { 0 } else { time })
             };
-            assert_eq!(segment.order, order);
+            let role = |name| table.role(table.column(name).unwrap());
+            assert_eq!(segment.order, order.map(role));
             assert_eq!(segment.stored_rows.len() as u64, segment.rows);
             assert!(segment.stored_rows.iter().map(key).is_sorted());
             let hour = |time: i64| time.div_euclid(3600 * SECOND);
             assert_eq!(hour(segment.time.first), hour(segment.time.last));
-            assert_eq!(inspect(&segment.path, 0).unwrap()[0].rows, segment.rows);
+            let alone = trefoil_store::inspect(dirs[1].path(), &|it| it == segment.path, 0);
+            assert_eq!(alone.unwrap().unwrap().files[0].rows, segment.rows);
         }
     };
     replica.install(stage(&peer.checkpoint().unwrap()).path()).unwrap();
@@ -69,7 +72,7 @@ fn a_copy_sorts_first_what_queries_have_asked_about() {
     replica.view().estimate(&Filter { time, ..Filter::default() }).unwrap();
     let mut sorted = Vec::new();
     while replica.merge().unwrap() {
-        let segments = inspect(dirs[1].path(), 0).unwrap();
+        let segments = segments_in(dirs[1].path(), 0).unwrap();
         sorted.push(segments.iter().max_by_key(|segment| &segment.path).unwrap().time.first);
     }
     assert_eq!(sorted, [oldest, newest, middle]);
@@ -162,7 +165,7 @@ fn replaced_rows_are_stored_beside_their_replacements() {
     model.catch_up(&replica);
     replica.flush().unwrap();
 
-    let rows = inspect(dir.path(), usize::MAX).unwrap().remove(0).stored_rows;
+    let rows = segments_in(dir.path(), usize::MAX).unwrap().remove(0).stored_rows;
     assert!(rows.is_sorted_by_key(|row| row.cells[1].clone()), "{rows:?}");
     assert_eq!(rows.iter().filter(|row| row.replaced_at == Some(model.stamp())).count(), 10);
 }

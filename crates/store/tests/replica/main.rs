@@ -13,6 +13,7 @@ mod forgetting;
 mod fuzz;
 mod groupings;
 mod histories;
+mod inspection;
 mod kept_text;
 mod layouts;
 mod model;

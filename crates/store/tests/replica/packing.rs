@@ -11,11 +11,12 @@ use trefoil_model::ColumnType::{Float32, Float64, Int32, Int64, Timestamp};
 use trefoil_model::{
     Deletion, ErrorKind, Filter, Function, Grouping, Measure, Stamp, Table, Tag, TagSet, TimeRange,
 };
-use trefoil_store::{Cache, MANIFEST_NAME, Options, Replica, View, inspect};
+use trefoil_store::{Cache, MANIFEST_NAME, Options, Replica, View};
 
 use crate::aggregates::{aggregate, rows};
 use crate::groupings::{expected, panel};
 use crate::histories::seeds;
+use crate::inspection::{inspected, live_rows, segments_in};
 use crate::model::{Cell, EPOCH, Model, Row, SECOND, open, position, scan, stage, table};
 use crate::random::Random;
 use crate::strips::{reading, time_of};
@@ -224,7 +225,7 @@ fn a_spell_is_written_once_with_its_corrections_when_rows_have_moved_on() {
         }
         assert_eq!(settled_at, [390, 690]);
         // Corrections that came later still are in small segments.
-        let large = inspect(dir.path(), 0).unwrap().into_iter().filter(|it| it.rows > 100);
+        let large = segments_in(dir.path(), 0).unwrap().into_iter().filter(|it| it.rows > 100);
         let spells = large.map(|segment| {
             [segment.time.first, segment.time.last].map(|time| (time - EPOCH) / (300 * SECOND))
         });
@@ -328,6 +329,49 @@ fn damaged_packs_are_found_and_are_salvaged_from_peers_whose_other_packs_are_dam
     assert!(mended.packed_bytes() > 0, "only the damaged times are written again");
     assert_eq!(mended.view().audit().unwrap(), sound);
     site.model.check_all(&mended.view());
+}
+
+#[test]
+fn an_inspection_shows_the_flushed_rows_wherever_they_lie_and_names_what_it_cannot_read() {
+    for seed in 0..6 {
+        let (mut site, dir) = (Site::new(seed, 21, false), tempfile::tempdir().unwrap());
+        let table = Arc::clone(&site.model.table);
+        let replica = open(dir.path(), &table, seed as usize, &options()).unwrap();
+        let mut expected = Vec::new();
+        for round in 0..6 {
+            site.report(30);
+            site.model.catch_up(&replica);
+            replica.pack().unwrap();
+            (0..round % 2).for_each(|_| site.delete());
+            site.model.catch_up(&replica);
+            if round == 2 { replica.flush() } else { replica.pack() }.unwrap();
+            let found = inspected(dir.path(), usize::MAX).unwrap();
+            expected =
+                site.model.expected(site.model.stamp(), &Filter::default(), &[0, 1, 2, 3, 4, 5]);
+            assert!(
+                found.failures.is_empty() && live_rows(&found, &table) == expected,
+                "seed {seed}"
+            );
+        }
+
+        let size = |path: &PathBuf| fs::metadata(path).unwrap().len();
+        for extension in ["segment", "pack"] {
+            let path = files(&replica, extension).into_iter().max_by_key(size).unwrap();
+            let sound = fs::read(&path).unwrap();
+            let mut bytes = sound.clone();
+            bytes[sound.len() / 4] ^= 1;
+            fs::write(&path, bytes).unwrap();
+            let found = inspected(dir.path(), usize::MAX).unwrap();
+            let [failure] = &found.failures[..] else { panic!("{:?}", found.failures) };
+            assert!(failure.message.contains(path.to_str().unwrap()), "{failure}");
+            let shown = live_rows(&found, &table);
+            assert!(shown.len() > expected.len() / 2 && shown.len() < expected.len());
+            assert!(shown.iter().all(|row| expected.binary_search(row).is_ok()));
+            fs::write(&path, sound).unwrap();
+        }
+        fs::remove_file(dir.path().join(MANIFEST_NAME)).unwrap();
+        assert_eq!(inspected(dir.path(), 0).unwrap_err().kind, ErrorKind::Corrupt);
+    }
 }
 
 #[test]

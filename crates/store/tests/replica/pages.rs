@@ -4,11 +4,12 @@ use std::path::Path;
 
 use rand::prelude::*;
 use trefoil_model::{Filter, Grid, Tag, TagSet, TimeRange};
-use trefoil_store::{Cache, Options, Replica, inspect};
+use trefoil_store::{Cache, Options, Replica};
 
 use crate::aggregates::{aggregate, rows};
 use crate::groupings::{expected, panel};
 use crate::histories::seeds;
+use crate::inspection::segments_in;
 use crate::model::{Cell, EPOCH, Model, SECOND, open, stage};
 use crate::random::Random;
 use crate::runs::{Habits, machines, report};
@@ -19,7 +20,7 @@ const BY_SENSOR: usize = 2;
 
 /// The share of a replica's stored rows that are in blocks of pages.
 pub fn paged_share(dir: &Path) -> f64 {
-    let all = inspect(dir, 0).unwrap();
+    let all = segments_in(dir, 0).unwrap();
     let [paged, rows] = all.iter().fold([0; 2], |[a, b], it| [a + it.paged_rows, b + it.rows]);
     paged as f64 / rows as f64
 }
