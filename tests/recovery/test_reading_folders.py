@@ -2,6 +2,7 @@
 
 import json
 import shutil
+from contextlib import closing
 
 from harness import trefoil, wait_until
 
@@ -67,7 +68,7 @@ def test_packs_staged_parts_and_the_log_are_read_and_damage_to_each_is_a_failure
     node.sql("CREATE TABLE t (time timestamptz, site int, sensor int, v float8, w int, PRIMARY KEY (time, site, sensor))")
     node.sql("CREATE TABLE u (k int PRIMARY KEY, v float8, w int)")
     node.sql("INSERT INTO u VALUES (-1, 1, 1), (-2, 2, 2), (-3, 3, 3)")
-    with node.connect() as undecided, node.connect() as undone:
+    with closing(node.connect()) as undecided, closing(node.connect()) as undone:
         for connection, mark in [(undecided, 7), (undone, 8)]:
             connection.execute("BEGIN")
             connection.execute(f"INSERT INTO u VALUES ({mark}, 0, {mark})")
@@ -81,10 +82,12 @@ def test_packs_staged_parts_and_the_log_are_read_and_damage_to_each_is_a_failure
         wait_until(lambda: node.value(flushed), "the rows are in files")
         # The files are put back, so that what follows is only in the log, whenever the node flushes.
         shutil.copytree(data / "replicas", data.parent / "flushed")
+        [before] = node.replicas("u")
         undone.execute("ROLLBACK")
+        wait_until(lambda: node.replicas("u")[0].applied_index > before.applied_index, "the rollback is logged")
         node.sql("UPDATE u SET w = 5 WHERE k = -1")
         node.sql("DELETE FROM u WHERE w = 2")
-        node.sql("DELETE FROM u WHERE k = -3")
+        node.sql("DELETE FROM t WHERE site = 3")
         node.sql("INSERT INTO u VALUES (9, 0.125, 9)")
         node.kill(node.nodes)
     shutil.rmtree(data / "replicas")
@@ -100,7 +103,8 @@ def test_packs_staged_parts_and_the_log_are_read_and_damage_to_each_is_a_failure
     [update] = [named(it, "update") for it in found if "update" in it]
     assert (update["k"], update["w"], update.get("v", "1.0")) == ("-1", "5", "1.0")
     assert [named(it, "deleted_row")["k"] for it in found if "deleted_row" in it] == ["-2"]
-    assert [it["deletion"] for it in found if "deletion" in it] == [[{"column": "k", "ranges": [{">=": "-3", "<=": "-3"}]}]]
+    [deletion] = [it["deletion"] for it in changes(inspected(data, "t")) if "deletion" in it]
+    assert deletion[-1] == {"column": "site", "ranges": [{">=": "3", "<=": "3"}]}
 
     [pack], [staged] = data.glob("replicas/*/*.pack"), data.glob("replicas/*/*.staged")
     flip(pack, -99), flip(staged, -1)
