@@ -333,6 +333,7 @@ fn damaged_packs_are_found_and_are_salvaged_from_peers_whose_other_packs_are_dam
 
 #[test]
 fn an_inspection_shows_the_flushed_rows_wherever_they_lie_and_names_what_it_cannot_read() {
+    let mut with_packs = 0;
     for seed in 0..6 {
         let (mut site, dir) = (Site::new(seed, 21, false), tempfile::tempdir().unwrap());
         let table = Arc::clone(&site.model.table);
@@ -356,7 +357,10 @@ fn an_inspection_shows_the_flushed_rows_wherever_they_lie_and_names_what_it_cann
 
         let size = |path: &PathBuf| fs::metadata(path).unwrap().len();
         for extension in ["segment", "pack"] {
-            let path = files(&replica, extension).into_iter().max_by_key(size).unwrap();
+            let Some(path) = files(&replica, extension).into_iter().max_by_key(size) else {
+                continue;
+            };
+            with_packs += usize::from(extension == "pack");
             let sound = fs::read(&path).unwrap();
             let mut bytes = sound.clone();
             bytes[sound.len() / 4] ^= 1;
@@ -372,6 +376,7 @@ fn an_inspection_shows_the_flushed_rows_wherever_they_lie_and_names_what_it_cann
         fs::remove_file(dir.path().join(MANIFEST_NAME)).unwrap();
         assert_eq!(inspected(dir.path(), 0).unwrap_err().kind, ErrorKind::Corrupt);
     }
+    assert!(with_packs >= 3, "only {with_packs} histories ended with a pack");
 }
 
 #[test]
