@@ -1,5 +1,6 @@
 """Each acknowledged row counts in its bucket once, unless a statement was meant to take it out."""
 
+import contextlib
 import random
 import time
 from collections import Counter
@@ -8,6 +9,8 @@ from datetime import timedelta
 import psycopg
 import pytest
 
+from harness import releases, wait_until
+from harness.known_issues import StillBroken, known_issue
 from harness.steps.final_buckets import (
     DAYS,
     LATE,
@@ -146,6 +149,17 @@ def test_a_key_that_is_no_tag_cannot_be_updated(db):
     assert_refused(db, "UPDATE daily SET turbine = 'T2'", "0A000")
 
 
+@known_issue("only tags tell kept groups apart")
+def test_thinning_a_table_without_a_key_stops_no_other_series(db):
+    run(db, READINGS.replace("(time, turbine)", "(time)"), LATE.replace("T1", "T2"), aggregate(DAYS), POLICY)
+    [(then,)] = rows(db, "SELECT time FROM r")
+    db.execute(THIN)
+    with contextlib.suppress(psycopg.errors.DatetimeFieldOverflow):
+        db.execute("INSERT INTO r VALUES (%s, 'T1', 1)", [then])
+    if counts(db) != {"T1": 1, "T2": 1}:
+        raise StillBroken("the row is refused")
+
+
 def test_drop_chunks_waits_for_an_aggregate_in_the_trash_and_spares_its_expired_windows(db):
     create(db, options=", time_window = '1 day'")
     run(db, "DROP MATERIALIZED VIEW daily", LATE)
@@ -171,6 +185,43 @@ def test_dropped_windows_return_from_the_trash_or_give_way_to_new_rows(db):
     run(db, "ROLLBACK", DROP_CHUNKS, LATE, "RESTORE WINDOWS OF r AS old")
     assert sorted(rows(db, "TABLE old") + rows(db, "SELECT * FROM r WHERE kw > 1")) == before
     assert rows(db, f"SELECT kw FROM r WHERE {OLD}") == [(1,)]
+
+
+def test_emptied_windows_give_up_their_room_and_nothing_else(up):
+    node = up(1, max_replicas=40)
+    wait_until(lambda: node.value("SELECT max_replicas FROM system.nodes") == 40, "the node has said")
+    load = "INSERT INTO r SELECT t, 'T1', 1 FROM generate_series(timestamptz '2025-{0}-01Z', '2025-{0}-20Z', '1 day') t"
+    with node.connect() as db:
+        run(db, f"{READINGS} WITH (time_window = '1 day')", aggregate(DAYS), POLICY, load.format("01"))
+        assert_refused(db, load.format("02"), "53000")
+        run(db, "DELETE FROM r WHERE time > '2025-01-01Z'", "REFRESH MATERIALIZED VIEW daily", load.format("02"))
+        db.execute("INSERT INTO r VALUES ('2025-01-05Z', 'T2', 1)")
+        assert_refused(db, "INSERT INTO r VALUES ('2025-01-05Z', 'T1', 1)")
+        refreshed(db)
+        assert (rows(db, "SELECT count(*) FROM r"), counts(db)) == ([(22,)], {"T1": 40, "T2": 1})
+
+
+def test_no_hint_for_a_change_of_type_has_an_aggregate_dropped_in_ignorance(db):
+    run(db, READINGS, aggregate(DAYS))
+    with pytest.raises(psycopg.errors.FeatureNotSupported, match="would lose its statistics"):
+        db.execute("ALTER TABLE r ALTER kw TYPE real")
+
+
+def test_what_the_previous_release_has_kept_stays_and_thinning_waits_for_the_upgrade(up):
+    with releases.previous():
+        cluster = up(1)
+    with cluster.connect() as db:
+        before = create(db)
+        run(db, POLICY, THIN.replace("5 days", "7 days"))
+    releases.upgrade(cluster)
+    with cluster.connect() as db:
+        for deletion in THIN, DROP_CHUNKS:
+            assert_refused(db, deletion, "55000")
+        run(db, "INSERT INTO r VALUES (now(), 'T3', 1)", "DELETE FROM r WHERE turbine = 'T3'", "FINISH UPGRADE", THIN)
+        assert_refused(db, LATE.replace("6 days", "8 days"))
+        assert rows(db) == refreshed(db) == before
+        db.execute(LATE.replace("6 days", "5 days"))
+        assert counts(db) == {"T1": 193, "T2": 192}
 
 
 def test_a_random_history_loses_no_acknowledged_row(shared_cluster):

@@ -7,6 +7,7 @@ import psycopg
 import pytest
 
 from harness import trefoil, wait_until
+from harness.known_issues import StillBroken, known_issue
 from harness.steps.final_buckets import (
     DAYS,
     LATE,
@@ -107,6 +108,23 @@ def test_an_aggregate_whose_column_is_dropped_keeps_its_stored_rows(db):
     before = create(db)
     run(db, "ALTER TABLE r DROP kw CASCADE, ADD kw float8", "RESTORE TABLE daily", LATE, FRESH)
     assert rows(db) == before
+
+
+@pytest.mark.parametrize("drop", ["DROP TABLE r CASCADE", "BEGIN; ALTER TABLE r DROP kw CASCADE; COMMIT"])
+def test_a_drop_first_stores_all_buckets_even_the_present_one(db, drop):
+    run(db, READINGS, DAILY, LATE, FRESH)
+    before = rows(db)
+    run(db, drop, "RESTORE TABLE daily", "PURGE TRASH")
+    assert rows(db) == before and len(before) == 2
+
+
+@known_issue("a backup stores no buckets")
+def test_an_aggregate_that_is_restored_alone_from_a_backup_has_the_present_bucket(db, tool):
+    run(db, READINGS, DAILY, FRESH)
+    tool("backup")
+    tool("restore", "--table", "daily", "--as", "earlier")
+    if rows(db, "TABLE earlier") != rows(db):
+        raise StillBroken("it lacks the bucket")
 
 
 def test_an_aggregate_stays_in_the_trash_for_as_long_as_its_table(db):

@@ -46,6 +46,8 @@ pub enum Upkeep {
     Release(TableId, TimeRange),
     /// Changes nothing, but fails unless a job still has all the buckets of some time. It is committed with their rows.
     Expect(TableId, u64, TimeRange),
+    /// Ends a table's windows that were found empty after these transitions had closed them. Since format 20.
+    EndWindows(TableId, Vec<crate::Transition>),
 }
 
 /// Where a write or a deletion falls.
@@ -220,6 +222,7 @@ impl Catalog {
     pub(crate) fn keep_up(&mut self, stamp: Stamp, step: &Upkeep) {
         match *step {
             Upkeep::Expect(..) => {}
+            Upkeep::EndWindows(table, ref closed) => self.end_windows(stamp, table, closed),
             Upkeep::Reopen(raw, ref times) => {
                 for id in Vec::from_iter(self.aggregates_of(raw).map(|it| it.0.id)) {
                     self.change_aggregate(id, |this, it| match this.replays_before(17) {

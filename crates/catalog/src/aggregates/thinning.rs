@@ -18,7 +18,7 @@ use trefoil_model::{
 use super::model::{BUCKETS, CELL, VIEW, World, time_of};
 use super::*;
 use crate::example::{SECOND, TABLE, open_window_of};
-use crate::{Change, Redefinition, TrashItem};
+use crate::{Change, Redefinition, Transition, TrashItem};
 
 /// A bucket and a series.
 type Group = (i64, i64);
@@ -46,6 +46,7 @@ enum Flaw {
 
 enum Commit {
     Write(Row, Stamp),
+    End(Vec<Transition>),
     /// The rows to delete, those of them that are meant to leave their groups, and the changes that go with that.
     Removal(Rows, Rows, Vec<Redefinition>),
 }
@@ -204,15 +205,28 @@ impl Farm {
         }
     }
 
+    fn close_empty_windows(&mut self) -> Option<Commit> {
+        let has_rows = |id| self.raw.values().any(|it| it.partition == id && it.deleted.is_none());
+        let empty = self.entry(TABLE).partitions().filter(|it| !has_rows(it.id));
+        let closing = Vec::from_iter(empty.map(|it| it.to_closing()));
+        self.world.change(Change::Transitions(closing.clone()));
+        Some(Commit::End(closing))
+    }
+
     fn commit(&mut self, commit: Commit) -> Option<()> {
         let point = |row: &Row| TimeRange { first: row.time, last: row.time };
         match commit {
+            Commit::End(closed) => {
+                self.world.change(Change::Upkeep(Upkeep::EndWindows(TABLE, closed)))
+            }
             Commit::Write(row, judged) => {
                 let (times, now) = (TimeSet::from(point(&row)), self.world.stamp());
                 let read = Some(if self.flaw == Flaw::OldJudgementsHold { now } else { judged });
                 let write = Footprint { times: times.clone(), read, deletes: false };
                 self.world.catalog.check_footprint(TABLE, &write, now).ok()?;
                 (self.partition(TABLE, row.time, now) == Some(row.partition)).then_some(())?;
+                let reopen = self.entry(TABLE).window_at(row.time)?.partitions[0].to_open();
+                self.world.change(Change::Transitions(vec![reopen]));
                 self.world.change(Change::Upkeep(Upkeep::Reopen(TABLE, times)));
                 self.raw.insert(self.world.now, row);
                 self.expected.entry(row.group()).or_default().insert(self.world.now);
@@ -292,6 +306,7 @@ impl Farm {
             59..62 => self.world.change(Change::RestoreWindows(TABLE)),
             62..64 => _ = self.correct(group),
             64..68 => self.force_refresh(group.0),
+            68..72 => commit = self.close_empty_windows(),
             _ if !self.pending.is_empty() => {
                 let next = self.pending.remove(rng.random_range(0..self.pending.len()));
                 self.commit(next);

@@ -1,4 +1,4 @@
-//! Windows that `drop_chunks` has put in the trash, whatever the retention.
+//! Windows that `drop_chunks` has put in the trash, whatever the retention, and emptied ones whose room was needed.
 //!
 //! Such a window is like an expired one, except that no retention brings it back or keeps it from being purged. The
 //! table takes new rows for its time, and the window is then [outdated](super::outdated).
@@ -8,7 +8,7 @@ use std::sync::Arc;
 use trefoil_model::{PartitionId, Result, Stamp, TableId, TimeRange, TimeSet};
 
 use crate::retention::has_expired;
-use crate::{Catalog, TableEntry, Window};
+use crate::{Catalog, Partition, Phase, TableEntry, Transition, Window};
 
 impl Catalog {
     /// Puts those of some windows in the trash that are still live.
@@ -28,6 +28,27 @@ impl Catalog {
         entry.trash.dropped.extend(windows);
         self.reconcile_aggregates_of(stamp, table);
         Ok(())
+    }
+
+    /// Drops the empty windows that have stayed `closed`, and whose emptiness every aggregate has stored. Their buckets do not become final.
+    pub(crate) fn end_windows(&mut self, stamp: Stamp, table: TableId, closed: &[Transition]) {
+        let Some(entry) = self.tables.get(&table).filter(|it| it.dropped.is_none()) else { return };
+        let is_closed = |it: &Arc<Partition>| {
+            !matches!(it.phase, Phase::Open { .. }) && closed.contains(&it.to_closing())
+        };
+        let is_stored = |time: TimeRange| {
+            let mut all = self.aggregates_of(table);
+            all.all(|it| self.unstored(it.0.id, &it.1.buckets_of(&time.into())).is_empty())
+        };
+        let ending = entry.windows.values().filter(|it| it.partitions.iter().all(is_closed));
+        let ids = Vec::from_iter(ending.filter(|it| is_stored(it.time)).map(|it| it.id()));
+        let times = entry.times_of(&ids);
+        for id in Vec::from_iter(self.aggregates_of(table).map(|it| it.0.id)) {
+            self.change_aggregate(id, |_, it| it.holdings.lose_empty_windows(stamp, &times));
+        }
+        if !ids.is_empty() {
+            self.drop_windows(stamp, table, &ids).expect("the table has just been found");
+        }
     }
 }
 

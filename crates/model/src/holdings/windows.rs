@@ -57,6 +57,15 @@ impl Holdings {
         self.note_change(stamp);
     }
 
+    /// Takes note that the raw table's windows of some times have gone, and had no rows.
+    pub fn lose_empty_windows(&mut self, stamp: Stamp, times: &TimeSet) {
+        let lost = times.intersect(&self.raw_times(Raw::Kept));
+        if !lost.is_empty() {
+            self.raw.update(&lost, |_| (Raw::Absent, stamp));
+            self.note_change(stamp);
+        }
+    }
+
     /// The tables whose windows final buckets are known to come from.
     pub fn former_tables(&self) -> BTreeSet<TableId> {
         let table = |(_, (raw, _))| if let Raw::Aside(id) = raw { Some(id) } else { None };

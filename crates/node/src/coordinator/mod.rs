@@ -1,6 +1,7 @@
 //! What the node that took a statement has its partitions do.
 
 pub(crate) mod delete;
+mod emptied;
 pub(crate) mod fence;
 mod losses;
 mod replicas;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use trefoil_catalog::{TableEntry, table_was_dropped, window_has_expired};
-use trefoil_model::{Gathered, Result, Stamp, TableId, TimeRange};
+use trefoil_model::{Gathered, Result, Stamp, TableId, TimeRange, TimeSet};
 
 use crate::catalog::client::CatalogClient;
 use crate::catalog::windows::weigh;
@@ -30,11 +30,13 @@ impl Opener {
     }
 
     /// The table, once it has a window for each of the rows. They are written at `stamp`, whose time is `now`.
-    pub async fn open_for(
+    /// If there is no room, it first has that made, at other times than those of the rows' windows.
+    pub async fn open_for<F: Future<Output = ()>>(
         self: &Arc<Self>,
         table: TableId,
         rows: Gathered,
         (stamp, now): (Stamp, i64),
+        make_room: impl FnOnce(TimeSet) -> F,
     ) -> Result<(Arc<TableEntry>, Gathered)> {
         let mut entry = self.table(table)?;
         let (known, is_large) = (entry.clone(), !rows.earlier.is_empty());
@@ -52,6 +54,9 @@ impl Opener {
             let weight = rows.rows() + rows.tag_bytes() / TAG_BYTES_PER_ROW;
             let spanned: f64 = windows.iter().map(|&it| entry.in_time_windows(it).min(1.0)).sum();
             let new = Box::pin(self.choose(&entry, &missing, weight as f64 / spanned, now)).await;
+            if self.catalog.copy.get().check_room(table, &new, stamp).is_err() {
+                make_room(windows.iter().copied().collect()).await;
+            }
             entry = reached(Box::pin(self.open(table, &missing, &new, stamp)).await?);
             // One that was there at first may have expired meanwhile.
             if windows.iter().any(|&window| first_gap(&entry, window).is_some()) {

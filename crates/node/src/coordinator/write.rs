@@ -60,6 +60,7 @@ pub(crate) struct Writer {
     staging: Semaphore,
     in_flight: Mutex<InFlightWrites>,
     opener: Arc<Opener>,
+    pub(super) occupied: super::emptied::Occupied,
 }
 
 impl Writer {
@@ -68,7 +69,14 @@ impl Writer {
             Mutex::new(InFlightWrites { writer: rand::random(), ..InFlightWrites::default() });
         let opener = Opener::new(catalog.clone(), leaders.peers.clone());
         let staging = Semaphore::new(most_in_flight());
-        Arc::new(Self { catalog, leaders, staging, in_flight, opener })
+        Arc::new(Self {
+            catalog,
+            leaders,
+            staging,
+            in_flight,
+            opener,
+            occupied: Default::default(),
+        })
     }
 
     /// Splits rows whose times the table accepts at `stamp`. It sends none.
@@ -138,7 +146,8 @@ impl Writer {
     /// Opens the rows' windows, and makes one write for each of their partitions.
     async fn split(&self, stamp: Stamp, table: TableId, rows: Gathered) -> Result<Vec<Write>> {
         let now = self.catalog.copy.get().time.at(stamp);
-        let (entry, rows) = self.opener.open_for(table, rows, (stamp, now)).await?;
+        let make_room = |own| Box::pin(self.end_emptied_windows((table, own)));
+        let (entry, rows) = self.opener.open_for(table, rows, (stamp, now), make_room).await?;
         let trashed = entry.trashed_times();
         let writes = if rows.rows() < ENCODE_IN_PLACE_BELOW && rows.earlier.is_empty() {
             encode(&entry, rows, now)?

@@ -167,6 +167,7 @@ impl Session {
         let Snapshot { stamp, catalog } = snapshot;
         Catalog::clone(&catalog).redefine(stamp, &changes.list())?;
         changes.check_room_beside(&self.variables.settings.uncommitted)?;
+        Box::pin(self.store_before_parting(&changes.list())).await;
         if self.defers() {
             self.reserve_for(&changes.list()).await?;
         }

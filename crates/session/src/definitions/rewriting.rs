@@ -183,14 +183,19 @@ impl Session {
         }
         let mut views = catalog.views_of(&table.name, snapshot.stamp);
         views.find(|it| it.table.may_use(&table.name, at)).map_or(Ok(()), |view| {
+            let hint = match view.table.continuous() {
+                None => "Drop that, change the type and create it again, all in one transaction.",
+                Some(_) => {
+                    "Add a column of the new type instead. To drop the aggregate and create it again would lose \
+                     its statistics of all expired and thinned rows."
+                }
+            };
             let (noun, view) = (view.table.noun(), &view.table.name);
             Err(ErrorKind::Unsupported
                 .error(format!(
                     "cannot change the type of \"{name}\", which {noun} \"{view}\" uses"
                 ))
-                .with_hint(
-                    "Drop that, change the type and create it again, all in one transaction.",
-                ))
+                .with_hint(hint))
         })
     }
 

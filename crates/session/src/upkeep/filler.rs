@@ -64,6 +64,20 @@ struct Look {
 impl Session {
     /// Stores an aggregate's buckets of some time that have ended, but for those that others write or store meanwhile.
     pub(crate) async fn store_buckets(&self, aggregate: TableId, time: TimeRange) -> Result<()> {
+        self.store_until(aggregate, time, Snapshot::now).await
+    }
+
+    /// The same for all its buckets, ended or not.
+    pub(super) async fn store_even_unended(&self, aggregate: TableId) -> Result<()> {
+        self.store_until(aggregate, TimeRange::default(), |_| i64::MAX).await
+    }
+
+    async fn store_until(
+        &self,
+        aggregate: TableId,
+        time: TimeRange,
+        end: fn(&Snapshot) -> i64,
+    ) -> Result<()> {
         let filler = Filler::new(&self.engine, &self.loads, aggregate);
         // Statements take turns, or they could take each other's buckets for ever. No answer rests on the lock.
         let turn = filler.begin()?;
@@ -71,7 +85,7 @@ impl Session {
         if self.transaction.times_written(aggregate).await?.is_empty() {
             let _ = turn.lock_table(aggregate).await;
         }
-        filler.fill_now(time).await
+        filler.fill_now(time, end).await
     }
 }
 
@@ -80,12 +94,12 @@ impl Filler {
         Self { engine: engine.clone(), loads: loads.clone(), id }
     }
 
-    async fn fill_now(&self, time: TimeRange) -> Result<()> {
+    async fn fill_now(&self, time: TimeRange, end: fn(&Snapshot) -> i64) -> Result<()> {
         // Those that another job has are left to the last, by when it has probably finished.
         for takes_over in [false, true] {
             let wanted = |aggregate: &Table, snapshot: &Snapshot| {
                 let holdings = &aggregate.continuous()?.holdings;
-                let ended = TimeRange { last: time.last.min(snapshot.now()), ..time };
+                let ended = TimeRange { last: time.last.min(end(snapshot)), ..time };
                 let ended = holdings.buckets_within(ended).without(&holdings.settled());
                 Some(if takes_over { ended } else { ended.without(&holdings.closed_among(&ended)) })
             };

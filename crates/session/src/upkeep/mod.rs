@@ -8,6 +8,7 @@ mod chunks;
 mod filler;
 mod keeping;
 mod outdating;
+mod parting;
 mod policy;
 mod touched;
 mod watch;

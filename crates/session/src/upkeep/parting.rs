@@ -1,0 +1,45 @@
+//! Stores an aggregate's buckets before a drop parts it from its table, since it then has no others.
+
+use std::time::Duration;
+
+use trefoil_catalog::Redefinition;
+use trefoil_model::{ColumnEdit, Edit, Result, TableId};
+
+use crate::Session;
+
+/// A drop must work whatever keeps buckets from being stored, a full disk above all. The rows stay in the trash.
+const PATIENCE: Duration = Duration::from_secs(20);
+
+impl Session {
+    /// For the aggregates that read a table or a column which these changes drop.
+    pub(crate) async fn store_before_parting(&mut self, changes: &[Redefinition]) {
+        let catalog = self.engine.cluster().catalog();
+        for change in changes {
+            let (table, column) = match *change {
+                Redefinition::Drop(table) => (table, None),
+                Redefinition::Edit(table, Edit::Column(at, ColumnEdit::Drop)) => (table, Some(at)),
+                _ => continue,
+            };
+            for (view, _) in catalog.aggregates_of(table).filter(|it| it.0.dropped.is_none()) {
+                let raw = &catalog.tables[&table].table.name;
+                if column.is_none_or(|at| view.table.may_use(raw, at)) {
+                    let stored =
+                        tokio::time::timeout(PATIENCE, self.store_all(view.id, table)).await;
+                    if !matches!(stored, Ok(Ok(()))) {
+                        let name = &view.table.name;
+                        tracing::warn!(
+                            "\"{name}\" has not stored all its buckets before a drop in \"{raw}\""
+                        );
+                    }
+                }
+            }
+        }
+    }
+
+    /// Writers wait only for what they have reopened meanwhile.
+    async fn store_all(&mut self, aggregate: TableId, table: TableId) -> Result<()> {
+        self.store_even_unended(aggregate).await?;
+        self.hold_tables(vec![table]).await;
+        self.store_even_unended(aggregate).await
+    }
+}
