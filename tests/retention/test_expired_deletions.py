@@ -85,6 +85,17 @@ def test_a_replaced_column_is_not_null_in_windows_that_come_back(db, copy, end):
     assert [column.name for column in db.execute("TABLE old").description] == ["time", "tag", "days", "w"]
 
 
+def test_a_restored_table_knows_the_column_that_was_added_to_replace_another(node, tmp_path):
+    with node.connect() as db:
+        fill(db)
+        db.execute("ALTER TABLE t ADD w bigint")
+        trefoil("backup", tmp_path / "place", "--url", node.url)
+        run(db, "DROP TABLE t", "PURGE TRASH", f"RESTORE FROM '{tmp_path}/place'")
+        expire(db)
+        run(db, "INSERT INTO t (time, tag, w) SELECT time, tag, days FROM t", "ALTER TABLE t DROP days")
+        assert rows(db, "SELECT outdated FROM system.trash") == [(True,)] * 2
+
+
 def test_no_window_returns_between_a_deletion_and_its_commit(db, node):
     db.execute("BEGIN; DELETE FROM t WHERE tag = 'a'")
     with node.connect() as other:

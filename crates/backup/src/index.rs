@@ -56,6 +56,9 @@ pub struct TableBackup {
     /// Keeps one bucket's points from replacing those of another.
     #[serde(default)]
     pub feeds: Arc<trefoil_catalog::Feeds>,
+    /// How many of its last columns were added, and so may replace an earlier one. Release 0.3.0 did not say.
+    #[serde(default)]
+    pub added_columns: usize,
 }
 
 /// One window of a table.

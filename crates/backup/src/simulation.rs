@@ -135,6 +135,7 @@ impl World {
             map: Arc::default(),
         }];
         let tables = vec![TableBackup {
+            added_columns: 0,
             table: table(),
             windows,
             original: None,

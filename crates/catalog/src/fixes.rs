@@ -33,12 +33,18 @@ impl Fix {
         format: 20,
         gain: "connections from one host to different nodes have different pids",
     };
+    /// A restore has a new step.
+    pub const RESTORED_ADDED_COLUMNS: Self = Self {
+        format: 20,
+        gain: "a restored table knows which of its columns may have replaced others",
+    };
 
     const ALL: &[Self] = &[
         Self::NEW_SERIES_REFUSED_ALONE,
         Self::UNDATED_LINES,
         Self::KEPT_GROUPS,
         Self::PIDS_NAME_THEIR_NODES,
+        Self::RESTORED_ADDED_COLUMNS,
     ];
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trefoil_model::TableId;
+use trefoil_model::{Table, TableId};
 
 use crate::{Catalog, TableEntry};
 
@@ -57,6 +57,34 @@ impl Catalog {
     pub fn find_original(&self, original: Original) -> Option<TableId> {
         let entry = self.tables.get(&original.table.1)?;
         (entry.identity() == original.table).then(|| entry.first_id())
+    }
+
+    /// Whether the table that a backup has as `saved`, under a `name`, has row security now, be it in the trash.
+    ///
+    /// That is the very table, whatever has replaced it, and the table of that name. Once the very table has been
+    /// dropped, any that has come from its backups or has its columns may be it too.
+    pub(crate) fn guards(&self, saved: &Table, name: &str, original: Option<Original>) -> bool {
+        let very = original.and_then(|it| self.find_original(it));
+        let lasting = || self.tables.values().filter(|it| it.restoring.is_none());
+        let mut own = Vec::from_iter(lasting().filter(|it| Some(it.first_id()) == very));
+        let mut next = 0;
+        while let Some(entry) = own.get(next) {
+            own.extend(self.successors(entry).into_iter().flatten());
+            next += 1;
+        }
+        let live = Vec::from_iter(own.iter().copied().filter(|it| it.dropped.is_none()));
+        let may_be_it = |entry: &&Arc<TableEntry>| {
+            let is_copy =
+                original.is_some_and(|it| entry.is_copy_of(it.table) || entry.is_copy_of(it.first));
+            is_copy
+                || saved.declared().iter().all(|it| entry.table.declared_named(&it.1.name).is_ok())
+        };
+        let candidates = match live.is_empty() {
+            true => own.into_iter().chain(lasting().filter(may_be_it)).collect(),
+            false => live,
+        };
+        let named = self.table_at(name, self.changed);
+        candidates.into_iter().chain(named).any(|it| it.table.declaration.rights.has_row_security)
     }
 
     pub(crate) fn note_originals(&mut self, request: u64, time: i64, all: &[Option<Original>]) {

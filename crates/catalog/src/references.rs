@@ -21,9 +21,12 @@ struct Reference<'a> {
 impl Catalog {
     /// Refuses a change that has turned `before` into this, if something now names a user who is gone.
     ///
-    /// What did so already may go on, also if it returns from the trash. A view of such an owner reads nothing.
+    /// What did so already may go on, also if it returns from the trash, and so may a view from a backup. A view of
+    /// such an owner reads nothing.
     pub fn check_references(&self, before: &Self, change: &Change) -> Result<()> {
-        // A restore brings the ids of its backup, whose users may have others here.
+        before.check_completion(change)?;
+        let restore = change.completion().map(|it| it.0);
+        // Release 0.3.0 ends a restore in several changes, with the ids of its backup.
         let restores = |it: &Change| match it {
             Change::Restore(_, step) => matches!(step, RestoreStep::Finish { .. }),
             Change::Redefine(all) => all.iter().any(|it| {
@@ -31,13 +34,17 @@ impl Catalog {
             }),
             _ => false,
         };
-        if self.redefined == before.redefined || change.leaves().into_iter().any(restores) {
+        let is_old_restore = restore.is_none() && change.leaves().into_iter().any(restores);
+        if self.redefined == before.redefined || is_old_restore {
             return Ok(());
         }
         let is_live = |it: &TableEntry| it.dropped.is_none();
         let returns = |it: &TableEntry| self.tables.get(&it.id).is_some_and(|it| is_live(it));
         let known = before.dangling(|it| is_live(it) || returns(it)).map(|it| it.user);
-        let known = BTreeSet::from_iter(known);
+        let restored = restore.into_iter().flat_map(|it| self.tables_of_restore(it));
+        let views = restored.map(|it| &it.table).filter(|it| it.query().is_some());
+        let known =
+            BTreeSet::from_iter(known.chain(views.flat_map(|it| it.declaration.rights.owner)));
         let Some(new) = self.dangling(is_live).find(|it| !known.contains(&it.user)) else {
             return Ok(());
         };

@@ -1,9 +1,14 @@
 //! Tables that are being restored from a backup.
 //!
 //! Such a table has windows and replicas like any other, but no snapshot sees it, so nobody can read or
-//! write it. When every partition has its rows, one change makes all the tables visible and adds the users.
+//! write it. When every partition has its rows, [one change](Completion) makes all the tables visible and adds the users.
 //! A restore that stops before that has therefore restored nothing. Its tables are removed when it gives
 //! up, when another restore begins with the same names, or when its lease runs out.
+
+mod completion;
+mod namesakes;
+#[cfg(test)]
+mod rights_tests;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,6 +17,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use trefoil_model::{Client, ErrorKind, Result, Secret, Stamp, Table, TableId};
 
+pub use self::completion::Completion;
 use crate::{Catalog, Original, TableEntry, User};
 
 /// How long unseen tables are kept after their restore, or their connection, was last heard from.
@@ -41,6 +47,8 @@ pub enum RestoreStep {
     Trace(i64, Vec<Option<Original>>),
     /// Ties a view that is restored alone to tables of this cluster, by the positions of its sources.
     Tie(BTreeMap<usize, TableId>),
+    /// Says how many of each table's last columns were added to it. Since format 20.
+    NoteAdded(Vec<usize>),
 }
 
 impl Catalog {
@@ -98,6 +106,20 @@ impl Catalog {
             RestoreStep::Tie(ties) => {
                 let own = self.tables.values_mut().filter(|it| is_unfinished(it));
                 own.for_each(|entry| Arc::make_mut(entry).lineage.ties.clone_from(ties));
+            }
+            RestoreStep::NoteAdded(counts) => {
+                let own = self.tables.values_mut().filter(|it| is_unfinished(it));
+                for (entry, &count) in own.zip(counts).filter(|it| *it.1 > 0) {
+                    let TableEntry { table, columns_added, .. } = Arc::make_mut(entry);
+                    *columns_added = vec![stamp; count.min(table.columns.len())];
+                    // No open transaction is about to show one of them.
+                    let hidden =
+                        Vec::from_iter((0..table.columns.len()).filter(|&at| table.hides(at)));
+                    Arc::make_mut(&mut Arc::make_mut(table).declaration)
+                        .notes
+                        .dropped
+                        .extend(hidden);
+                }
             }
             RestoreStep::Abandon => self.tables.retain(|_, entry| !is_unfinished(entry)),
         }

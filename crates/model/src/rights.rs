@@ -168,7 +168,22 @@ impl Holder<'_> {
     }
 }
 
+impl Grantee {
+    fn user(self) -> Option<UserId> {
+        match self {
+            Self::User(id) => Some(id),
+            Self::Public | Self::Role(_) => None,
+        }
+    }
+}
+
 impl SchemaRights {
+    /// The users to whom they give something.
+    pub fn users(&self) -> impl Iterator<Item = UserId> {
+        let grantees = self.creators.iter().copied().chain(self.defaults.iter().map(|it| it.1));
+        grantees.filter_map(Grantee::user).chain(self.owner)
+    }
+
     /// Whether a user has `CREATE`.
     pub fn let_create(&self, user: Holder) -> bool {
         user.acts_for(self.owner) || user.grantees().any(|it| self.creators.contains(&it))
@@ -222,6 +237,38 @@ impl Rights {
         let own = |to| self.column_grants.range((to, privilege, 0)..=(to, privilege, usize::MAX));
         let columns = || user.grantees().flat_map(own).map(|it| it.2).collect();
         (!self.allow(user, privilege)).then(columns)
+    }
+
+    /// The users to whom they give something.
+    pub fn users(&self) -> impl Iterator<Item = UserId> {
+        let granted =
+            self.grants.iter().map(|it| it.0).chain(self.column_grants.iter().map(|it| it.0));
+        let in_policies = self.policies.values().flat_map(|it| &it.grantees).copied();
+        granted.chain(in_policies).filter_map(Grantee::user).chain(self.owner)
+    }
+
+    /// The edits that turn these rights into others.
+    pub fn edits_to(&self, other: &Self) -> Vec<RightsEdit> {
+        let mut edits = Vec::new();
+        let mut columns = self.column_grants.clone();
+        for &(to, privilege) in self.grants.difference(&other.grants) {
+            edits.push(RightsEdit::Revoke(vec![privilege], vec![to]));
+            columns.retain(|it| (it.0, it.1) != (to, privilege));
+        }
+        let granted = other.grants.difference(&self.grants);
+        edits.extend(granted.map(|&(to, it)| RightsEdit::Grant(vec![it], vec![to])));
+        edits.extend(columns.symmetric_difference(&other.column_grants).map(|&(to, it, at)| {
+            RightsEdit::Columns(!columns.contains(&(to, it, at)), vec![(it, at)], vec![to])
+        }));
+        let dropped = self.policies.iter().filter(|it| other.policies.get(it.0) != Some(it.1));
+        edits.extend(dropped.map(|it| RightsEdit::DropPolicy(it.0.clone())));
+        let created = other.policies.iter().filter(|it| self.policies.get(it.0) != Some(it.1));
+        edits.extend(created.map(|it| RightsEdit::CreatePolicy(it.0.clone(), it.1.clone())));
+        if self.has_row_security != other.has_row_security {
+            edits.push(RightsEdit::RowSecurity(other.has_row_security));
+        }
+        edits.extend((self.owner != other.owner).then_some(RightsEdit::Owner(other.owner)));
+        edits
     }
 
     /// Keeps only the grants that other rights have too, and takes their owner.

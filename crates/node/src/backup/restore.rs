@@ -14,12 +14,12 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::Instant;
 use trefoil_backup::{Backup, Part, Report, TableBackup, WindowBackup};
 use trefoil_catalog::{
-    Change, Original, Partition, RESTORE_LEASE, Redefinition, RestoreStep, TableEntry,
+    Change, Completion, Fix, Original, Partition, RESTORE_LEASE, RestoreStep, TableEntry,
     restore_was_dropped,
 };
 use trefoil_cluster::{Cluster, Snapshot};
 use trefoil_model::{
-    Client, Error, ErrorKind, FIRST_USER, LogIndex, NodeId, Result, Rights, Table, TableId, format,
+    Client, Error, ErrorKind, LogIndex, NodeId, Result, Rights, Table, TableId, format,
 };
 
 use super::stalls::patience;
@@ -27,6 +27,8 @@ use super::{Cleanup, Job, Retries, may_pass, report, while_renewing};
 use crate::catalog::windows;
 use crate::net::leaders::GroupMembers;
 use crate::replica::backup::{Download, Install, Installed};
+
+const MOST_REPLANS: usize = 10;
 
 impl Job<'_> {
     pub(super) async fn verify(&self, name: Option<&str>) -> Result<Report> {
@@ -71,11 +73,11 @@ impl Job<'_> {
     ) -> Result<Report> {
         let (name, mut backup, note) = self.repository.find(name, self.owner()).await?;
         // A node that may still be put back on the old release must get no file that it could not read.
-        if backup.format > format::active() {
+        let written = self.cluster.catalog().format.max(format::PREVIOUS);
+        if backup.format > written {
             let message = format!(
-                "backup {name} has format version {}, and this cluster still writes version {}",
-                backup.format,
-                format::active()
+                "backup {name} has format version {}, and this cluster still writes version {written}",
+                backup.format
             );
             let hint = "Run FINISH UPGRADE first, after which there is no way back. Or restore an earlier backup.";
             return Err(ErrorKind::UnknownFormat.error(message).with_hint(hint));
@@ -106,17 +108,25 @@ impl Job<'_> {
         }
         let (originals, mut ties) = (originals(&backup), BTreeMap::new());
         let mut notes_so_far = Vec::from_iter(note);
+        let mut completion = Completion {
+            request: self.id,
+            users: std::mem::take(&mut backup.users),
+            decoys: backup.decoys,
+            // A recovery gives a cluster another id.
+            is_own: own.is_some()
+                || originals.values().any(|it| known.find_original(*it).is_some()),
+            is_whole: only.is_none(),
+            by: Some(by),
+            ..Completion::default()
+        };
         if let Some((table, new_name)) = only {
             let Snapshot { stamp, catalog } = self.cluster.snapshot(None).await?;
             let is_renamed = table != new_name;
-            narrow(&mut backup, &table, new_name, &Vec::from_iter(catalog.schemas_at(stamp)))?;
+            let schemas = Vec::from_iter(catalog.schemas_at(stamp));
+            let stored = narrow(&mut backup, &table, new_name, &schemas)?;
             if is_renamed {
-                let original =
-                    catalog.table_at(table.strip_prefix("public.").unwrap_or(&table), stamp);
-                notes_so_far.extend(take_rights(
-                    &mut backup.tables[0].table,
-                    original.map(|it| &*it.table),
-                ));
+                notes_so_far.extend(take_rights(&mut backup.tables[0].table));
+                completion.renamed_from = Some((stored.clone(), originals.get(&stored).copied()));
             }
             let any_is_guarded =
                 catalog.tables.values().any(|it| it.table.declaration.rights.has_row_security);
@@ -124,6 +134,9 @@ impl Job<'_> {
                 catalog.find_original(*originals.get(name)?)
             });
         }
+        completion.tables = backup.tables.len();
+        completion.schemas = std::mem::take(&mut backup.schemas);
+        completion.schema_rights = std::mem::take(&mut backup.schema_rights);
         self.check_present(&backup.tables).await?;
         let mut report = report(name, backup.snapshot.0, &backup.tables);
         report.notes.extend(notes_so_far);
@@ -139,29 +152,18 @@ impl Job<'_> {
                 .await?;
             report.moved_bytes = self.fill_all(&backup.tables).await?;
             let snapshot = self.cluster.snapshot(None).await?;
-            // A thief can draw a restore out until after being shut out. An honest one keeps its hours of work.
-            if let Err(why) = snapshot.catalog.users.check_may_manage(&by)
-                && !backup.users.is_empty()
-            {
-                report.notes.push(format!("no user is brought back: {}", why.message));
-                (backup.users, backup.decoys, backup.schema_rights) = Default::default();
-            }
             report.notes.extend(notes(&snapshot, &backup));
-            if !backup.schemas.is_empty() || !backup.schema_rights.is_empty() {
-                let schemas = backup.schemas.iter().cloned().map(Redefinition::CreateSchema);
-                let schemas = schemas.chain(backup.schema_rights.iter().map(|(name, rights)| {
-                    Redefinition::Schema(
-                        name.clone(),
-                        trefoil_model::SchemaEdit::Restore(rights.clone()),
-                    )
-                }));
-                self.change(Change::Redefine(schemas.collect())).await?;
-            }
             if !ties.is_empty() {
                 step(RestoreStep::Tie(ties)).await?;
             }
             let originals = backup.tables.iter().map(|it| it.original).collect();
             step(RestoreStep::Trace(backup.time, originals)).await?;
+            if snapshot.catalog.has(Fix::RESTORED_ADDED_COLUMNS) {
+                step(RestoreStep::NoteAdded(
+                    backup.tables.iter().map(|it| it.added_columns).collect(),
+                ))
+                .await?;
+            }
             let pairs = snapshot.catalog.tables_of_restore(id).zip(&backup.tables);
             let traces = Vec::from_iter(
                 pairs.filter_map(|(view, it)| snapshot.catalog.retracing(view, &it.former_sources)),
@@ -175,17 +177,41 @@ impl Job<'_> {
                     self.change(Change::Feed(table, it.feeds.clone())).await?;
                 }
             }
-            let (users, decoys) = (backup.users.clone(), backup.decoys);
-            let by = (!users.is_empty()).then_some(by);
-            step(RestoreStep::Finish { tables: backup.tables.len(), users, decoys, by }).await
+            self.complete(&completion).await
         };
         let renew = || async { drop(step(RestoreStep::Renew).await) };
         let outcome = while_renewing(restoring, RESTORE_LEASE / 5, renew).await;
         // This does nothing to a restore that has finished.
         abandon.run().await;
-        outcome?;
+        report.notes.extend(outcome?);
         self.cluster.spread_catalog().await;
         Ok(report)
+    }
+
+    /// Returns the notes of the plan that was carried out. A plan that is refused is made anew, while that changes it.
+    async fn complete(&self, completion: &Completion) -> Result<Vec<String>> {
+        let Snapshot { stamp, catalog } = self.cluster.snapshot(None).await?;
+        let (mut plan, mut replans) = (completion.plan(&catalog, stamp), 0..MOST_REPLANS);
+        loop {
+            let refusal = match self.change(plan.0.clone()).await {
+                Ok(()) => return Ok(plan.1),
+                Err(error) if may_pass(&error) => return Err(error),
+                Err(refusal) => refusal,
+            };
+            // It may have been refused because an earlier copy, whose answer was lost, has been carried out.
+            let Snapshot { stamp, catalog } = self.cluster.snapshot(None).await.map_err(|it| {
+                ErrorKind::OutcomeUnknown
+                    .error(format!("the restore may have ended: {}", it.message))
+            })?;
+            if completion.is_done(&catalog) {
+                return Ok(plan.1);
+            }
+            let next = completion.plan(&catalog, stamp);
+            if next.0 == plan.0 || replans.next().is_none() {
+                return Err(refusal);
+            }
+            plan = next;
+        }
     }
 
     async fn change(&self, change: Change) -> Result<()> {
@@ -348,20 +374,9 @@ impl Job<'_> {
     }
 }
 
-/// What will not be as it was.
+/// What will not be as it was in the tables.
 fn notes(snapshot: &Snapshot, backup: &Backup) -> Vec<String> {
     let mut notes = Vec::new();
-    let missing = backup.users.iter().filter(|it| snapshot.catalog.users.get(&it.0).is_none());
-    // Some may have been dropped since, for a reason.
-    notes.extend(missing.map(|(name, _)| {
-        format!("user \"{name}\" is brought back, with the password and roles that it had")
-    }));
-    for (name, user) in &backup.users {
-        if snapshot.catalog.users.get(name).is_some_and(|own| own != user) {
-            let what = if name == FIRST_USER { "its password and settings" } else { "all it has" };
-            notes.push(format!("user \"{name}\" exists in this cluster, and keeps {what} here"));
-        }
-    }
     for TableBackup { table, windows, .. } in &backup.tables {
         if table.continuous().is_some() && table.reads("") {
             let name = &table.name;
@@ -410,12 +425,12 @@ fn part_from_sources(
 }
 
 /// Leaves only one table in a backup, under a new name. That may begin with a schema of the backup, or one of those `here`.
-fn narrow(backup: &mut Backup, table: &str, name: String, here: &[&str]) -> Result<()> {
+/// Returns the name that it had.
+fn narrow(backup: &mut Backup, table: &str, name: String, here: &[&str]) -> Result<String> {
     if name.is_empty() || name.ends_with('.') {
         return Err(ErrorKind::InvalidParameter.error("a table cannot have an empty name"));
     }
     trefoil_model::check_name(&name)?;
-    (backup.users, backup.decoys, backup.schema_rights) = Default::default();
     let find = |name| {
         trefoil_model::find_named(
             backup.tables.iter().map(|it| (&*it.table.name, &it.table.name)),
@@ -445,16 +460,13 @@ fn narrow(backup: &mut Backup, table: &str, name: String, here: &[&str]) -> Resu
     });
     backup.schema_rights.clear();
     backup.schemas.retain(|schema| schema == only.table.schema());
-    Ok(())
+    Ok(stored)
 }
 
 /// Leaves a table that is restored under another name without grants and policies, which may have been withdrawn since.
-/// It has row security if it had then, or if the `original` has now. Returns a note if it had any to lose.
-fn take_rights(table: &mut Arc<Table>, original: Option<&Table>) -> Option<String> {
-    let has_row_security = [Some(&**table), original]
-        .into_iter()
-        .flatten()
-        .any(|it| it.declaration.rights.has_row_security);
+/// It keeps its row security. Returns a note if it had any to lose.
+fn take_rights(table: &mut Arc<Table>) -> Option<String> {
+    let has_row_security = table.declaration.rights.has_row_security;
     let rights = &mut Arc::make_mut(&mut Arc::make_mut(table).declaration).rights;
     let had = std::mem::replace(rights, Rights { has_row_security, ..Rights::default() }.into());
     (!had.grants.is_empty() || !had.policies.is_empty()).then(|| {

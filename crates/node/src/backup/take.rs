@@ -149,7 +149,7 @@ impl Job<'_> {
         let (start, earlier, snapshot) = loop {
             let start = self.repository.start().await?;
             let earlier = self.earlier_parts(&start).await?;
-            let snapshot = self.cluster.snapshot(None).await?;
+            let snapshot = self.snapshot_with_its_users().await?;
             if self.repository.is_current(&start).await? {
                 break (start, earlier, snapshot);
             }
@@ -193,6 +193,7 @@ impl Job<'_> {
                 windows: windows.collect(),
                 original: Some(entry.original()),
                 feeds: entry.lineage.feeds.clone(),
+                added_columns: entry.columns_added.len(),
                 former_sources: catalog.former_sources(entry),
             }
         };
@@ -216,6 +217,19 @@ impl Job<'_> {
             moved_bytes: taking.sent_bytes.into_inner(),
             ..report(name, backup.snapshot.0, &backup.tables)
         })
+    }
+
+    /// A fresh snapshot, whose catalog has the users and schemas of just its stamp.
+    ///
+    /// A catalog may be later than the stamp that it comes with, and keeps no history of those. So the snapshot
+    /// moves up to the catalog's last definition, which no stream of definitions can prevent.
+    async fn snapshot_with_its_users(&self) -> Result<Snapshot> {
+        let Snapshot { mut stamp, catalog } = self.cluster.snapshot(None).await?;
+        if stamp < catalog.redefined {
+            stamp =
+                self.cluster.snapshot(Some(catalog.snapshot_id(catalog.redefined))).await?.stamp;
+        }
+        Ok(Snapshot { stamp, catalog })
     }
 
     async fn earlier_parts(&self, start: &Start) -> Result<Earlier> {

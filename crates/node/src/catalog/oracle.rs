@@ -591,6 +591,9 @@ impl LeaderTerm {
         if catalog.has_anything_to_expire(time) {
             self.change(Change::Expire, time).await?;
         }
+        if let Some(mending) = self.catalog().mending_of_schemas() {
+            self.change(mending, time).await?;
+        }
         Ok(())
     }
 }

@@ -4,7 +4,7 @@
 
 use postcard::experimental::serialized_size;
 use trefoil_catalog::{Catalog, Change, Redefinition, RestoreStep};
-use trefoil_model::{ErrorKind, Result, Stamp};
+use trefoil_model::{ErrorKind, Result, Stamp, TEMPORARY};
 use trefoil_resources::Budget;
 
 /// Declarations may take this share of the leader's budget, as they are encoded. With those that only earlier
@@ -18,11 +18,13 @@ pub(super) fn check(
     after: &Catalog,
     stamp: Stamp,
 ) -> Result<()> {
-    if !defines(change) {
+    // A restore's tables were counted as it began.
+    if !defines(change) || change.completion().is_some() {
         return Ok(());
     }
     let (most, new) = ((Budget::current().total() / BUDGET_SHARE) as usize, Size::of(after, stamp));
-    if new.all <= most {
+    // An aggregate's record of its buckets grows unchecked, so a backup may have more than its cluster would accept.
+    if new.all <= most || new.all <= 2 * most && restores_a_backup(change) {
         return Ok(());
     }
     let old = Size::of(before, stamp);
@@ -40,6 +42,12 @@ pub(super) fn check(
             "Shorten comments, drop views and purge the trash, or give the nodes more memory. What has \
              been replaced counts for a quarter of an hour more.",
         ))
+}
+
+/// A transaction's new tables begin in the same way, but in the schema of temporary ones.
+fn restores_a_backup(change: &Change) -> bool {
+    matches!(change.leaves()[..], [Change::Restore(_, RestoreStep::Begin(tables))]
+        if tables.iter().all(|it| it.schema() != TEMPORARY))
 }
 
 fn defines(change: &Change) -> bool {

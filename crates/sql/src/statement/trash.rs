@@ -75,9 +75,11 @@ impl TrashCommand {
                     },
                 };
                 let restore = Change::RestoreTable { table: entry.id, name };
-                Ok(match snapshot.catalog.withdrawn_since_replacement(entry) {
-                    none if none.is_empty() => restore,
-                    withdrawn => Change::Together(vec![restore, Change::Redefine(withdrawn)]),
+                let mut others = snapshot.catalog.withdrawn_since_replacement(entry);
+                others.extend(snapshot.catalog.listing_of(entry.table.schema()));
+                Ok(match others.is_empty() {
+                    true => restore,
+                    false => Change::Together(vec![restore, Change::Redefine(others)]),
                 })
             }
             Self::RestoreWindows(name) => {
