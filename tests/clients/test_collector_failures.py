@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from harness.known_issues import StillBroken, known_issue
 from harness.steps.collectors import send
 from harness.steps.http import post
 from harness.waiting import wait_until
@@ -42,6 +43,20 @@ def test_a_fraction_that_meets_a_lock_holds_up_nobody_else_and_its_resend_duplic
     assert shared.value("SELECT count(*) FROM beside_locked") == 1
     assert answer(shared_cluster.node(2), *request)[0] == 204
     assert shared.value("SELECT count(*) FROM beside_locked") == 2
+
+
+@known_issue("only the nodes' memory has the time of the first try")
+def test_a_line_without_a_time_is_not_saved_twice_if_it_is_sent_again_after_a_restart(node):
+    request = "power kw=7.5 61", "wind speed=1"
+    assert send(node.node(1), "power kw=1i 60")[0] == 204
+    with node.connect() as analyst, analyst.transaction():
+        analyst.execute("UPDATE power SET kw = 2")
+        assert send(node.node(1), *request)[0] == 503
+    node.stop()
+    node.start()
+    assert answer(node.node(1), *request)[0] == 204
+    if node.value("SELECT count(*) FROM wind") != 1:
+        raise StillBroken
 
 
 def test_a_collector_that_keeps_failing_is_a_problem_until_its_points_are_saved(node):
@@ -88,6 +103,8 @@ def test_a_field_with_a_tags_name_and_that_tags_series_do_not_replace_each_other
         assert (status, error["sqlstate"]) == (400, "22000")
     assert send(shared, "modes,mode=off kw=2 60")[0] == 204
     assert shared.sql("SELECT kw FROM modes ORDER BY kw") == [(2,), (20,), (1500,)]
+    assert send(shared, 'modes,mode=new state="on" 59', "modes,mode=new,state=on kw=7 60")[0] == 204
+    assert send(shared, "modes,mode=new kw=8 60")[0] == 400
 
 
 def test_a_fraction_outdates_no_expired_window(node):

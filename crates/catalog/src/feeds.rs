@@ -22,7 +22,7 @@ pub struct Feeds {
     /// In the order in which they came.
     pub buckets: Vec<Feed>,
     /// The first use of each name that could mean several things: the whole name that a long one was cut from, the stream
-    /// that has a series' key, or a field that has given a tag its value.
+    /// that has a series' key, or a series whose lines' tags have not matched its key.
     pub names: BTreeMap<ShardKey, ShardKey>,
 }
 

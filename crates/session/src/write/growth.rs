@@ -50,7 +50,8 @@ struct Failure {
     error: Error,
 }
 
-/// Whether a change would fail in the same way for as long as nobody alters the table or the rights.
+/// Whether a change would fail in the same way for as long as nobody alters the table or the rights. Rows of final
+/// buckets, whose times are out of range, cannot be rewritten.
 fn is_refusal(error: &Error) -> bool {
     use ErrorKind::*;
     matches!(
@@ -61,6 +62,7 @@ fn is_refusal(error: &Error) -> bool {
             | WrongObjectType
             | InvalidTableDefinition
             | UndefinedSchema
+            | TimeOutOfRange
     )
 }
 

@@ -8,6 +8,7 @@ mod defaults;
 #[cfg(test)]
 mod fake;
 mod feed;
+mod loose;
 mod reading;
 mod room;
 mod source;
@@ -17,7 +18,6 @@ mod tests;
 mod undated;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -31,7 +31,7 @@ use trefoil_sql::literal::excerpt;
 use trefoil_sql::off_the_reactor;
 
 use self::defaults::Defaults;
-use self::feed::{field_in_key, is_long, long_name};
+use self::feed::{is_long, long_name};
 use self::reading::Reading;
 use self::room::Saving;
 pub use self::source::Points;
@@ -40,7 +40,7 @@ use self::undated::Undated;
 use super::builder::{Field, RowsBuilder, in_column};
 use super::collisions::{self, collision_with};
 use super::growth::{Growth, is_of_integers};
-use super::line_protocol::{Point, Precision, Value};
+use super::line_protocol::{Point, Precision};
 use super::{
     Load, Numbering, Refusals, Unsaved, most_text_in_a_row, no_such_column, too_much_text,
 };
@@ -48,8 +48,6 @@ use crate::Session;
 
 /// A request is read again each time that its tables have grown. Others may be changing them too.
 const MOST_READINGS: usize = 12;
-/// A table notes so many values that fields have given its key.
-const MOST_FIELDS_NOTED: usize = 2048;
 
 /// Where a row came from.
 #[derive(Clone, Copy)]
@@ -57,8 +55,7 @@ struct Origin {
     line: u32,
     /// What was rounded off its time.
     nanoseconds: i16,
-    /// Tells it from other lines with its key whose tags differ, since a tag names a value or a field names a column of
-    /// the key. It is 0 if neither can be.
+    /// Tells its [loose tags](loose) from those of other lines. It is 0 if no line of its series has had any.
     loose_tags: i16,
     /// Whether one of its names was cut to a table's or a column's, as another name may be too.
     has_cut_name: bool,
@@ -81,8 +78,8 @@ struct Target {
     /// What the catalog has noted of the table's points, and what its good lines add to those [names](Feeds::names).
     feeds: Arc<Feeds>,
     names: BTreeMap<ShardKey, ShardKey>,
-    /// The columns of the key that some line has had a field for.
-    fields_in_key: Vec<usize>,
+    /// Whether some line has had loose tags.
+    has_loose_series: bool,
     /// The columns of integers for which a line has one that a double would round.
     long_integers: BTreeSet<usize>,
     /// Those that each of its rows must lie in.
@@ -238,11 +235,14 @@ impl Session {
 }
 
 /// A line that was good when it was read may have expired since, or lost its table. When the request is sent again, that
-/// line is refused by itself.
+/// line is refused by itself. The status does not depend on this, but some clients go by the SQLSTATE.
 fn to_be_resent(error: Error) -> Error {
-    Error {
-        hint: error.hint.clone().or(Some("Send it again: that duplicates nothing.".into())),
-        ..error
+    use ErrorKind::*;
+    match error.kind {
+        TimeOutOfRange | UndefinedTable | Conflict | LockNotAvailable => {
+            Error { kind: Unavailable, ..error }.with_hint("Send it again.")
+        }
+        _ => error,
     }
 }
 
@@ -256,15 +256,12 @@ impl Target {
         load.duplicates.rule = rule.unwrap_or(usual);
         let all = Vec::from_iter(0..load.table.columns.len());
         let feeds = load.snapshot.catalog.tables[&load.id].lineage.feeds.clone();
-        let has_had_field = |it: &usize| {
-            !feeds.names.is_empty() && feeds.names.contains_key(&field_in_key(*it, None))
-        };
         Ok(Self {
             defaults: Defaults::of(&load.table),
             measurement: measurement.into(),
             rows: load.builder(&all),
             scopes: load.scopes()?,
-            fields_in_key: load.table.tags.iter().copied().filter(has_had_field).collect(),
+            has_loose_series: loose::are_noted_in(&feeds),
             load,
             feeds,
             columns: Vec::new(),
@@ -309,7 +306,7 @@ impl Target {
             self.names.extend(names);
         }
         let is_like_a_plain_one =
-            above.is_some_and(|it| it.loose_tags == 0) && self.fields_in_key.is_empty();
+            above.is_some_and(|it| it.loose_tags == 0) && !self.has_loose_series;
         let has_none = is_refused || self.is_ordinary() || is_like_a_plain_one;
         let loose_tags = if has_none { 0 } else { self.number_loose_tags(point) };
         let names = point.pairs.iter().map(|it| &*it.0).zip(self.columns.iter().copied());
@@ -362,49 +359,6 @@ impl Target {
 
     fn is_ordinary(&self) -> bool {
         matches!(self.load.table.declaration.kind, TableKind::Keyed)
-    }
-
-    /// For the point that was just pushed. To its sender, a tag that names a value tells series apart, though the key
-    /// does not. And a field that names a column of the key does not put the point in the series that has such a tag.
-    fn number_loose_tags(&mut self, point: &Point) -> i16 {
-        for at in point.tags..point.pairs.len() {
-            if self.rows.is_key(self.columns[at]) {
-                self.note_field_in_key(self.columns[at]);
-            }
-        }
-        let (hasher, pairs) = (self.loose_tags.hasher(), point.pairs.iter().zip(&self.columns));
-        let hashes = pairs.enumerate().filter_map(|(at, ((_, value), &column))| {
-            match (at < point.tags, self.rows.is_key(column), value) {
-                (true, false, Value::Text(text)) => Some(hasher.hash_one((column, text))),
-                (false, true, _) => Some(hasher.hash_one(column)),
-                (true, true, _) if self.fields_in_key.contains(&column) => {
-                    let entry = field_in_key(column, Some(self.rows.last_tag(column)));
-                    self.has_noted(entry).then(|| hasher.hash_one(entry))
-                }
-                _ => None,
-            }
-        });
-        let Some(hash) = hashes.reduce(u64::wrapping_add) else { return 0 };
-        let next = (self.loose_tags.len() % usize::from(u16::MAX) + 1) as i16;
-        *self.loose_tags.entry(hash).or_insert(next)
-    }
-
-    fn has_noted(&self, entry: ShardKey) -> bool {
-        self.feeds.names.contains_key(&entry) || self.names.contains_key(&entry)
-    }
-
-    /// Keeps later lines that have the last row's value of this column as a tag from replacing that row.
-    fn note_field_in_key(&mut self, column: usize) {
-        if !self.fields_in_key.contains(&column) {
-            self.fields_in_key.push(column);
-        }
-        for entry in [None, Some(self.rows.last_tag(column))].map(|it| field_in_key(column, it)) {
-            if !self.has_noted(entry)
-                && self.feeds.names.len() + self.names.len() < MOST_FIELDS_NOTED
-            {
-                self.names.insert(entry, entry);
-            }
-        }
     }
 
     /// Takes the rows of the good lines, and where each came from.

@@ -30,11 +30,6 @@ pub(super) fn long_name(column: Option<usize>, name: &str) -> (ShardKey, ShardKe
     (hash(&[&column.map_or(String::new(), |at| at.to_string()), cut_name(name)]), hash(&[name]))
 }
 
-/// The entry in [`Feeds::names`] which says that a field has given a column of the key this value, or else any.
-pub(super) fn field_in_key(column: usize, value: Option<&Tag>) -> ShardKey {
-    ShardKey::of([&"field".into(), &Tag::Integer(column as i64)].into_iter().chain(value))
-}
-
 /// The tags by which feeds tell series apart, each with the hashes of its dictionary. They take no notice of added ones.
 fn tag_hashes(table: &Table, keys: &Keys) -> Vec<(usize, Vec<ShardKey>)> {
     let hashes =

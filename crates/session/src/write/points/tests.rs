@@ -50,6 +50,7 @@ async fn no_failure_at_any_step_loses_a_good_point_or_has_it_saved_twice() {
                     | WrongObjectType
                     | InvalidTableDefinition
                     | UndefinedSchema
+                    | TimeOutOfRange
             );
             let refused = refused_lines(&refusals);
             if !is_final {
