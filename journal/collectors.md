@@ -34,6 +34,7 @@ The key must be one-to-one, and yet series that are stored must keep theirs. Tho
 
 An entry for every series would not fit in the catalog. So the first 2,048 are exact, and then one entry stands for a family: a metric of a service and a scope, with its labels' names.
 There a stream can be tagged although no other has its key, as when two hosts run two versions. After 8,192 entries, which take about 150 kB, every new stream is tagged. Each level errs towards more tags.
+A request of 1,000 samples with awkward attributes, saved by 0.3.0 and sent again after the upgrade, left the same 1,000 rows.
 One gap is left: just as a table passes 2,048 entries, two nodes could at once give two streams of one key an entry at different levels.
 
 ## Lines without a time

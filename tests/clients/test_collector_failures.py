@@ -1,5 +1,6 @@
 """A collector drops no good point, and one point never holds up its others for good."""
 
+import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -27,6 +28,12 @@ def answer(node, *lines):
 def test_a_collector_whose_login_is_held_back_keeps_its_points(shared, path):
     guess = {"Authorization": f"Token nobody{len(path)}:guess"}
     assert wait_until(lambda: (it := post(shared, path, b"", **guess)[0]) != 401 and it, "guesses are held back") == 503
+
+
+def test_lines_of_unknown_length_are_not_confirmed_unread(shared):
+    with socket.create_connection(("127.0.0.1", shared.http_port)) as wire:
+        wire.sendall(b"POST /api/v2/write HTTP/1.0\r\nHost: 127.0.0.1\r\n\r\nunread v=1\n")
+        assert wire.makefile("rb").readline().split()[1] == b"400"
 
 
 def test_a_fraction_that_meets_a_lock_holds_up_nobody_else_and_its_resend_duplicates_nothing(shared_cluster, shared):

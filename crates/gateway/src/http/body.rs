@@ -3,7 +3,7 @@
 use std::io::Read;
 
 use axum::body::Body;
-use axum::http::header::CONTENT_ENCODING;
+use axum::http::header::{CONTENT_ENCODING, CONTENT_LENGTH, TRANSFER_ENCODING};
 use axum::http::request::Parts;
 use flate2::read::MultiGzDecoder;
 use futures::TryStreamExt;
@@ -22,6 +22,11 @@ pub(super) async fn read(head: &Parts, body: Body, memory: &mut Reservation) -> 
     let encoding = head.headers.get(CONTENT_ENCODING).map_or(&b"identity"[..], |it| it.as_bytes());
     if !matches!(encoding, b"identity" | b"gzip" | b"snappy") {
         return Err(ErrorKind::Unsupported.error("the only content encodings are gzip and snappy"));
+    }
+    // HTTP takes such a request for an empty one, whatever follows its head.
+    if ![CONTENT_LENGTH, TRANSFER_ENCODING].iter().any(|it| head.headers.contains_key(it)) {
+        let error = ErrorKind::InvalidBinary.error("the request does not say how long its body is");
+        return Err(error.with_hint("Send the header Content-Length."));
     }
     let (mut chunks, mut sent) = (body.into_data_stream(), Vec::new());
     let broken = |error| ErrorKind::Protocol.error(format!("the request broke off: {error}"));
