@@ -16,6 +16,8 @@ YEAR = 365 * 86400
 
 @pytest.fixture
 def shared(shared_cluster):
+    for (table,) in shared_cluster.sql("SELECT tablename FROM pg_tables WHERE schemaname = 'public'"):
+        shared_cluster.sql(f"DROP TABLE {table} CASCADE")
     return shared_cluster.node(1)
 
 

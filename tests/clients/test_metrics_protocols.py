@@ -129,6 +129,7 @@ def test_streams_with_the_same_labels_stay_apart_through_any_node(shared_cluster
 
 
 def test_an_integer_is_not_rounded_in_silence(node):
+    node.sql("DROP TABLE IF EXISTS counted")
     points = [calls(2**53 + n, more=attribute(7, "n", str(n))) for n in (1, 2)]
     status, body = export(node, "counted", *points)
     assert status == 200 and b"would round this integer" in body
