@@ -128,7 +128,7 @@ KEY_BY_VIEW = [
 
 
 def test_all_views_of_the_catalog_name_the_key_after_each_change(shared_cluster):
-    shared_cluster.sql("CREATE TABLE scada (gone int, kw int, time timestamptz, wind int, turbine text, PRIMARY KEY (time, turbine))")
+    shared_cluster.sql("DROP TABLE IF EXISTS scada; CREATE TABLE scada (gone int, kw int, time timestamptz, wind int, turbine text, PRIMARY KEY (time, turbine))")
     key = ["time", "turbine"]
     for change in ["ALTER kw TYPE float8", "DROP gone", "ADD unit text PRIMARY KEY", "ALTER wind TYPE real", "ALTER kw TYPE text", "DROP kw"]:
         shared_cluster.sql(f"ALTER TABLE scada {change}")

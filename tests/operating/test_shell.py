@@ -130,7 +130,7 @@ def test_nothing_that_was_meant_for_a_block_runs_outside_it(shared_cluster, tmp_
         assert shared_cluster.sql(f"SELECT pg_terminate_backend(pid) {others}") == [(True,)]
         wait_until(lambda: not shared_cluster.value(f"SELECT count(*) {others}"), "it has ended")
 
-    shared_cluster.sql("CREATE TABLE spared AS SELECT 1 AS n")
+    shared_cluster.sql("DROP TABLE IF EXISTS spared; CREATE TABLE spared AS SELECT 1 AS n")
     name, delete = "SET application_name = 'paster';\r", "DELETE FROM spared;"
     with at_a_terminal(shared_cluster, tmp_path) as type_and_see:
         type_and_see(pasted("BEGIN;", delete, "COPY spared FROM STDIN;", "COMMIT;"), "cannot COPY", "not run", "trefoil=!> ")

@@ -418,7 +418,7 @@ def test_flight_reads_the_quotients_of_a_materialized_view(node):
 
 
 def test_flight_rounds_no_exact_numeric_for_a_quotient_that_only_chooses_it(node):
-    node.sql("""CREATE TABLE ledger (time timestamptz PRIMARY KEY, days int, amount numeric);
+    node.sql("""DROP TABLE IF EXISTS ledger CASCADE; CREATE TABLE ledger (time timestamptz PRIMARY KEY, days int, amount numeric);
         INSERT INTO ledger VALUES ('2026-03-01Z', 14, 1234567890.123456789012);
         CREATE MATERIALIZED VIEW totals AS SELECT sum(amount) AS exact, sum(amount) / 7 AS share FROM ledger;
         CREATE MATERIALIZED VIEW of_totals AS TABLE totals;

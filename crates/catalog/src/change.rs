@@ -322,6 +322,9 @@ impl Catalog {
                     self.presume_origins();
                     self.upgrade_views(stamp);
                 }
+                if *format >= 20 && self.replays_before(20) {
+                    self.doubt_stored_figures(stamp);
+                }
                 self.format = *format;
             }
             Change::SetFormat { .. } => {}

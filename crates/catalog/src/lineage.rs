@@ -36,6 +36,9 @@ pub struct Lineage {
     pub feeds: Arc<Feeds>,
     /// Its stored columns whose adding was rolled back.
     pub spare_columns: BTreeSet<usize>,
+    /// When format 20 began, in a materialized view that kept figures which an earlier release may have computed wrongly.
+    #[serde(default, deserialize_with = "trefoil_model::format::since_18")]
+    pub(crate) doubted: Option<Stamp>,
 }
 
 /// A table whose rows may count in a materialized view, as a backup knows it.

@@ -47,6 +47,7 @@ fn problems(catalog: &Catalog, reports: &[(NodeId, Result<NodeReport>)]) -> Vec<
     problems.extend(catalog.filling_problems());
     problems.extend(catalog.users.problem());
     problems.extend(catalog.old_time_problems());
+    problems.extend(catalog.doubted_figure_problems());
     problems.extend(catalog.trash_problems());
     problems.extend(catalog.usage().problem());
     problems.sort_by_key(|problem| problem.severity);

@@ -8,4 +8,6 @@
 
 **Fix.** `Input::suits` decides for all of them, before any kernel sees the strip. `Chain::gives_null_for_null` names each step, with no arm for the rest. Taking `greatest` and `least` out of such chains would have deleted more, but the clipped capacity factor would then leave the kernels for all strips, and not only for those with a null.
 
-**Test.** `tests/queries/test_runs_of_nulls.py`.
+**Stored figures.** As format 20 begins, every node is known to compute rightly. The catalog then reopens the live buckets of each aggregate whose text calls one of the functions that could be wrong, and warns of final and kept ones, and of plain materialized views. It goes by the text, since it has no binder, and so doubts too much and never too little.
+
+**Tests.** `tests/queries/test_runs_of_nulls.py` and `tests/upgrades/test_doubted_figures.py`.

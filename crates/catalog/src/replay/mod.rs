@@ -7,6 +7,7 @@ mod aggregates;
 mod columns;
 mod copies;
 mod grants;
+mod miscomputed;
 #[cfg(test)]
 mod tests;
 mod upgrade;
