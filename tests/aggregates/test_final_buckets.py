@@ -95,7 +95,9 @@ def test_a_retention_policy_heeds_all_its_arguments(db):
     add = "SELECT add_retention_policy('r', INTERVAL '2 days', {})"
     db.execute(add.format("if_not_exists => true"))
     assert_refused(db, LATE)
-    db.execute("SELECT add_retention_policy('r', INTERVAL '1 year', if_not_exists => false)")
+    longer = "SELECT add_retention_policy('r', INTERVAL '1 year', if_not_exists => false)"
+    assert_refused(db, longer, "42710")
+    run(db, "SELECT remove_retention_policy('r')", longer)
     for rest in ["if_not_exists => true", "TRUE", "schedule_interval => '1 hour', if_not_exists := 't'::boolean"]:
         run(db, add.format(rest), LATE)
     for rest in ["if_not_exist => true", "drop_created_before => INTERVAL '1 year'", "drop_after => '1 year'"]:

@@ -108,7 +108,7 @@ def test_a_row_that_fails_the_query_can_be_deleted(db):
 
 @pytest.mark.parametrize(
     "end",
-    ["SELECT remove_continuous_aggregate_policy('daily')", "SELECT add_continuous_aggregate_policy('daily', NULL, NULL, '1 hour')"],
+    ["SELECT remove_continuous_aggregate_policy('daily')", "SELECT remove_continuous_aggregate_policy('daily'); SELECT add_continuous_aggregate_policy('daily', NULL, NULL, '1 hour')"],
 )
 def test_without_a_start_every_bucket_follows_deletions(db, end):
     create(db)
@@ -117,13 +117,16 @@ def test_without_a_start_every_bucket_follows_deletions(db, end):
     assert_live(db)
 
 
-def test_a_second_policy_replaces_the_first_unless_told_not_to(db):
+def test_a_second_policy_takes_effect_only_once_the_first_is_removed(db):
     before = create(db)
     longer = "SELECT add_continuous_aggregate_policy('daily', %s, NULL, '1 hour', if_not_exists => %s)"
     db.execute(POLICY)
     db.execute(longer, ["1 month", True])
+    db.execute(longer, ["3 days", False])
+    assert_refused(db, longer % ("'1 month'", "false"), "42710")
     db.execute(THIN)
     assert rows(db) == before
+    db.execute("SELECT remove_continuous_aggregate_policy('daily')")
     db.execute(longer, ["1 month", False])
     db.execute(FORCE)
     assert_live(db)

@@ -108,6 +108,8 @@ def test_equal_rows_from_all_nodes_are_kept_changed_and_backed_up(cluster, tmp_p
         ("0A000", f"{WITHOUT_KEY[0]}; CREATE UNIQUE INDEX ON r (time, turbine) WHERE kw > 0"),
         ("0A000", f"CREATE TABLE r ({COLUMNS}); CREATE UNIQUE INDEX ON r (turbine)"),
         ("23502", f"{WITHOUT_KEY[0]}; INSERT INTO r VALUES (now(), NULL, 1); CREATE UNIQUE INDEX ON r (time, turbine)"),
+        ("42710", f"{WITHOUT_KEY[0]}; ALTER TABLE r ADD seen timestamptz; SELECT create_hypertable('r', 'seen', if_not_exists => true)"),
+        ("42710", f"{WITHOUT_KEY[0]}; SELECT add_retention_policy('r', INTERVAL '1 year'); SELECT add_retention_policy('r', INTERVAL '3 days')"),
         ("2BP01", f"{WITHOUT_KEY[0]}; {DAILY}; CREATE UNIQUE INDEX ON r (time, turbine)"),
     ],
 )
@@ -117,7 +119,7 @@ def test_what_would_not_have_its_effect_is_refused(shared_cluster, sqlstate, scr
     assert shared_cluster.sql("SELECT * FROM system.tables") == []
 
 
-NEW_KEYS = ["CREATE UNIQUE INDEX ON r (time, turbine)", "ALTER TABLE r ADD PRIMARY KEY (time, turbine)", "SELECT create_hypertable('r', 'seen')"]
+NEW_KEYS = ["CREATE UNIQUE INDEX ON r (time, turbine)", "ALTER TABLE r ADD PRIMARY KEY (time, turbine)"]
 
 
 def expire_two_of_three_rows(node):
@@ -137,6 +139,23 @@ def test_a_new_key_leaves_no_expired_window_behind(node, new_key):
     wait_until(lambda: node.value("SELECT count(*) FROM r") == 1, "the copied windows have expired")
     node.sql("ALTER TABLE r RESET (retention)")
     assert node.value("SELECT count(*) FROM r") == 3
+
+
+def test_expired_rows_can_be_copied_whatever_their_table_has_come_to_demand(node):
+    expire_two_of_three_rows(node)
+    node.sql("ALTER TABLE r ADD quality smallint NOT NULL DEFAULT 192")
+    node.sql("RESTORE WINDOWS OF r AS old")
+    assert node.sql("SELECT kw, quality FROM old") == [(1, None)] * 2
+
+
+def test_purging_a_tables_trash_purges_the_copies_that_its_keys_have_left(node):
+    for table in ["r", "other"]:
+        node.sql(f"CREATE TABLE {table} ({COLUMNS}); INSERT INTO {table} VALUES (now(), 'sold', 1)")
+    node.sql("SELECT create_hypertable('r', 'time')")
+    node.sql("CREATE UNIQUE INDEX ON r (time, turbine); ALTER TABLE other ADD PRIMARY KEY (time, turbine)")
+    assert node.value("SELECT count(*) FROM system.trash") == 3
+    node.sql("PURGE TRASH OF r")
+    assert [name.split("_")[-1] for (name,) in node.sql("SELECT table_name FROM system.trash")] == ["other"]
 
 
 def test_outdated_windows_must_be_purged_before_a_new_key(node):

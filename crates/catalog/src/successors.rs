@@ -3,9 +3,10 @@
 //! A refresh replaces a materialized view by a copy, and a new key does so to a table. Earlier snapshots still read the
 //! replaced one, but no statement can name it to change its rights. So those of its *successor* bind it too.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use trefoil_model::{Edit, Grantee, Rights, RightsEdit, Table, cut_name};
+use trefoil_model::{Edit, Grantee, Rights, RightsEdit, Table, TableId, cut_name};
 
 use crate::{Catalog, Redefinition, TableEntry};
 
@@ -46,6 +47,21 @@ impl Catalog {
                 && columns.iter().all(|(_, column)| it.table.column(&column.name).is_some())
         };
         Some(self.tables.range(entry.id..).skip(1).map(|it| it.1).filter(is_copy).collect())
+    }
+
+    /// Some tables, and all that they have replaced.
+    pub fn with_predecessors(&self, mut ids: BTreeSet<TableId>) -> BTreeSet<TableId> {
+        for entry in self.tables.values().rev() {
+            let mut successors = self.successors(entry).unwrap_or_default();
+            // One transaction has given keys to several tables with these columns.
+            if successors.len() > 1 {
+                let name = entry.table.own_name().strip_prefix(&entry.mark_of_replaced());
+                successors
+                    .retain(|it| name.is_some_and(|name| it.table.own_name().ends_with(name)));
+            }
+            ids.extend(successors.iter().any(|it| ids.contains(&it.id)).then_some(entry.id));
+        }
+        ids
     }
 
     /// The changes that go with the return of a table from the trash. If it was replaced, they take away whatever has

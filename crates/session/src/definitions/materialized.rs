@@ -128,6 +128,9 @@ impl Session {
                     }
                 };
                 if !(has_one && row.first() == Some(&true.into())) {
+                    if has_one && function.starts_with("add") {
+                        check_is_same_policy(&entry.table, &edit)?;
+                    }
                     let changes = match edit {
                         Edit::Options(options) => {
                             self.alter(entry.id, &[Alteration::Options(options)]).await?
@@ -314,6 +317,20 @@ fn policy(catalog: &Catalog, row: &[ScalarValue]) -> Result<Edit> {
         true => Edit::StartInterval(offset, (span.months, span.days, span.nanoseconds / 1000)),
         false => Edit::StartOffset(Some(offset)),
     })
+}
+
+/// A second policy would expire rows, or let deletions take statistics, that the first was set to keep.
+fn check_is_same_policy(table: &Table, edit: &Edit) -> Result<()> {
+    let policies = |it: &Table| (it.retention, it.continuous().and_then(|it| it.start_offset));
+    if policies(&table.edited(edit)?) == policies(table) {
+        return Ok(());
+    }
+    let hint = match edit {
+        Edit::Options(_) => "To change it, run ALTER TABLE name SET (retention = ...).",
+        _ => "To change it, run remove_continuous_aggregate_policy first.",
+    };
+    let message = format!("\"{}\" already has another such policy", table.name);
+    Err(ErrorKind::DuplicateObject.error(message).with_hint(hint))
 }
 
 /// The table that stores a continuous aggregate. By default it is sharded and sorted like its raw table, as far as it has the same tags.

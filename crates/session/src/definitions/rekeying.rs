@@ -43,6 +43,12 @@ impl Session {
             return Err(
                 ErrorKind::WrongObjectType.error(format!("\"{}\" is not a hypertable", table.name))
             );
+        } else if table.retention.is_some() || table.max_ahead == Some(Hypertable::MAX_AHEAD) {
+            // Its rows would expire by the other time.
+            let message = format!("\"{}\" is already a hypertable, with another time", table.name);
+            return Err(ErrorKind::DuplicateObject
+                .error(message)
+                .with_hint("To give it another time, copy its rows to a new table."));
         }
         let (mut definition, columns) = definition_of(table);
         definition.primary_key = names_of(table, table.key());

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use trefoil_catalog::{Redefinition, TableEntry};
 use trefoil_cluster::{Settings, Snapshot};
 use trefoil_model::{
-    AggregatePart, Declared, Edit, ErrorKind, Result, Rights, Table, TableDefinition, stored_name,
+    AggregatePart, Declared, Edit, ErrorKind, OnDuplicate, Result, Rights, Table, TableDefinition,
+    stored_name,
 };
 use trefoil_scalar::quote_name;
 use trefoil_sql::Query;
@@ -27,7 +28,9 @@ impl Session {
         new_name: &TableName,
     ) -> Result<Uncommitted> {
         let entry = &snapshot.catalog.tables[&self.find_as(snapshot, name, None)?.id];
-        let (layers, columns) = (entry.trashed_layers(), entry.trashed_columns());
+        let (layers, mut columns) = (entry.trashed_layers(), entry.trashed_columns());
+        // Rows in the trash have missed whatever has filled a column since.
+        columns.values_mut().for_each(|it| it.not_null = false);
         if layers.is_empty() {
             let error =
                 ErrorKind::UndefinedTable.error(format!("the trash has no window of \"{name}\""));
@@ -80,7 +83,8 @@ fn definition_of_copy(
             let declaration = Arc::make_mut(&mut copy.declaration);
             declaration.columns.extend(columns.iter().map(|(&at, it)| (at, Some(it.clone()))));
             declaration.notes.dropped.retain(|at| !columns.contains_key(at));
-            declaration.key_name = None;
+            // Of two windows of one time, the later has the later values.
+            (declaration.key_name, declaration.on_duplicate) = (None, OnDuplicate::Replace);
             (copy, None)
         }
     };

@@ -103,7 +103,10 @@ impl TrashCommand {
                         .error(format!("several schemas have or had a table \"{name}\""))
                         .with_hint("Write the schema before the table's name."));
                 }
-                Ok(Change::Purge(first.trash.iter().map(|it| it.key()).collect()))
+                let ids = first.live.into_iter().chain(first.trash.iter().map(|it| it.entry.id));
+                let ids = snapshot.catalog.with_predecessors(ids.collect());
+                let replaced = trash.iter().filter(|it| ids.contains(&it.entry.id));
+                Ok(Change::Purge(replaced.map(TrashItem::key).collect()))
             }
         }
     }
