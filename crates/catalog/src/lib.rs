@@ -23,6 +23,7 @@ mod fork;
 mod former;
 mod layouts;
 mod lineage;
+mod miscomputed;
 mod old_definitions;
 mod originals;
 mod pids;

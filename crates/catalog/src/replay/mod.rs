@@ -7,7 +7,6 @@ mod aggregates;
 mod columns;
 mod copies;
 mod grants;
-mod miscomputed;
 #[cfg(test)]
 mod tests;
 mod upgrade;
