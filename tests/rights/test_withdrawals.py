@@ -133,6 +133,13 @@ def test_a_former_owner_keeps_no_grant(o):
     assert o.run("bob", "TABLE own") == []
 
 
+def test_what_was_reassigned_in_the_trash_does_not_return_to_its_former_owner(o):
+    o.run("ada", "CREATE TABLE own (n int); GRANT SELECT ON own TO {ada}", "DROP TABLE own")
+    o.admin("REASSIGN OWNED BY {ada} TO {bob}", "RESTORE TABLE own")
+    o.denies("ada", "TABLE own")
+    assert o.run("bob", "TABLE own") == []
+
+
 def test_a_refresh_shows_the_owner_none_of_the_refreshers_queries(o):
     o.run("ada", "CREATE MATERIALIZED VIEW history AS SELECT user_name FROM system.queries")
     o.admin("TABLE pay", "REFRESH MATERIALIZED VIEW history")

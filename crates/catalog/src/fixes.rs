@@ -38,12 +38,16 @@ impl Fix {
         format: 20,
         gain: "a restored table knows which of its columns may have replaced others",
     };
+    /// A new kind of change reaches a table in the trash.
+    pub const OWNERS_IN_TRASH: Self =
+        Self { format: 20, gain: "REASSIGN OWNED passes on what is in the trash too" };
 
     const ALL: &[Self] = &[
         Self::NEW_SERIES_REFUSED_ALONE,
         Self::UNDATED_LINES,
         Self::KEPT_GROUPS,
         Self::PIDS_NAME_THEIR_NODES,
+        Self::OWNERS_IN_TRASH,
         Self::RESTORED_ADDED_COLUMNS,
     ];
 }

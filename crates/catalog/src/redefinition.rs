@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use trefoil_model::{
-    ColumnEdit, Edit, Error, ErrorKind, Groups, PartitionId, Result, SchemaEdit, SchemaRights,
-    Stamp, TEMPORARY, Table, TableId, TimeSet, WHOLE_DATABASE, cut_name, full_name,
+    ColumnEdit, Edit, Error, ErrorKind, Groups, PartitionId, Result, RightsEdit, SchemaEdit,
+    SchemaRights, Stamp, TEMPORARY, Table, TableId, TimeSet, WHOLE_DATABASE, cut_name, full_name,
 };
 
 use crate::{Catalog, Recomputation, TableEntry};
@@ -60,6 +60,8 @@ pub enum Redefinition {
     KeepGroups(TableId, Groups, TimeSet),
     /// Moves windows of a table to the trash, which makes their buckets final. It fails likewise. Since format 20.
     DropWindows(TableId, Vec<PartitionId>),
+    /// Changes the rights on a table that was in the trash, unless it is gone by now. Since format 20.
+    RightsInTrash(TableId, RightsEdit),
 }
 
 impl Redefinition {
@@ -76,6 +78,7 @@ impl Redefinition {
             | Self::Keep(table, _)
             | Self::KeepGroups(table, ..)
             | Self::DropWindows(table, _)
+            | Self::RightsInTrash(table, _)
             | Self::Recompute(table, _)
             | Self::Tie(table, _) => Some(*table),
             Self::CreateSchema(_) | Self::DropSchema(_) | Self::Schema(..) => None,
@@ -286,6 +289,11 @@ impl Catalog {
                 self.change_aggregate(*view, |_, it| {
                     it.holdings.keep_groups(stamp, groups, buckets)
                 });
+            }
+            Redefinition::RightsInTrash(table, edit) => {
+                if let Some(entry) = self.tables.get_mut(table).map(Arc::make_mut) {
+                    entry.redefine(stamp, entry.table.edited(&Edit::Rights(edit.clone()))?);
+                }
             }
             Redefinition::DropWindows(table, windows) => {
                 self.drop_windows(stamp, *table, windows)?

@@ -56,6 +56,7 @@ fn of_definition(change: &Redefinition, all: &[Redefinition]) -> bool {
     use Redefinition::*;
     match change {
         Edit(_, edit) => of_table(edit),
+        RightsInTrash(..) => true,
         Schema(name, SchemaEdit::Owner(_)) => !all.contains(&CreateSchema(name.clone())),
         Schema(_, SchemaEdit::Creators(grants, _)) => !grants,
         // These bear only on what is defined later, which takes the catalog's leader.

@@ -177,7 +177,8 @@ impl Session {
             Alteration::RowSecurity(is_on) => Edit::Rights(RightsEdit::RowSecurity(*is_on)),
             Alteration::Options(options) => Edit::Options(options.clone()),
             Alteration::Owner(name) => {
-                return Ok(super::owners::passing_on(table, self.owner_named(snapshot, name)?));
+                let edits = super::owners::passing_on(table, self.owner_named(snapshot, name)?);
+                return Ok(edits.map(Edit::Rights).collect());
             }
             Alteration::AddKey(_) | Alteration::Retype { .. } => {
                 unreachable!("they take several steps")

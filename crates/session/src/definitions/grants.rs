@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use trefoil_catalog::{Expected, Redefinition, TableEntry};
+use trefoil_catalog::{Expected, Fix, Redefinition, TableEntry};
 use trefoil_cluster::{Settings, Snapshot};
 use trefoil_model::{
     Edit, Error, ErrorKind, Grantee, Policy, Privilege, Result, RightsEdit, SchemaEdit, Scope,
@@ -66,13 +66,19 @@ impl Session {
                 let (from, to) =
                     (from.collect::<Result<Vec<_>>>()?, self.owner_named(snapshot, to)?);
                 let Snapshot { stamp, catalog } = snapshot;
-                let tables = catalog
-                    .tables_at(*stamp)
-                    .filter(|it| from.contains(&it.table.declaration.rights.owner));
+                // A copy that has been replaced goes by its successor.
+                let may_return = |it: &&Arc<TableEntry>| {
+                    it.dropped.is_some() && !it.is_purged() && catalog.successors(it).is_none()
+                };
+                let trash = catalog.tables.values().filter(|_| catalog.has(Fix::OWNERS_IN_TRASH));
+                let live = catalog.tables_at(*stamp).filter(|it| it.dropped.is_none());
+                let tables = live.chain(trash.filter(may_return));
+                let tables = tables.filter(|it| from.contains(&it.table.declaration.rights.owner));
                 let tables = tables.flat_map(|entry| {
-                    passing_on(&entry.table, to)
-                        .into_iter()
-                        .map(|it| Redefinition::Edit(entry.id, it))
+                    passing_on(&entry.table, to).map(|edit| match entry.dropped {
+                        None => Redefinition::Edit(entry.id, Edit::Rights(edit)),
+                        Some(_) => Redefinition::RightsInTrash(entry.id, edit),
+                    })
                 });
                 let schemas = catalog.schema_rights.iter().filter(|it| from.contains(&it.1.owner));
                 let schemas =

@@ -83,7 +83,8 @@ fn check_one(
             Edit(_, trefoil_model::Edit::Move(schema, _)) => {
                 check_may_create(catalog, user, schema)
             }
-            Edit(_, trefoil_model::Edit::Rights(RightsEdit::Owner(owner))) => check_may_give(owner),
+            Edit(_, trefoil_model::Edit::Rights(RightsEdit::Owner(owner)))
+            | RightsInTrash(_, RightsEdit::Owner(owner)) => check_may_give(owner),
             Edit(_, trefoil_model::Edit::Rights(RightsEdit::RowSecurity(_)))
                 if table.materialized().is_some() && !user.acts_for(None) =>
             {
@@ -173,14 +174,17 @@ pub(crate) fn check_own_nothing(snapshot: &Snapshot, names: &[String]) -> Result
 }
 
 /// The edits that give a table to another owner. As in PostgreSQL, the grants that its former owner had go with it.
-pub(super) fn passing_on(table: &Table, to: Option<UserId>) -> Vec<Edit> {
+pub(super) fn passing_on(
+    table: &Table,
+    to: Option<UserId>,
+) -> impl Iterator<Item = RightsEdit> + use<> {
     let rights = &table.declaration.rights;
     let former = rights.owner.filter(|&it| Some(it) != to).map(Grantee::User);
     let on_columns = rights.column_grants.iter().map(|it| (it.0, it.1));
     let own = rights.grants.iter().copied().chain(on_columns).filter(|it| Some(it.0) == former);
     let own = Vec::from_iter(BTreeSet::from_iter(own.map(|it| it.1)));
     let revoke = former.filter(|_| !own.is_empty()).map(|it| RightsEdit::Revoke(own, vec![it]));
-    revoke.into_iter().chain([RightsEdit::Owner(to)]).map(Edit::Rights).collect()
+    revoke.into_iter().chain([RightsEdit::Owner(to)])
 }
 
 impl Session {

@@ -256,9 +256,9 @@ impl Uncommitted {
                 Redefinition::Drop(table) | Redefinition::Supersede(table, ..) => {
                     about("DROP", table, None)
                 }
-                Redefinition::Edit(table, _) | Redefinition::Recompute(table, _) => {
-                    about("ALTER", table, None)
-                }
+                Redefinition::Edit(table, _)
+                | Redefinition::Recompute(table, _)
+                | Redefinition::RightsInTrash(table, _) => about("ALTER", table, None),
                 Redefinition::Outdate(..) | Redefinition::DropWindows(..) => None,
                 Redefinition::Keep(..) | Redefinition::KeepGroups(..) => None,
                 Redefinition::Tie(..) | Redefinition::Expect(..) | Redefinition::Trace(..) => None,
