@@ -51,3 +51,7 @@ with the missing owner, and reads nothing until an admin chooses another.
 `crates/cluster/src/rights/model.rs` keeps every past state of a small model, in which a user may read at a snapshot
 what it could then and can now. It draws grants, teams, nested and temporary views, new keys and types, row security, the trash and pins.
 It has no restores from backups, and no policies with conditions.
+
+With one fix taken out at a time, it finds the replaced temporary view, the grant on one column, the view at an earlier
+snapshot and the replaced table by itself. It does not find the owner who is gone, which takes five steps in one order.
+A test of processes shows that one.
