@@ -23,6 +23,7 @@ from harness import PATIENCE, eventually, trefoil, wait_until
 from harness.bucket import bucket
 from harness.clients import TABLE, Refused, User
 from harness.relays import Relays
+from harness.steps.users import new_user
 from harness.wire import message
 
 
@@ -285,19 +286,19 @@ def test_a_login_that_is_drawn_out_does_not_outlast_its_password(shared_secure_c
 
 def test_a_new_password_ends_its_users_other_connections(shared_secure_cluster):
     cluster = shared_secure_cluster
-    cluster.sql("CREATE USER robbed PASSWORD 'first' IN ROLE reader")
-    with User(cluster.node(2), "robbed", "first").postgres() as connection:
+    user = new_user(cluster, "reader")
+    with user.postgres() as connection:
         for password in "second", "stolen":
             connection.execute(f"ALTER USER CURRENT_USER PASSWORD '{password}'")
-        with User(cluster.node(2), "robbed", "stolen").postgres() as reading:
-            cluster.sql("ALTER USER robbed PASSWORD 'replaced'")
+        with User(cluster.node(2), user.name, "stolen").postgres() as reading:
+            cluster.sql(f"ALTER USER {user.name} PASSWORD 'replaced'")
             for thief, statement in (connection, "ALTER USER CURRENT_USER PASSWORD 'mine'"), (reading, "TABLE system.nodes"):
                 with pytest.raises(psycopg.errors.InvalidAuthorizationSpecification):
                     thief.execute(statement)
                 with pytest.raises(psycopg.OperationalError):
                     thief.execute("SELECT 1")
                 assert thief.closed
-    User(cluster.node(3), "robbed", "replaced").http("/sql", "ALTER USER robbed PASSWORD 'last'")
+    User(cluster.node(3), user.name, "replaced").http("/sql", f"ALTER USER {user.name} PASSWORD 'last'")
 
 
 def test_a_connection_whose_password_was_replaced_brings_no_admin_from_a_backup(up, tmp_path):
