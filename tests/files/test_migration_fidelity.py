@@ -132,3 +132,45 @@ def test_round_numerics_are_verified_and_arrive_once(up, database):
     for _ in range(2):
         migrate_postgres(source, target)
     assert sorted(target.sql("SELECT n::text FROM sales")) == sorted((it,) for it in values)
+
+
+def test_rights_below_and_above_a_table_are_listed(up):
+    source, target = up(1), up(1)
+    source.sql(f"{WIND}; CREATE TABLE owned (time timestamptz PRIMARY KEY); CREATE USER ada; CREATE USER bob; CREATE SCHEMA work")
+    source.sql("GRANT SELECT (speed) ON wind TO ada; ALTER TABLE owned OWNER TO bob; GRANT CREATE ON SCHEMA public TO ada")
+    assert json.loads(migrate(source, target, "--json").stdout)["not_carried"][-4:] == [
+        "the grants on columns of: wind",
+        "the right to create tables or schemas of: ada",
+        "the owners of: owned (bob)",
+        "schemas, with their owners and grants: work",
+    ]
+
+
+def test_postgresqls_rights_comments_and_code_are_listed(database, up):
+    source = database(f"""{WIND}; CREATE ROLE team; CREATE SCHEMA work AUTHORIZATION team; CREATE SEQUENCE tickets;
+        GRANT SELECT (speed) ON wind TO PUBLIC; ALTER TABLE wind OWNER TO team, ADD note text COLLATE "C";
+        COMMENT ON TABLE wind IS 'w'; ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO team;
+        CREATE RULE kept AS ON DELETE TO wind DO INSTEAD NOTHING; CREATE FUNCTION one() RETURNS int RETURN 1""")
+    assert json.loads(migrate_postgres(source, up(1), "--json").stdout)["not_carried"] == [
+        "roles, with their members: team",
+        "the grants on columns of: wind",
+        "the default privileges of: trefoil",
+        "the owners of: wind",
+        "the comments on: wind",
+        "the owners, grants or comments of the schemas: work",
+        "the rules of: wind",
+        "the collations of columns of: wind",
+        "sequences that belong to no column: tickets",
+        "functions and procedures: one",
+    ]
+
+
+def test_a_second_run_brings_changed_values_of_any_type(database, up):
+    source = database("""CREATE TABLE assets (site varchar(9), since date, price numeric(6, 2), labels text[], span interval,
+        id uuid, note text, PRIMARY KEY (site, since, id));
+        INSERT INTO assets SELECT 's' || g, '2026-01-01', g, '{a}', '1 day', gen_random_uuid(), 'x' FROM generate_series(1, 3) g""")
+    migrate_postgres(source, target := up(1))
+    database("UPDATE assets SET price = 7.5, labels = '{b,c}', note = NULL WHERE site < 's3'")
+    migrate_postgres(source, target)
+    changed = ("7.50", ["b", "c"], None)
+    assert target.sql("SELECT price::text, labels, note FROM assets ORDER BY site") == [changed, changed, ("3.00", ["a"], "x")]

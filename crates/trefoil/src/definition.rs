@@ -94,6 +94,12 @@ impl Definition {
         self.has_key() && (*column == self.time || self.tags.contains(column))
     }
 
+    /// The columns of its key.
+    pub fn key(&self) -> Vec<String> {
+        let all = std::iter::once(&self.time).filter(|it| !it.is_empty()).chain(&self.tags);
+        all.filter(|it| self.is_key(it)).cloned().collect()
+    }
+
     /// What a plain write does to a stored reading. A release that does not say replaces it.
     pub fn on_duplicate(&self) -> Result<OnDuplicate> {
         Ok(self.options.on_duplicate.as_deref().map_or(Ok(OnDuplicate::Replace), str::parse)?)

@@ -71,7 +71,7 @@ pub fn arrow_type(column: &tokio_postgres::Column) -> Result<DataType> {
 
 /// Appends one field of a row of binary `COPY`.
 #[inline(always)]
-fn put_bytes(bytes: Option<&[u8]>, out: &mut Vec<u8>) {
+pub fn put_bytes(bytes: Option<&[u8]>, out: &mut Vec<u8>) {
     out.extend_from_slice(&bytes.map_or(-1, |it| it.len() as i32).to_be_bytes());
     out.extend_from_slice(bytes.unwrap_or_default());
 }

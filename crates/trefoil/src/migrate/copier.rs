@@ -13,12 +13,14 @@ use chrono::{Datelike, TimeDelta};
 use futures::TryStreamExt;
 use tokio_postgres::types::Type;
 use trefoil_auth::Login;
+use trefoil_model::OnDuplicate;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 
 use super::receipts::Receipt;
+use super::replacement::{MOST_PARAMETERS, replace};
 use super::slices::{Slice, Time};
 use crate::binary_rows::{FRESH_AND_PATIENT, fields, rows_of};
-use crate::client::{Client, explain, quoted_list};
+use crate::client::{Client, explain, quoted_list, quoted_name};
 use crate::display::count;
 use crate::loader::{BATCH_BYTES, BadRow, Loader, Shape};
 
@@ -37,6 +39,8 @@ pub struct Transfer {
     pub types: Vec<Type>,
     /// Whether each is in the target's key.
     pub key: Vec<bool>,
+    /// The target's key, which may have further columns with defaults.
+    pub whole_key: Vec<String>,
     /// What the source is asked for to get those.
     pub selected: String,
     /// The column that its slices are of, if it is cut into any.
@@ -46,8 +50,13 @@ pub struct Transfer {
 }
 
 impl Transfer {
+    /// The columns outside the key, as SQL writes them.
+    pub fn value_columns(&self) -> impl Iterator<Item = String> {
+        self.columns.iter().zip(&self.key).filter(|it| !it.1).map(|it| quoted_name(it.0))
+    }
+
     /// A hash of the key of a row, if the table has one.
-    fn key_of(&self, row: &[u8]) -> Option<u64> {
+    pub fn key_of(&self, row: &[u8]) -> Option<u64> {
         let mut hash = Xxh3Default::new();
         fields(row).zip(&self.key).filter(|it| *it.1).for_each(|it| hash.update(it.0));
         self.key.contains(&true).then(|| hash.digest())
@@ -135,8 +144,16 @@ impl Present {
     }
 
     fn protects(&self, transfer: &Transfer, row: &[u8]) -> bool {
-        self.protected.contains(&transfer.period_of(row))
-            && transfer.key_of(row).is_some_and(|it| self.keys.contains(&it))
+        self.protected.contains(&transfer.period_of(row)) && self.has_key_of(transfer, row)
+    }
+
+    fn has_key_of(&self, transfer: &Transfer, row: &[u8]) -> bool {
+        transfer.key_of(row).is_some_and(|it| self.keys.contains(&it))
+    }
+
+    /// Whether it has this very row, which is not one of the source's too.
+    fn has(&self, row: &[u8]) -> bool {
+        self.counts.get(&xxh3_128(row).to_le_bytes()).is_some_and(|it| *it > 0)
     }
 
     /// Counts off one such row, if there is one left.
@@ -251,14 +268,6 @@ impl Copier {
         mut present: Present,
         Outcome { already_there, failures: refusals, .. }: &mut Outcome,
     ) -> Result<(Digest, u64)> {
-        let Transfer { table, columns, types, .. } = transfer;
-        // A later run brings the rows that the source has changed since.
-        let shape = Shape {
-            table,
-            columns,
-            types,
-            on_duplicate: Some(trefoil_model::OnDuplicate::Replace),
-        };
         let mut answer = pin!(rows_of(&self.source, query).await?);
         let (mut sent, mut spared, mut has_ended) = (Digest::default(), 0, false);
         while !has_ended {
@@ -270,20 +279,61 @@ impl Copier {
                     rows.into_iter().flatten().partition(|row| present.take(row));
                 sent.add(transfer, &old);
                 *already_there += old.len() as u64;
-                spared += new.extract_if(.., |row| present.protects(transfer, row)).count() as u64;
+                spared += new.extract_if(.., |row| present.protects(transfer, row)).count();
                 bytes += new.iter().map(Bytes::len).sum::<usize>();
                 batch.extend(new);
             }
-            while !batch.is_empty()
-                && let Err(error) = self.target.send(&shape, &batch.concat().into()).await
-            {
-                let bad = BadRow::of(&error).filter(|it| it.row < batch.len());
-                let bad = bad.filter(|_| refusals.len() < MAX_REFUSED_ROWS).ok_or(error)?;
-                refusals.push(format!("a row was refused{}", bad.fault));
-                batch.remove(bad.row);
+            // A later run brings the rows that the source has changed since.
+            let has_changed =
+                |row: &mut Bytes| !self.overwrite && present.has_key_of(transfer, row);
+            let changed = Vec::from_iter(batch.extract_if(.., has_changed));
+            for rows in changed.chunks((MOST_PARAMETERS / transfer.columns.len()).max(1)) {
+                let client = &self.target.client;
+                match replace(client, transfer, rows.to_vec(), |row| present.has(row)).await {
+                    Ok(saved) => {
+                        spared += rows.len() - saved.len();
+                        sent.add(transfer, &saved);
+                    }
+                    Err(error) if is_about_data(&error) && refusals.len() < MAX_REFUSED_ROWS => {
+                        client.run("ROLLBACK").await?;
+                        refusals.push(format!("changed rows were refused: {error:#}"));
+                    }
+                    Err(error) => return Err(error),
+                }
             }
+            spared += self.send(transfer, &mut batch, refusals).await?;
             sent.add(transfer, &batch);
         }
-        Ok((sent, spared))
+        Ok((sent, spared as u64))
     }
+
+    /// Leaves the rows that were saved in the `batch`, and returns how many were kept from overwriting others.
+    /// The target lacked their keys when it was read, but a client may have written those since.
+    async fn send(
+        &mut self,
+        Transfer { table, columns, types, .. }: &Transfer,
+        batch: &mut Vec<Bytes>,
+        refusals: &mut Vec<String>,
+    ) -> Result<usize> {
+        let rule = if self.overwrite { OnDuplicate::Replace } else { OnDuplicate::Match };
+        let (shape, mut spared) = (Shape { table, columns, types, on_duplicate: Some(rule) }, 0);
+        while !batch.is_empty()
+            && let Err(error) = self.target.send(&shape, &batch.concat().into()).await
+        {
+            let bad = BadRow::of(&error).filter(|it| it.row < batch.len());
+            let bad = bad.filter(|_| refusals.len() + spared < MAX_REFUSED_ROWS).ok_or(error)?;
+            match (bad.fault.contains("(SQLSTATE 23505)"), bad.fault.contains("key: line ")) {
+                (true, true) => refusals.push("two of the source's rows have the same key".into()),
+                (true, false) => spared += 1,
+                (false, _) => refusals.push(format!("a row was refused{}", bad.fault)),
+            }
+            batch.remove(bad.row);
+        }
+        Ok(spared)
+    }
+}
+
+/// Whether the same rows would get this error again.
+fn is_about_data(error: &anyhow::Error) -> bool {
+    ["(SQLSTATE 22", "(SQLSTATE 23"].iter().any(|class| format!("{error:#}").contains(class))
 }

@@ -5,6 +5,7 @@
 mod copier;
 mod postgres;
 mod receipts;
+mod replacement;
 mod slices;
 mod trefoil;
 

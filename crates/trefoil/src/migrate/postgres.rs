@@ -20,12 +20,15 @@ const KEY_TYPES: &str = "timestamptz timestamp time date text varchar int2 int4 
 const VALUE_TYPES: &str = "numeric float4 float8 interval";
 
 /// Partitions, and TimescaleDB's chunks, are read through their parents.
-const RELATIONS: &str = "SELECT c.oid, relkind, relrowsecurity, relacl,
+const RELATIONS: &str = "SELECT c.oid, relkind, relrowsecurity, relacl, relowner,
         nspname::text AS schema, relname::text AS own_name,
         CASE nspname WHEN 'public' THEN '' ELSE nspname || '.' END || relname AS name,
         EXISTS (SELECT FROM pg_depend WHERE objid = c.oid AND deptype = 'e') AS is_extensions
-    FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE NOT relispartition
-        AND nspname !~ '^(pg_|_timescaledb_|timescaledb_(information|experimental)$|information_schema$)'";
+    FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE NOT relispartition";
+/// Of a schema.
+const USERS_OWN: &str =
+    "nspname !~ '^(pg_|_timescaledb_|timescaledb_(information|experimental)$|information_schema$)'";
+const COLLATED: &str = "oid IN (SELECT attrelid FROM pg_attribute JOIN pg_type t ON t.oid = atttypid WHERE attcollation <> typcollation)";
 
 /// A default, and a value of a type that Trefoil lacks, is read as a text, in the connection's styles.
 pub(super) const PLAIN_STYLES: &str = "SET DateStyle = ISO; SET IntervalStyle = postgres;
@@ -98,7 +101,7 @@ fn has_limit(full_type: &str) -> bool {
 
 pub async fn tables(source: &Client) -> Result<Vec<Table>> {
     let query = format!(
-        "SELECT oid::bigint, schema, own_name, name, relrowsecurity FROM ({RELATIONS}) c
+        "SELECT oid::bigint, schema, own_name, name, relrowsecurity FROM ({RELATIONS} AND {USERS_OWN}) c
         WHERE relkind IN ('r', 'p') AND NOT is_extensions AND NOT {INHERITS} ORDER BY name"
     );
     typed(&source.records(&query).await?)
@@ -106,9 +109,27 @@ pub async fn tables(source: &Client) -> Result<Vec<Table>> {
 
 /// What the source may have besides its tables, each with a query for the names.
 pub fn others() -> Vec<(&'static str, String)> {
-    let which =
-        |condition| format!("SELECT name FROM ({RELATIONS}) c WHERE {condition} ORDER BY 1");
+    let which = |condition| {
+        format!("SELECT name FROM ({RELATIONS} AND {USERS_OWN}) c WHERE {condition} ORDER BY 1")
+    };
+    let tables = |condition: &str| {
+        format!(
+            "SELECT name FROM ({RELATIONS} AND {USERS_OWN}) c WHERE relkind IN ('r', 'p') AND NOT is_extensions AND {condition} ORDER BY 1"
+        )
+    };
     let users = "SELECT rolname FROM pg_roles WHERE rolcanlogin AND rolname <> current_user";
+    let roles =
+        "SELECT rolname FROM pg_roles WHERE NOT rolcanlogin AND rolname !~ '^pg_' ORDER BY 1";
+    let schemas = |condition: &str| {
+        format!(
+            "SELECT nspname FROM pg_namespace n WHERE {USERS_OWN} AND nspname <> 'public' AND {condition} ORDER BY 1"
+        )
+    };
+    let functions = format!(
+        "SELECT DISTINCT proname FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace WHERE {USERS_OWN}
+        AND NOT EXISTS (SELECT FROM pg_depend WHERE objid = p.oid AND deptype IN ('e', 'i')) ORDER BY 1"
+    );
+    let defaults = "SELECT DISTINCT pg_get_userbyid(defaclrole) FROM pg_default_acl ORDER BY 1";
     vec![
         ("users, who must be created again with their passwords and grants", users.into()),
         ("views and foreign tables", which("relkind IN ('v', 'm', 'f') AND NOT is_extensions")),
@@ -127,6 +148,29 @@ pub fn others() -> Vec<(&'static str, String)> {
             "checks and foreign keys of",
             which("oid IN (SELECT conrelid FROM pg_constraint WHERE contype IN ('c', 'f', 'x'))"),
         ),
+        ("roles, with their members", roles.into()),
+        (
+            "the grants on columns of",
+            tables("oid IN (SELECT attrelid FROM pg_attribute WHERE cardinality(attacl) > 0)"),
+        ),
+        ("the default privileges of", defaults.into()),
+        ("the owners of", tables("pg_get_userbyid(relowner) <> current_user")),
+        ("the comments on", tables("obj_description(oid, 'pg_class') IS NOT NULL")),
+        (
+            "the owners, grants or comments of the schemas",
+            schemas(
+                "(pg_get_userbyid(nspowner) <> current_user OR cardinality(nspacl) > 1 OR obj_description(n.oid, 'pg_namespace') IS NOT NULL)",
+            ),
+        ),
+        ("the rules of", tables("oid IN (SELECT ev_class FROM pg_rewrite)")),
+        ("the collations of columns of", tables(COLLATED)),
+        (
+            "sequences that belong to no column",
+            which(
+                "relkind = 'S' AND NOT EXISTS (SELECT FROM pg_depend WHERE objid = c.oid AND deptype IN ('a', 'i', 'e'))",
+            ),
+        ),
+        ("functions and procedures", functions),
     ]
 }
 
@@ -202,6 +246,7 @@ impl Table {
         let transfer = Transfer {
             table: self.quoted(),
             key: names.iter().map(|it| made.is_key(it)).collect(),
+            whole_key: made.key(),
             types: made.sql_types_of(&names),
             columns: names,
             selected: selected.join(", "),

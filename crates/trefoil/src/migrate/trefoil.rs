@@ -24,6 +24,17 @@ const SECURED: &str = "SELECT relname FROM pg_catalog.pg_class
 /// What a role may do with every table is listed there too.
 const GRANTED: &str = "SELECT DISTINCT table_name FROM information_schema.table_privileges
     WHERE grantee NOT IN ('admin', 'writer') AND (grantee <> 'reader' OR privilege_type <> 'SELECT') ORDER BY 1";
+/// No relation lists the grants on columns or on schemas, so each user is asked about.
+const GRANTED_COLUMNS: &str = "SELECT DISTINCT relname FROM pg_catalog.pg_class c, pg_catalog.pg_roles,
+        (VALUES ('SELECT'), ('INSERT'), ('UPDATE')) AS privileges (privilege)
+    WHERE relkind = 'r' AND relnamespace = (SELECT oid FROM pg_catalog.pg_namespace WHERE nspname = 'public')
+        AND has_any_column_privilege(rolname, c.oid, privilege) AND NOT has_table_privilege(rolname, c.oid, privilege)
+    ORDER BY 1";
+const MAY_CREATE: &str = "SELECT rolname FROM pg_catalog.pg_roles WHERE NOT rolsuper AND rolname <> 'admin'
+    AND (has_schema_privilege(rolname, 'public', 'CREATE') OR has_database_privilege(rolname, current_database(), 'CREATE'))
+    ORDER BY 1";
+const SCHEMAS: &str = "SELECT schema_name FROM information_schema.schemata
+    WHERE schema_name NOT IN ('pg_catalog', 'information_schema', 'system', 'public', 'timescaledb_information') ORDER BY 1";
 const USE_A_BACKUP: &str = "only tables of readings with a key, in the schema public, are copied; move this one with a backup";
 
 /// What the source may have besides its tables, each with a query for the names.
@@ -31,7 +42,7 @@ pub fn others() -> Vec<(&'static str, String)> {
     let others = format!("user_name <> '{FIRST_USER}'");
     vec![
         (
-            "users, who must be created again with their passwords",
+            "users and roles, which must be created again with their passwords, members, limits and default privileges",
             format!(
                 "SELECT user_name || coalesce(' (' || role || ')', '') FROM system.users WHERE {others}"
             ),
@@ -39,6 +50,16 @@ pub fn others() -> Vec<(&'static str, String)> {
         ("the trash of the tables", "SELECT DISTINCT table_name FROM system.trash".into()),
         ("the row policies of", "SELECT DISTINCT tablename FROM pg_catalog.pg_policies".into()),
         ("the grants on", GRANTED.into()),
+        ("the grants on columns of", GRANTED_COLUMNS.into()),
+        ("the right to create tables or schemas of", MAY_CREATE.into()),
+        (
+            "the owners of",
+            format!(
+                "SELECT tablename || ' (' || tableowner || ')' FROM pg_catalog.pg_tables
+                WHERE schemaname = 'public' AND tableowner <> '{FIRST_USER}' ORDER BY 1"
+            ),
+        ),
+        ("schemas, with their owners and grants", SCHEMAS.into()),
         ("views", VIEWS.into()),
         ("the comments on", COMMENTED.into()),
     ]
@@ -106,7 +127,8 @@ pub async fn prepare(
     let (key, types) = (table.columns.iter().map(|it| table.is_key(it)).collect(), table.sql_types);
     let Definition { columns, time, .. } = table;
     let (table, selected) = (public.quoted(), client::quoted_list(&columns));
-    Ok((Transfer { table, columns, types, key, selected, time, retention }, slices))
+    let whole_key = made.key();
+    Ok((Transfer { table, columns, types, key, whole_key, selected, time, retention }, slices))
 }
 
 /// Refuses a long name by which the target would find the same table as by another of `all` the source's.
