@@ -41,10 +41,31 @@ pub fn scale_key(column: &str) -> String {
     format!("trefoil.scale.{column}")
 }
 
-/// The fewest decimal places that the texts of a `numeric` have, unless none is a finite number.
-pub fn least_scale(texts: &StringArray) -> Option<usize> {
-    let numbers = texts.iter().flatten().filter(|it| it.ends_with(|it: char| it.is_ascii_digit()));
-    numbers.map(|it| it.split_once('.').map_or(0, |(_, fraction)| fraction.len())).min()
+/// The decimal places that the values of a `numeric` have had.
+#[derive(Default)]
+pub struct Scales {
+    /// The fewest, unless none was a finite number.
+    pub least: Option<usize>,
+    /// The most of those that end in a zero.
+    most_padded: usize,
+}
+
+impl Scales {
+    pub fn note(&mut self, texts: &StringArray) {
+        for text in texts.iter().flatten().filter(|it| it.ends_with(|it: char| it.is_ascii_digit()))
+        {
+            let scale = text.split_once('.').map_or(0, |(_, fraction)| fraction.len());
+            self.least = Some(self.least.map_or(scale, |it| it.min(scale)));
+            if text.ends_with('0') {
+                self.most_padded = self.most_padded.max(scale);
+            }
+        }
+    }
+
+    /// Whether some value has last zeros that [`with_scale`] would not give back.
+    pub fn loses_zeros(&self) -> bool {
+        self.least.is_some_and(|it| it < self.most_padded)
+    }
 }
 
 /// A `numeric`'s text with this many decimal places, or with as many more as its value needs.

@@ -7,12 +7,13 @@ use std::fs::File;
 use std::io::{BufWriter, Seek, Write};
 use std::path::{Path, PathBuf};
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::compute::{CastOptions, cast_with_options, concat_batches};
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Date32Type, Field, Schema, SchemaRef, TimestampMicrosecondType};
 use arrow::ipc::reader::StreamDecoder;
 use bytes::BytesMut;
 use console::style;
@@ -31,7 +32,7 @@ use trefoil_gateway::{csv_head, csv_rows};
 use crate::client::{self, Client, explain};
 use crate::csv::with_spaces_quoted;
 use crate::display::{self, count};
-use crate::exact_numbers::{exactly, least_scale, scale_key, wider};
+use crate::exact_numbers::{Scales, exactly, scale_key, wider};
 use crate::file_format::{Format, arrow_type, is_gzip, is_standard_stream};
 use crate::table_name::TableName;
 
@@ -68,7 +69,7 @@ pub async fn run(Options { source, file, format, client: options }: Options) -> 
         true => source.trim().trim_end_matches(';').to_owned(),
         false => format!("SELECT * FROM {}", TableName::meant_by(&source, &client).await?.quoted()),
     };
-    client.run("SET TIME ZONE 'UTC'; SET statement_timeout = 0").await?;
+    client.run("SET statement_timeout = 0").await?;
     if is_standard_stream(&file) {
         let mut out = BufWriter::new(std::io::stdout());
         if matches!(format, Format::Parquet) {
@@ -205,6 +206,16 @@ async fn write_csv(client: &Client, query: &str, mut out: impl Write) -> Result<
     Ok(rows)
 }
 
+/// Parquet has no infinite times. DuckDB takes the largest count and its negative for them, and the smallest for a date.
+fn with_usual_infinities(array: ArrayRef) -> ArrayRef {
+    if let Some(days) = array.as_primitive_opt::<Date32Type>() {
+        return Arc::new(days.unary::<_, Date32Type>(|it| it.max(-i32::MAX)));
+    }
+    let Some(times) = array.as_primitive_opt::<TimestampMicrosecondType>() else { return array };
+    let raised = times.unary::<_, TimestampMicrosecondType>(|it| it.max(-i64::MAX));
+    Arc::new(raised.with_data_type(array.data_type().clone()))
+}
+
 async fn write_parquet(
     client: &Client,
     query: &str,
@@ -235,12 +246,11 @@ async fn write_parquet(
             {
                 let strictly = CastOptions { safe: false, ..CastOptions::default() };
                 return cast_with_options(array, ty, &strictly)
+                    .map(with_usual_infinities)
                     .with_context(|| format!("column \"{name}\""));
             }
             let texts = arrow::compute::cast(array, &DataType::Utf8)?;
-            if let Some(scale) = least_scale(texts.as_string()) {
-                scales.entry(at).and_modify(|least| *least = scale.min(*least)).or_insert(scale);
-            }
+            scales.entry(at).or_insert_with(Scales::default).note(texts.as_string());
             exactly(texts.as_string(), ty).with_context(|| {
                 widened.insert(at, wider(ty));
                 format!("column \"{name}\" needs a wider type")
@@ -265,9 +275,17 @@ async fn write_parquet(
     };
     let (_, rows) = read(client, query, write).await?;
     writer.write(&concat_batches(&schema, &waiting)?)?;
-    for (at, scale) in scales.into_iter().filter(|it| !schema.field(it.0).data_type().is_string()) {
-        let key = scale_key(schema.field(at).name());
-        writer.append_key_value_metadata(KeyValue::new(key, scale.to_string()));
+    for (at, scales) in scales.into_iter().filter(|it| !schema.field(it.0).data_type().is_string())
+    {
+        let (name, Some(least)) = (schema.field(at).name(), scales.least) else { continue };
+        writer.append_key_value_metadata(KeyValue::new(scale_key(name), least.to_string()));
+        if scales.loses_zeros() {
+            eprintln!(
+                "{} column \"{name}\" has several scales, and a number in Parquet has none of its own. Its values are \
+                 exact, but 1.50 may come back as 1.5; to keep such zeros, cast it to text",
+                style("note:").yellow().bold()
+            );
+        }
     }
     writer.into_inner()?.flush()?;
     Ok(rows)
