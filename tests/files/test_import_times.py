@@ -192,3 +192,25 @@ def test_a_stray_quote_is_not_dropped_and_swallows_no_rows(table, notes):
     rows = "".join(f"2026-03-01,T{at},{note}\n" for at, note in enumerate(notes))
     said = table.load("time,turbine,note\n" + rows)
     assert 'line 2, column "note"' in said and "quote" in said and table.rows() == []
+
+
+@pytest.mark.parametrize("files", [[["01:50", "02:50", "02:00", "02:50"]], [["01:50", "02:50"], ["02:00", "02:50"]]])
+def test_the_second_pass_begins_where_the_clock_goes_back_in_any_file(table, files):
+    said = table.load([csv(*(f"2025-10-26 {it}" for it in clocks)) for clocks in files], *PARIS, "--repeated-hour", "in-order")
+    assert "replaced" not in said and [time[11:] for time, _ in table.rows()] == ["23:50", "00:50", "01:00", "01:50"]
+
+
+def test_in_order_refuses_a_file_whose_newest_row_comes_first(table):
+    said = table.load(csv(*(f"2025-10-26 0{hour}:00" for hour in "3221")), *PARIS, "--repeated-hour", "in-order")
+    assert "line 3" in said and "order of time" in said and table.rows() == []
+
+
+@pytest.mark.parametrize("periods", [["08:00-08:10", "08:10-08:30"], ["08:00-09:00", "09:00-10:00"], ["06:00 - 10:00"]])
+def test_the_end_of_a_period_is_not_taken_for_a_zone(table, periods):
+    said = table.load(csv(*(f"2026-03-01 {it}" for it in periods)))
+    assert "line 2" in said and "period" in said and table.rows() == []
+
+
+def test_an_offset_west_of_greenwich_is_no_period(table):
+    table.load([csv("2026-03-01 04:00-05:00", "2026-03-01 05:00-05:00"), csv("2026-03-01T08:00:00-03:30")])
+    assert [time[11:] for time, _ in table.rows()] == ["09:00", "10:00", "11:30"]

@@ -91,3 +91,23 @@ def test_files_whose_folders_have_a_column_that_the_table_lacks_replace_nothing(
     assert table.cluster.value(f"SELECT kw FROM {table.name}") == 1
     assert load(table, second, "--ignore", "turbine") == ""
     assert table.cluster.value(f"SELECT kw FROM {table.name}") == 2
+
+
+def test_duckdbs_folder_for_a_null_is_not_taken_for_a_text(table, tmp_path):
+    table.cluster.sql(f"CREATE TABLE {table.name} (kw float8, site text)")
+    file = write(tmp_path / "site=NULL" / "0.parquet", kw=[1.0])
+    assert "--null NULL" in load(table, file)
+    assert load(table, file, "--null", "NULL") == load(table, file, "--set", "site=NULL") == ""
+    assert table.cluster.sql(f"SELECT site FROM {table.name} ORDER BY 1") == [("NULL",), (None,)]
+
+
+@pytest.mark.parametrize("log", ["_delta_log/0.json", ".hoodie/hoodie.properties", "metadata/v1.metadata.json"])
+def test_no_part_of_a_table_with_a_log_is_imported(table, tmp_path, log):
+    file = write(tmp_path / "table" / "data" / "turbine=T1" / "0.parquet", time=TIMES, kw=[1.0, 2.0])
+    (tmp_path / "table" / log).parent.mkdir()
+    (tmp_path / "table" / log).touch()
+    (tmp_path / "link").symlink_to(file.parents[1])
+    table.create()
+    for named in file, *file.parents[:3], tmp_path / "link":
+        assert "deleted rows" in load(table, named)
+    assert table.rows() == []

@@ -90,12 +90,24 @@ def relay_losing_the_first_copys_reply(listener, port):
                 threading.Thread(target=pump, args=way, daemon=True).start()
 
 
+def load_losing_a_reply(cluster, table, file):
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        arguments = (listener, cluster.node(1).port)
+        threading.Thread(target=relay_losing_the_first_copys_reply, args=arguments, daemon=True).start()
+        return load(cluster, table, file, url=f"postgres://trefoil@127.0.0.1:{listener.getsockname()[1]}/trefoil")
+
+
+def test_a_batch_is_sent_again_if_a_constant_fills_its_key(shared_cluster, tmp_path):
+    shared_cluster.sql("CREATE TABLE widened (time timestamptz PRIMARY KEY, v int)")
+    shared_cluster.sql("ALTER TABLE widened ADD blade text PRIMARY KEY")
+    (file := tmp_path / "narrow.csv").write_text("time,v\n2026-03-01,1\n2026-03-02,2\n")
+    assert "saved 2 rows" in load_losing_a_reply(shared_cluster, "widened", file).stdout
+    assert shared_cluster.value("SELECT count(*) FROM widened") == 2
+
+
 def test_a_lost_reply_duplicates_no_row_whose_time_is_a_default(shared_cluster, tmp_path):
     shared_cluster.sql("CREATE TABLE timed (time timestamptz DEFAULT now(), tag text, v int, PRIMARY KEY (time, tag))")
     (file := tmp_path / "untimed.csv").write_text("tag,v\na,1\nb,2\n")
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        arguments = (listener, shared_cluster.node(1).port)
-        threading.Thread(target=relay_losing_the_first_copys_reply, args=arguments, daemon=True).start()
-        done = load(shared_cluster, "timed", file, url=f"postgres://trefoil@127.0.0.1:{listener.getsockname()[1]}/trefoil")
+    done = load_losing_a_reply(shared_cluster, "timed", file)
     assert shared_cluster.value("SELECT count(*) FROM timed") == 2
     assert "may have been saved" in done.stderr and "may duplicate" in done.stderr

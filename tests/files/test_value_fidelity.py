@@ -6,6 +6,7 @@ from datetime import UTC, date, datetime, timedelta
 from decimal import Decimal
 from itertools import count
 
+import duckdb
 import pyarrow as pa
 import pyarrow.parquet as parquet
 import pytest
@@ -16,6 +17,7 @@ from harness.steps.reported_saves import load
 
 READINGS = "time timestamptz, tag text, v float8, PRIMARY KEY (time, tag)"
 PARIS = "--time-zone", "Europe/Paris"
+FINE = "2026-03-01 00:30:00.1234567"
 NAMES = (f"faithful_{number}" for number in count())
 
 
@@ -224,3 +226,71 @@ def test_an_export_comes_back_the_same(shared_cluster, tmp_path, ty, ending):
     trefoil("import", back, file, "--url", shared_cluster.url)
     there, again = (shared_cluster.sql(f"SELECT x::text FROM {it} ORDER BY 1") for it in (table, back))
     assert again == there and len(there) > 200
+
+
+@pytest.mark.parametrize("version", ["3.12.10", "2024.3.1"])
+def test_create_makes_no_date_of_a_version(shared_cluster, imported, version):
+    table, _ = imported(None, f"time;kw;firmware;serviced\n01.03.2026 10:00;1;{version};24.12.2025\n", "--date-order", "dmy")
+    assert shared_cluster.sql(f"SELECT firmware, serviced FROM {table}") == [(version, datetime(2025, 12, 24, tzinfo=UTC))]
+    assert "--key" in imported(None, f"firmware;at;kw\n{version};2026-03-01 10:00;1\n", "--date-order", "dmy")[1]
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        "kw,n,note,due\n-9999.0,-9999.0,n/a,9999-12-31\n800,-999,-9999.0,2026-03-01\n",
+        {
+            "kw": pa.array([-9999, 800], pa.float32()),
+            "n": [-9999, -999],
+            "note": pa.array(["n/a", "-9999.0"]).dictionary_encode(),
+            "due": [date(9999, 12, 31), date(2026, 3, 1)],
+        },
+    ],
+    ids=["csv", "parquet"],
+)
+def test_a_mark_for_null_holds_in_any_format_and_any_spelling_of_its_number(shared_cluster, imported, content):
+    table, _ = imported("kw float8, n int, note text, due date", content, "--null", "-9999", "--null", "n/a", "--null", "9999-12-31")
+    assert shared_cluster.sql(f"TABLE {table} ORDER BY kw") == [(800, -999, "-9999.0", date(2026, 3, 1)), (None,) * 4]
+
+
+@pytest.mark.parametrize(
+    "flag", ["--no-header", "--skip=1", "--skip-after-header=1", "--skip-footer=1", "--delimiter=;", "--encoding=latin1", "--spaces=trim"]
+)
+def test_a_flag_that_parquet_would_ignore_is_refused(imported, flag):
+    assert f"{flag.split('=')[0]} is only for CSV" in imported("x int", {"x": [1]}, flag)[1]
+
+
+@pytest.mark.parametrize("content", [f"a,b\n{FINE},{FINE}\n", dict.fromkeys("ab", pa.array([FINE]).cast(pa.timestamp("ns")))], ids=["csv", "parquet"])
+def test_nanoseconds_outside_the_key_are_rounded_as_by_sql(shared_cluster, imported, content):
+    table, _ = imported("a timestamptz, b timestamp", content)
+    assert [it.microsecond for it in shared_cluster.sql(f"TABLE {table}")[0]] == [123_457, 123_457]
+
+
+def test_an_import_changes_a_row_of_an_ordinary_table_only_if_it_is_asked_to(shared_cluster, imported, tmp_path):
+    table, _ = imported("turbine text PRIMARY KEY, kw int", "turbine,kw\nT1,2000\n")
+    assert load(shared_cluster, table, file := tmp_path / "in.csv", "--key", "turbine").returncode == 0
+    file.write_text("turbine,kw\nT1,3000\n")
+    said = load(shared_cluster, table, file).stderr
+    assert "23505" in said and "--on-duplicate replace" in said and shared_cluster.value(f"SELECT kw FROM {table}") == 2000
+    assert load(shared_cluster, table, file, "--on-duplicate", "replace").returncode == 0
+    assert shared_cluster.value(f"SELECT kw FROM {table}") == 3000
+
+
+def test_an_export_answers_in_the_connections_zone_and_spells_times_in_utc(shared_cluster, tmp_path):
+    query = "SELECT t::date AS day, t FROM (VALUES (timestamptz '2026-03-01 20:00Z')) v (t)"
+    flags = {"env": {"PGTZ": "Asia/Tokyo"}}
+    assert trefoil("export", query, "-", "--url", shared_cluster.url, **flags).stdout == "day,t\n2026-03-02,2026-03-01 20:00:00+00\n"
+    trefoil("export", query, file := tmp_path / "out.parquet", "--url", shared_cluster.url, **flags)
+    assert parquet.read_table(file).to_pylist() == [{"day": date(2026, 3, 2), "t": datetime(2026, 3, 1, 20, tzinfo=UTC)}]
+
+
+def test_duckdb_reads_exported_infinities_as_such(shared_cluster, tmp_path):
+    query = "SELECT t::date AS a, t::timestamp AS b, t::timestamptz AS c FROM (VALUES ('-infinity'), ('infinity')) v (t)"
+    trefoil("export", query, file := tmp_path / "out.parquet", "--url", shared_cluster.url)
+    assert duckdb.sql(f"SELECT a::text, b::text, c::text FROM '{file}' ORDER BY 1").fetchall() == [("-infinity",) * 3, ("infinity",) * 3]
+
+
+@pytest.mark.parametrize(("values", "loses_zeros"), [("(1.50), (2.5)", True), ("(1.50), (2.125), (100.00)", False)])
+def test_an_export_says_if_parquet_cannot_keep_last_zeros(shared_cluster, tmp_path, values, loses_zeros):
+    done = trefoil("export", f"SELECT x FROM (VALUES {values}) v (x)", tmp_path / "out.parquet", "--url", shared_cluster.url)
+    assert ("several scales" in done.stderr) == loses_zeros

@@ -31,7 +31,7 @@ pub struct Loader {
     second: Option<Client>,
     login: Login,
     attempt: Attempt,
-    /// The columns of the table's key. A row that leaves one to its default may not replace itself.
+    /// Columns of the table's key. A row that leaves one to its default may not replace itself.
     pub key: Vec<String>,
 }
 

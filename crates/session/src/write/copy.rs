@@ -122,7 +122,7 @@ impl CopyIn {
         format: &CopyFormat,
         CopyOptions { attempt, on_duplicate }: CopyOptions,
     ) -> Result<Self> {
-        load.duplicates.rule = on_duplicate.unwrap_or(load.duplicates.rule);
+        load.follow_rule(on_duplicate);
         let columns = copied_columns(&load.table, names)?;
         load.attempt = attempt.map(|it| load.own_attempt(it));
         load.assign(&columns);

@@ -44,6 +44,14 @@ impl Load {
         self.duplicates.is_unordered = target.conflict.is_none() && !query.is_ordered();
     }
 
+    /// Has it go by the rule that its client has `asked` for, or else by its table's. To SQL, a key that an ordinary
+    /// table has is an error. Rows that are sent again after a fault may only repeat their values there.
+    pub(super) fn follow_rule(&mut self, asked: Option<OnDuplicate>) {
+        let is_ordinary = self.table.declaration.kind == TableKind::Keyed;
+        let usual = if is_ordinary { OnDuplicate::Match } else { self.duplicates.rule };
+        self.duplicates.rule = asked.unwrap_or(usual);
+    }
+
     /// Whether its rows would change those that have their keys.
     fn is_upsert(&self) -> bool {
         !self.table.has_no_key() && matches!(self.on_conflict, OnConflict::Update(_))

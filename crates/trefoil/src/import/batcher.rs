@@ -1,6 +1,6 @@
 //! Has a file's chunks encoded on several threads, and gathers their rows into batches, in order.
 
-use std::collections::{HashSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -9,6 +9,7 @@ use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 
 use super::encoder::{Encoded, Encoder};
+use super::passes::Passes;
 use super::repeats::Repeats;
 use super::source::Source;
 use crate::definition::Definition;
@@ -17,6 +18,8 @@ use crate::loader::BATCH_BYTES;
 /// More would only wait for the cluster.
 const MOST_THREADS: usize = 6;
 const NO_ROOM: &str = "cannot keep the rows' keys in a temporary file; TMPDIR names its folder";
+const OUT_OF_ORDER: &str = "its time is ambiguous, and in-order cannot place it, since its series has had a later \
+    time already\nGive the files and their rows in the order of time, or give --repeated-hour earlier or later.";
 
 /// Some rows of one file, ready to be sent.
 pub struct Batch {
@@ -34,6 +37,7 @@ pub struct Batch {
 pub struct Batcher {
     table: Arc<Definition>,
     repeats: Repeats,
+    passes: Passes,
     batches: mpsc::Sender<Batch>,
     batches_sent: u128,
     file: OpenFile,
@@ -46,21 +50,22 @@ struct OpenFile {
     /// Whether it leaves the key's time to a default, which each batch works out anew.
     lacks_time: bool,
     lacking: Vec<String>,
-    /// The keys that it has had with a time that comes twice.
-    seen_once: HashSet<u128>,
     rows: Vec<u8>,
     places: Vec<u64>,
 }
 
 impl Batcher {
     pub fn new(table: Arc<Definition>, batches: mpsc::Sender<Batch>) -> Self {
-        Self { table, batches, batches_sent: 0, repeats: Repeats::new(), file: OpenFile::default() }
+        let (passes, file) = Default::default();
+        Self { table, batches, batches_sent: 0, repeats: Repeats::new(), passes, file }
     }
 
     /// For a thread that may block.
     pub fn add_file(&mut self, mut source: Source, encoder: Encoder) -> Result<()> {
         let (table, columns) = (&self.table, encoder.columns());
-        self.repeats.begin(columns.iter().filter(|it| !table.is_key(it)).cloned().collect());
+        let values = Vec::from_iter(columns.iter().filter(|it| !table.is_key(it)).cloned());
+        self.passes.begin(&values);
+        self.repeats.begin(values);
         let lacks_time = !table.time.is_empty() && !columns.contains(&table.time);
         let (unit, lacking) = (source.unit, source.lacking.clone());
         self.file = OpenFile { columns, unit, lacks_time, lacking, ..OpenFile::default() };
@@ -82,11 +87,14 @@ impl Batcher {
         }
     }
 
-    fn add(&mut self, Encoded { bytes, rows, later }: Encoded) -> Result<()> {
+    fn add(&mut self, Encoded { bytes, rows, clocks, later }: Encoded) -> Result<()> {
         let (mut start, mut later) = (0, later.iter().peekable());
         for (at, row) in rows.iter().enumerate() {
+            let pass = clocks.get(at).map_or(Some(0), |it| self.passes.choose(it.0, it.1));
+            let pass =
+                pass.with_context(|| format!("{} {}: {OUT_OF_ORDER}", self.file.unit, row.place))?;
             let (bytes, key) = match later.next_if(|it| it.0 == at) {
-                Some((_, bytes, key)) if !self.file.seen_once.insert(row.key) => (&bytes[..], *key),
+                Some((_, bytes, key)) if pass == 1 => (&bytes[..], *key),
                 _ => (&bytes[start..row.end], row.key),
             };
             start = row.end;

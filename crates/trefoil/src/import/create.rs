@@ -10,6 +10,7 @@ use arrow::datatypes::{DataType, Float64Type, Int64Type};
 use trefoil_model::{ColumnType, OnDuplicate};
 
 use super::columns::{Column, ColumnOptions, Fate, plain_name};
+use super::date_forms::Forms;
 use super::encoder::Conventions;
 use super::numbers::lack_a_flag;
 use super::source::{Source, Values};
@@ -46,6 +47,10 @@ struct Draft {
 }
 
 impl Draft {
+    fn is_time(&self) -> bool {
+        self.ty == ColumnType::Timestamp || self.name == "time"
+    }
+
     fn sql_type(&self) -> &str {
         let is_decimal = self.has_scale || self.sample.iter().any(|it| it.data_type().is_decimal());
         if is_decimal && self.ty == ColumnType::Float64 { "numeric" } else { self.ty.sql_name() }
@@ -111,8 +116,9 @@ impl CreateOptions {
                 );
             }
         }
+        keep_doubtful_dates_as_texts(&mut drafts, key.first())?;
         if key.is_empty() {
-            let is_time = |it: &&Draft| it.ty == ColumnType::Timestamp || it.name == "time";
+            let is_time = |it: &&Draft| it.is_time();
             let time = drafts.iter().find(is_time).with_context(|| {
                 format!(
                     "no column has times; name it with --key, and give any --time-format.{}",
@@ -260,6 +266,28 @@ fn type_of(
         () if is_time && !all().any(has_one_mark) => ColumnType::Timestamp,
         () => ColumnType::Text,
     }
+}
+
+/// SQL reads many a version or code as a date, and nothing would give its text back. The key's `time` may be given.
+fn keep_doubtful_dates_as_texts(drafts: &mut [Draft], time: Option<&String>) -> Result<()> {
+    let is_it = |it: &Draft| time.map_or(it.is_time(), |name| it.name == *name);
+    let Some(at) = drafts.iter().position(is_it) else { return Ok(()) };
+    let (name, of_key) = (drafts[at].name.clone(), Forms::of(&drafts[at].sample[0]));
+    let is_doubtful = time.is_none() && name != "time" && drafts[at].sample.len() == 1;
+    for draft in drafts.iter_mut().filter(|it| it.is_time() && it.name != name) {
+        if let [only] = &draft.sample[..]
+            && !Forms::of(only).are_surely_times(&of_key)
+        {
+            draft.ty = ColumnType::Text;
+        }
+        ensure!(
+            !(is_doubtful && of_key.may_be_versions()),
+            "column \"{name}\" may have dates or versions, and \"{}\" may have times too\nGive --key with the time, \
+             and then the columns that tell series apart.",
+            draft.name
+        );
+    }
+    Ok(())
 }
 
 fn check_tells_apart(key: &[&Draft]) -> Result<()> {

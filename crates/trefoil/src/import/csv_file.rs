@@ -15,10 +15,11 @@ use trefoil_model::ColumnType;
 use trefoil_sql::literal::Charset;
 
 use super::columns::{Column, ColumnOptions, Fate};
+use super::nulls::Nulls;
 use super::source::{Chunk, Source, Values};
 use crate::csv::{Rows, bare_fields, fields, has_stray_quote, is_padded, unquoted};
 use crate::definition::Definition;
-use crate::file_format::{is_gzip, is_standard_stream};
+use crate::file_format::{Format, is_gzip, is_standard_stream};
 
 const CHUNK_BYTES: usize = 512 << 10;
 /// Those that are looked for in a header. Of two that do as well, the later is taken.
@@ -52,10 +53,6 @@ pub struct CsvOptions {
     #[arg(long, value_name = "NAME", value_parser = encoding)]
     encoding: Option<Charset>,
 
-    /// What stands for null. It may be given several times [default: a field with nothing in it]
-    #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
-    null: Vec<String>,
-
     /// What to do with spaces around a field, outside quotes [default: trim if the header has them too, or
     /// a number or a time in the same row]
     #[arg(long)]
@@ -83,7 +80,7 @@ fn encoding(name: &str) -> Result<Charset> {
 /// `table` is none if it is still to be made.
 pub fn open(
     file: &Path,
-    options: &CsvOptions,
+    (options, nulls): (&CsvOptions, &Nulls),
     (table, columns): (Option<&Definition>, &ColumnOptions),
     bar: &ProgressBar,
 ) -> Result<Source> {
@@ -144,9 +141,9 @@ pub fn open(
         rows.next(&mut Vec::new())?;
     }
 
-    let (options, mut has_ended) = (Arc::new(options), false);
+    let (options, mut has_ended) = (Arc::new((options, nulls.clone())), false);
     let mut next = move || -> Result<Option<Chunk>> {
-        let footer = usize::from(options.skip_footer);
+        let footer = usize::from(options.0.skip_footer);
         while !has_ended && (waiting.text.len() < CHUNK_BYTES || waiting.rows.len() <= footer) {
             has_ended = !waiting.read(&mut rows, least)?;
         }
@@ -254,7 +251,7 @@ impl Lines {
         std::mem::replace(self, Self { text, rows, numbers, ..*self })
     }
 
-    fn parse(&self, options: &CsvOptions, columns: &[Column]) -> Result<Values> {
+    fn parse(&self, (options, nulls): &(CsvOptions, Nulls), columns: &[Column]) -> Result<Values> {
         let text = options.text(&self.text).map_err(|(at, why)| {
             let (row, line) = &self.rows[self.rows.partition_point(|it| it.0.end <= at)];
             let column =
@@ -278,7 +275,8 @@ impl Lines {
             } else {
                 bare_fields(row, options.delimiter(), &mut written);
             }
-            if let Err(fault) = options.add_row(&written, has_quotes, columns, &mut texts) {
+            if let Err(fault) = options.add_row(&written, has_quotes, (columns, nulls), &mut texts)
+            {
                 bail!("line {line}{fault}");
             }
         }
@@ -288,6 +286,37 @@ impl Lines {
 }
 
 impl CsvOptions {
+    /// Refuses a flag that one of an import's files would ignore. Every other flag applies to all formats.
+    pub fn check_for(&self, formats: &[Format]) -> Result<()> {
+        let Self { no_header, skip, skip_after_header, skip_footer, delimiter, encoding, spaces } =
+            self;
+        // These only say how a text is laid out, so Parquet files may stand beside those that need them.
+        let of_layout = [
+            ("--no-header", *no_header),
+            ("--skip", *skip > 0),
+            ("--delimiter", delimiter.is_some()),
+            ("--encoding", encoding.is_some()),
+        ];
+        let of_rows = [
+            ("--skip-after-header", *skip_after_header > 0),
+            ("--skip-footer", *skip_footer > 0),
+            ("--spaces", spaces.is_some()),
+        ];
+        let has_csv = formats.contains(&Format::Csv);
+        for format in formats {
+            let ignored = match format {
+                Format::Csv => None,
+                Format::Parquet => {
+                    of_layout.iter().filter(|_| !has_csv).chain(&of_rows).find(|it| it.1)
+                }
+            };
+            if let Some((flag, _)) = ignored {
+                bail!("{flag} is only for CSV; import Parquet files without it");
+            }
+        }
+        Ok(())
+    }
+
     fn delimiter(&self) -> u8 {
         self.delimiter.unwrap_or(b',')
     }
@@ -326,7 +355,7 @@ impl CsvOptions {
         &self,
         fields: &[&str],
         has_quotes: bool,
-        columns: &[Column],
+        (columns, nulls): (&[Column], &Nulls),
         texts: &mut [StringViewBuilder],
     ) -> Result<()> {
         let is_blank = |field: &str| matches!(field.trim_ascii(), "" | "\"\"");
@@ -362,15 +391,15 @@ impl CsvOptions {
                 );
                 continue;
             }
-            let is_null = |text: &str| self.null.iter().any(|it| it == text);
+            let is_null = |text: &str| nulls.has(text, column.ty);
             let bytes =
                 if has_quotes { unquoted(field.as_bytes()) } else { field.as_bytes().into() };
             let text = if has_quotes { str::from_utf8(&bytes)? } else { field };
             // Only a text can be empty, or be what stands for null.
             let is_null = match column.ty {
-                ColumnType::Text if self.null.is_empty() => field.is_empty(),
+                ColumnType::Text if nulls.is_empty() => field.is_empty(),
                 ColumnType::Text => is_null(field) || is_null(written),
-                _ => text.is_empty() || is_null(text) || is_null(written),
+                _ => text.is_empty() || is_null(text) || written != text && is_null(written),
             };
             ensure!(
                 is_null || !(column.is_tag && spaces.is_none() && is_padded(field.as_bytes())),

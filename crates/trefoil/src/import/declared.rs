@@ -22,7 +22,7 @@ pub fn convert(
     Conventions { times, numbers }: &Conventions,
 ) -> Converted<ArrayRef> {
     let clocks = || {
-        let read = times.of_clocks().read(array)?.0.into_iter();
+        let read = times.of_clocks().read_rounded(array)?.into_iter();
         Ok(read.map(|time| time.map(|[time, _]| since_2000(time))))
     };
     let day = |time| match time {

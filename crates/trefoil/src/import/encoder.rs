@@ -44,7 +44,9 @@ pub struct Encoder {
 pub struct Encoded {
     pub bytes: Vec<u8>,
     pub rows: Vec<Row>,
-    /// The rows whose times come twice, each as it is if its series has had that time before.
+    /// For each row, if the series' clocks are followed: a hash of its series, and what its time may mean.
+    pub clocks: Vec<(u128, Instants)>,
+    /// The rows whose times come twice, each as it is in the second pass.
     pub later: Vec<(usize, Vec<u8>, u128)>,
 }
 
@@ -133,7 +135,7 @@ impl Encoder {
             self.sent.iter().filter(|&&at| self.table.is_key(&self.table.columns[at])).count();
         let instants =
             |cell: Cell| times.and_then(|(times, pick)| times[pick.of(cell)]).unwrap_or_default();
-        // Returns the hash of its key, in which the time's nanoseconds do not count.
+        // Returns the hashes of its series and of its key, in which the time's nanoseconds do not count.
         let put = |cell: Cell, out: &mut Vec<u8>| {
             out.extend_from_slice(&(writers.len() as u16).to_be_bytes());
             let mut tags = out.len()..out.len();
@@ -148,7 +150,8 @@ impl Encoder {
                 }
             }
             let series = xxh3_128(&out[tags]);
-            xxh3_128_with_seed(&series.to_le_bytes(), instants(cell)[cell.instant] as u64)
+            let time = instants(cell)[cell.instant];
+            (series, xxh3_128_with_seed(&series.to_le_bytes(), time as u64))
         };
 
         let comes_twice = |column: &Option<(Typed, Pick)>, cell: Cell| {
@@ -156,6 +159,7 @@ impl Encoder {
             times[pick.of(cell)].is_some_and(|[earlier, later]| earlier != later)
         };
 
+        let is_followed = times.is_some() && self.conventions.times.are_in_order();
         let mut encoded = Encoded::default();
         for (row, &place) in values.places.iter().enumerate() {
             for column in 0..unpivoted.len().max(1) {
@@ -163,7 +167,8 @@ impl Encoder {
                 let [earlier, later] = instants(cell);
                 if unpivoted.get(column).is_some_and(|it| !it.has(row)) {
                     if earlier != later {
-                        let key = put(cell, &mut Vec::new());
+                        let (series, key) = put(cell, &mut Vec::new());
+                        encoded.clocks.push((series, [earlier, later]));
                         encoded.later.push((encoded.rows.len(), Vec::new(), key));
                         encoded.rows.push(Row { end: encoded.bytes.len(), place, key });
                     }
@@ -171,7 +176,7 @@ impl Encoder {
                 }
                 if earlier != later {
                     let mut bytes = Vec::new();
-                    let key = put(Cell { instant: 1, ..cell }, &mut bytes);
+                    let (_, key) = put(Cell { instant: 1, ..cell }, &mut bytes);
                     encoded.later.push((encoded.rows.len(), bytes, key));
                 } else if let Some(at) = typed.iter().position(|it| comes_twice(it, cell)) {
                     anyhow::bail!(
@@ -181,7 +186,8 @@ impl Encoder {
                         self.table.columns[self.sent[at]]
                     );
                 }
-                let key = put(cell, &mut encoded.bytes);
+                let (series, key) = put(cell, &mut encoded.bytes);
+                encoded.clocks.extend(is_followed.then_some((series, [earlier, later])));
                 if encoded.rows.is_empty() {
                     // Most rows are about as long as the first, and a buffer that grew would be copied.
                     let rows = values.places.len() * unpivoted.len().max(1);
@@ -243,6 +249,10 @@ impl Encoder {
             return declared::convert((array, scale), ty, &self.conventions).map(Typed::Other);
         }
         match self.table.types[column] {
+            // Only the key's time takes what was rounded off it.
+            ColumnType::Timestamp if self.table.columns[column] != self.table.time => {
+                times.read_rounded(array).map(|times| Typed::Times(times, RoundedOff::default()))
+            }
             ColumnType::Timestamp => {
                 times.read(array).map(|(times, rest)| Typed::Times(times, rest))
             }

@@ -24,6 +24,8 @@ pub struct Key {
     names: String,
     is_guessed: bool,
     is_confirmed: bool,
+    /// By `--on-duplicate`.
+    asked: Option<OnDuplicate>,
 }
 
 impl Key {
@@ -33,10 +35,10 @@ impl Key {
         table: &Definition,
         given: &[String],
         create: bool,
+        asked: Option<OnDuplicate>,
         client: &Client,
     ) -> Result<Self> {
-        let own = std::iter::once(&table.time).chain(&table.tags).filter(|it| table.is_key(it));
-        let own = Vec::from_iter(own.map(|it| plain_name(it)));
+        let own = Vec::from_iter(table.key().iter().map(|it| plain_name(it)));
         let is_confirmed = BTreeSet::from_iter(&own) == BTreeSet::from_iter(given);
         ensure!(
             is_confirmed || given.is_empty() || create,
@@ -59,15 +61,15 @@ impl Key {
             quoted_text(&name)
         );
         let is_guessed = is_marked || !client.run(&commented).await?.rows.is_empty();
-        Ok(Self { names: own.join(","), is_guessed, is_confirmed })
+        Ok(Self { names: own.join(","), is_guessed, is_confirmed, asked })
     }
 
     /// The rule for a file's rows, unless it is the table's. The table is `lacking` these columns of the file's folders.
     pub fn rule(&self, lacking: &[String]) -> Option<OnDuplicate> {
-        match self.is_confirmed {
+        self.asked.or(match self.is_confirmed {
             true => self.is_guessed.then_some(OnDuplicate::Replace),
             false => (self.is_guessed || !lacking.is_empty()).then_some(OnDuplicate::Match),
-        }
+        })
     }
 
     /// A batch's error, with what to do about it if this rule has caused it.
@@ -78,10 +80,13 @@ impl Key {
         table: &Definition,
     ) -> anyhow::Error {
         let (text, key) = (format!("{error:#}"), &self.names);
-        if self.rule(&batch.lacking) != Some(OnDuplicate::Match)
-            || !text.contains("has its key and other values")
-        {
+        let fault = text.lines().next().unwrap_or_default();
+        if self.asked.is_some() || !text.contains("has its key and other values") {
             return error;
+        } else if self.rule(&batch.lacking) != Some(OnDuplicate::Match) {
+            return anyhow::anyhow!(
+                "{text}\nIf this is a correction, give --on-duplicate replace."
+            );
         }
         let (why, column) = match batch.lacking.first() {
             Some(name) => (
@@ -93,9 +98,8 @@ impl Key {
             }
         };
         anyhow::anyhow!(
-            "{}\nIt would replace rows, and {why}. If another column tells series apart, import all files into a new \
+            "{fault}\nIt would replace rows, and {why}. If another column tells series apart, import all files into a new \
              table, as with --create --key {key},{}. If this is a correction, give --key {key}.",
-            text.lines().next().unwrap_or_default(),
             column.map_or("COLUMN".into(), |it| plain_name(it))
         )
     }

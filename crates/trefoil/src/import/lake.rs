@@ -1,16 +1,20 @@
 //! Folders of files, and the columns that Hive, Spark and DuckDB keep in their names, as in `turbine=T1/0.parquet`.
 
+use std::collections::HashSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use arrow::array::{ArrayRef, StringViewArray};
 use percent_encoding::percent_decode_str;
+use trefoil_model::ColumnType;
 use walkdir::{DirEntry, WalkDir};
 
 use super::columns::{Column, ColumnOptions, plain_name};
+use super::nulls::Nulls;
 use super::source::{Chunk, Source};
 use crate::definition::Definition;
+use crate::file_format::Format;
 
 /// What a folder's name has for a null.
 const NULL: &str = "__HIVE_DEFAULT_PARTITION__";
@@ -30,12 +34,6 @@ pub fn files_in(paths: Vec<PathBuf>) -> Result<Vec<PathBuf>> {
             WalkDir::new(&path).min_depth(1).follow_links(true).sort_by_file_name().into_iter(),
         );
         while let Some(entry) = walk.next().transpose()? {
-            if LOGS.iter().any(|log| entry.file_name() == *log) {
-                bail!(
-                    "{} is the log of a table whose files include deleted rows\nWrite that table to plain Parquet first.",
-                    entry.path().display()
-                );
-            }
             match (is_hidden(&entry), entry.file_type().is_dir()) {
                 (true, true) => walk.skip_current_dir(),
                 (false, false) => files.push(entry.into_path()),
@@ -44,7 +42,38 @@ pub fn files_in(paths: Vec<PathBuf>) -> Result<Vec<PathBuf>> {
         }
         ensure!(files.len() > before, "the folder {} has no files", path.display());
     }
-    Ok(files)
+    check_have_no_log(&files).map(|()| files)
+}
+
+/// Refuses files anywhere within a table that has a log, however they were named. No such table keeps its rows as CSV.
+fn check_have_no_log(files: &[PathBuf]) -> Result<()> {
+    let mut seen = HashSet::new();
+    for file in files.iter().filter(|it| !matches!(Format::of(it, None), Ok(Format::Csv))) {
+        // The file may be a link into such a table, or out of one. If it is missing, reading it will say so.
+        let places = [file, file.parent().unwrap_or(file)].map(|it| it.canonicalize().ok());
+        for folder in places.iter().flatten().flat_map(|it| it.ancestors()) {
+            if seen.insert(folder.to_owned())
+                && let Some(log) = log_in(folder)
+            {
+                bail!(
+                    "{} is the log of a table whose files include deleted rows\nWrite that table to plain Parquet first, \
+                     outside its folder.",
+                    log.display()
+                );
+            }
+        }
+    }
+    Ok(())
+}
+
+fn log_in(folder: &Path) -> Option<PathBuf> {
+    let of_iceberg = || {
+        let entries = folder.join("metadata").read_dir().ok()?;
+        let is_log =
+            |it: &std::fs::DirEntry| it.file_name().to_string_lossy().contains(".metadata.json");
+        entries.flatten().find(is_log).map(|it| it.path())
+    };
+    LOGS.iter().map(|log| folder.join(log)).find(|it| it.exists()).or_else(of_iceberg)
 }
 
 /// Spark leaves markers, checksums and unfinished files beside its data, as in `_SUCCESS` and `_temporary`.
@@ -74,7 +103,7 @@ pub fn add_partitions(
     source: &mut Source,
     file: &Path,
     table: Option<&Definition>,
-    flags: &ColumnOptions,
+    (flags, nulls): (&ColumnOptions, &Nulls),
 ) -> Result<()> {
     let (own, mut values) = (source.names.len(), Vec::new());
     for (name, value) in partitions(file)?.into_iter().rev() {
@@ -87,6 +116,13 @@ pub fn add_partitions(
             source.lacking.push(name);
             continue;
         }
+        let ty = table.and_then(|it| Some(it.types[flags.find(it, &name, &source.names)?]));
+        let value = value.filter(|it| !nulls.has(it, ty.unwrap_or(ColumnType::Text)));
+        // DuckDB up to 1.4 names the folder of a null so, and that of such a text too.
+        ensure!(
+            value.as_deref() != Some("NULL"),
+            "its folder {name}=NULL is ambiguous\nGive --null NULL if that is no value, or --set {column}=NULL for a text."
+        );
         source.names.insert(own, name);
         values.insert(0, value);
     }

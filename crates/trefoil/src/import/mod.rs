@@ -6,12 +6,16 @@ mod batcher;
 mod columns;
 mod create;
 mod csv_file;
+mod date_forms;
 mod declared;
 mod encoder;
 mod guessed_key;
 mod lake;
+mod nulls;
 mod numbers;
 mod parquet_file;
+mod passes;
+mod periods;
 mod repeats;
 mod source;
 mod time_format;
@@ -26,12 +30,14 @@ use anyhow::{Context, Result, anyhow};
 use console::style;
 use serde_json::json;
 use tokio::sync::mpsc;
+use trefoil_model::{ColumnType, OnDuplicate};
 
 use self::batcher::{Batch, Batcher};
 use self::encoder::{Conventions, Encoder};
 use self::guessed_key::Key;
+use self::nulls::Nulls;
 use self::times::Times;
-use crate::client;
+use crate::client::{self, Client, quoted_text};
 use crate::definition::Definition;
 use crate::display::{self, count, counted};
 use crate::file_format::{Format, is_standard_stream};
@@ -51,6 +57,16 @@ pub struct Options {
     /// The files' format, if their names do not say
     #[arg(long)]
     format: Option<Format>,
+
+    /// What stands for null, in files and in their folders' names. It may be given several times [default: a field of
+    /// CSV with nothing in it]
+    #[arg(long, value_name = "TEXT", allow_hyphen_values = true)]
+    null: Vec<String>,
+
+    /// What a row does to a stored one with its key and other values [default: as the table says; match for an
+    /// ordinary table]
+    #[arg(long, value_name = "RULE", value_parser = ["replace", "match"])]
+    on_duplicate: Option<String>,
 
     #[command(flatten)]
     client: client::Options,
@@ -72,10 +88,25 @@ pub struct Options {
 }
 
 pub async fn run(options: Options) -> Result<()> {
-    let Options { table, files, format, client, csv, columns, numbers, times, create } = options;
+    let Options {
+        table,
+        files,
+        format,
+        null,
+        on_duplicate,
+        client,
+        csv,
+        columns,
+        numbers,
+        times,
+        create,
+    } = options;
     numbers.check()?;
+    let on_duplicate = on_duplicate.as_deref().map(str::parse::<OnDuplicate>).transpose()?;
+    let nulls = Nulls::new(null, numbers);
     let files = lake::files_in(files)?;
     let formats = files.iter().map(|file| Format::of(file, format)).collect::<Result<Vec<_>>>()?;
+    csv.check_for(&formats)?;
     let size = |file: &PathBuf| match is_standard_stream(file) {
         true => Ok(0),
         false => {
@@ -92,10 +123,10 @@ pub async fn run(options: Options) -> Result<()> {
     let (paths, progress) = (files.clone(), bar.clone());
     let open = move |at: usize, table: Option<&Definition>, columns: &_| {
         let mut source = match formats[at] {
-            Format::Csv => csv_file::open(&paths[at], &csv, (table, columns), &progress),
-            Format::Parquet => parquet_file::open(&paths[at], &progress),
+            Format::Csv => csv_file::open(&paths[at], (&csv, &nulls), (table, columns), &progress),
+            Format::Parquet => parquet_file::open(&paths[at], &nulls, &progress),
         }?;
-        lake::add_partitions(&mut source, &paths[at], table, columns).map(|()| source)
+        lake::add_partitions(&mut source, &paths[at], table, (columns, &nulls)).map(|()| source)
     };
     let (definition, mut first) = match Definition::read_any(&loader.client, name).await {
         Err(error) if format!("{error:#}").contains("42P01") => {
@@ -111,9 +142,7 @@ pub async fn run(options: Options) -> Result<()> {
         definition => (definition?, None),
     };
 
-    // A hypertable without a key also tells its rows apart by their times.
-    let places_rows = |it: &&String| definition.is_key(it) || **it == definition.time;
-    loader.key = definition.columns.iter().filter(places_rows).cloned().collect();
+    loader.key = unsteady_key(&definition, &loader.client).await?;
     let mut advice = match definition.has_key() {
         true => "Importing the same rows again duplicates nothing.",
         false => "The table has no key, so importing them again would duplicate them.",
@@ -122,7 +151,7 @@ pub async fn run(options: Options) -> Result<()> {
         (Arc::new(definition), mpsc::channel(1), files.len());
     let (into, encoded_for) = (name.quoted(), definition.clone());
     let key = create.key(&columns, &[]);
-    let key = Key::of(&encoded_for, &key, create.create, &loader.client).await?;
+    let key = Key::of(&encoded_for, &key, create.create, on_duplicate, &loader.client).await?;
     let reading = tokio::task::spawn_blocking(move || {
         let mut batcher = Batcher::new(definition.clone(), batches);
         for at in 0..count_of_files {
@@ -172,6 +201,24 @@ pub async fn run(options: Options) -> Result<()> {
     let ok = style("ok:").green().bold();
     say!("{ok} saved {} rows of {files} in {took}{repeats}", count(saved));
     Ok(())
+}
+
+/// The columns that tell a table's rows apart, but for those whose default is the same each time.
+async fn unsteady_key(table: &Definition, client: &Client) -> Result<Vec<String>> {
+    let query = format!(
+        "SELECT column_name FROM information_schema.columns WHERE table_schema = {} AND table_name = {}
+        AND column_default ~ {}",
+        quoted_text(&table.name.schema),
+        quoted_text(&table.name.own),
+        quoted_text("^('([^']|'')*'(::[a-z ]+)?|-?[0-9.]+|true|false)$")
+    );
+    let constant = Vec::from_iter(client.run(&query).await?.rows.into_iter().flatten().flatten());
+    // A hypertable without a key also tells its rows apart by their times. To a time, 'now' is no constant.
+    let is_unsteady = |&(name, ty): &(&String, &ColumnType)| {
+        (table.is_key(name) || *name == table.time)
+            && (*ty == ColumnType::Timestamp || !constant.contains(name))
+    };
+    Ok(table.columns.iter().zip(&table.types).filter(is_unsteady).map(|it| it.0.clone()).collect())
 }
 
 /// Turns the row of a batch that the server names into a place in the file.

@@ -10,7 +10,7 @@ use trefoil_scalar::text::excerpt;
 
 use super::values::{self, Converted};
 
-#[derive(Clone, Copy, clap::Args)]
+#[derive(Clone, Copy, PartialEq, clap::Args)]
 #[command(next_help_heading = "Numbers")]
 pub struct NumberOptions {
     /// What comes before a number's decimals
@@ -30,6 +30,9 @@ fn mark(text: &str) -> anyhow::Result<char> {
 }
 
 impl NumberOptions {
+    /// As SQL writes numbers.
+    pub const PLAIN: Self = Self { decimal: '.', thousands: None };
+
     pub fn check(self) -> anyhow::Result<()> {
         anyhow::ensure!(
             self.thousands != Some(self.decimal),
@@ -45,7 +48,7 @@ impl NumberOptions {
         if !plain.data_type().is_string() || !(is_integer || matches!(to, Float32 | Float64)) {
             return values::convert(plain, to);
         }
-        if (self.decimal, self.thousands) == ('.', None)
+        if self == Self::PLAIN
             && let Ok(numbers) = values::convert(plain, to)
         {
             return Ok(numbers);
@@ -64,7 +67,7 @@ impl NumberOptions {
 
     /// The flags do not apply to numbers that a file has as such.
     pub fn unless_typed(self, array: &ArrayRef) -> Self {
-        if array.data_type().is_numeric() { Self { decimal: '.', thousands: None } } else { self }
+        if array.data_type().is_numeric() { Self::PLAIN } else { self }
     }
 
     pub fn respelt(self, text: &str, is_integer: bool) -> Option<String> {

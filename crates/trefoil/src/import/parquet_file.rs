@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use arrow::array::AsArray;
+use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::{DataType, Schema, TimeUnit, TimestampMicrosecondType};
 use indicatif::ProgressBar;
 use parquet::arrow::arrow_reader::{
@@ -15,13 +15,14 @@ use parquet::arrow::{ARROW_SCHEMA_META_KEY, ProjectionMask};
 use parquet::file::metadata::ParquetMetaData;
 
 use super::columns::Column;
+use super::nulls::Nulls;
 use super::source::{Chunk, Source, Values};
 use crate::exact_numbers::scale_key;
 
 /// How many values are converted at a time.
 const CHUNK_VALUES: usize = 64 << 10;
 
-pub fn open(file: &Path, bar: &ProgressBar) -> Result<Source> {
+pub fn open(file: &Path, nulls: &Nulls, bar: &ProgressBar) -> Result<Source> {
     let file = File::open(file)?;
     let (bytes, start, bar) = (file.metadata()?.len(), bar.position(), bar.clone());
     let reader = reader(file)?;
@@ -40,14 +41,20 @@ pub fn open(file: &Path, bar: &ProgressBar) -> Result<Source> {
     let scales = names.iter().filter_map(scale).collect();
     let batches =
         reader.with_batch_size((CHUNK_VALUES / names.len().max(1)).clamp(1, 8192)).build()?;
-    let mut read = 0;
+    let (mut read, nulls) = (0, Arc::new(nulls.clone()));
     let chunks = batches.map(move |batch| {
         let batch = batch.with_context(|| format!("after row {read}"))?;
         let places = Vec::from_iter((read + 1..).take(batch.num_rows()));
         read += batch.num_rows() as u64;
         bar.set_position(start + (bytes as f64 * read as f64 / total as f64) as u64);
-        let values = move |_: &[Column]| {
-            Ok(Values { columns: batch.columns().to_vec(), places: places.clone() })
+        let nulls = nulls.clone();
+        let values = move |columns: &[Column]| {
+            let read = |(values, column): (&ArrayRef, &Column)| match column.is_read() {
+                true => nulls.apply(values, column.ty),
+                false => Ok(values.clone()),
+            };
+            let columns = batch.columns().iter().zip(columns).map(read).collect::<Result<_>>()?;
+            Ok(Values { columns, places: places.clone() })
         };
         Ok(Box::new(values) as Chunk)
     });

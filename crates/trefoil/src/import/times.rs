@@ -5,10 +5,11 @@ use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::{DataType, Int64Type, TimestampMicrosecondType};
 use trefoil_model::{ColumnType, ErrorKind, Result};
 use trefoil_scalar::text::excerpt;
-use trefoil_scalar::time::{DAY, DateOrder, Moment, Place, is_finite};
+use trefoil_scalar::time::{DAY, DateOrder, EARLIEST, LATEST, Moment, Place, is_finite};
 use trefoil_scalar::{Type, Zone};
 use trefoil_session::RoundedOff;
 
+use super::periods;
 use super::time_format::TimeFormat;
 use super::values::{Converted, convert, plain};
 use crate::client::Client;
@@ -48,7 +49,7 @@ pub struct TimeOptions {
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum RepeatedHour {
-    /// The earlier instant where a file first has it for a series, and the later one after that
+    /// The earlier instant until a series' clock goes back, and then the later one. The files count as one
     InOrder,
     /// The earlier instant, in summer time
     Earlier,
@@ -75,7 +76,7 @@ fn zone_named(name: &str) -> anyhow::Result<Zone> {
     Ok(zone)
 }
 
-/// What a time means where a file first has it for a series, and what it means after that.
+/// What a time means in the first pass of a repeated hour, and what it means in the second.
 pub type Instants = [i64; 2];
 
 pub struct Times {
@@ -111,6 +112,22 @@ impl Times {
         Self { format, zone: Zone::UTC, clocks_of: Some(self.zone), ..*self }
     }
 
+    /// Whether the order of the rows says what a time in a repeated hour means.
+    pub fn are_in_order(&self) -> bool {
+        matches!(self.repeated_hour, Some(RepeatedHour::InOrder))
+    }
+
+    /// To the nearest microsecond, as SQL saves them.
+    pub fn read_rounded(&self, array: &ArrayRef) -> Converted<Vec<Option<Instants>>> {
+        let (times, rest) = self.read(array)?;
+        // SQL's own reading of a text has rounded it already, and a half may have gone down.
+        let is_rounded = self.format.is_none() && !array.data_type().is_temporal();
+        let round = |(row, time): (usize, Option<Instants>)| {
+            Some(time?.map(|it| it + i64::from(!is_rounded && rest.of(row) >= 500)))
+        };
+        Ok(times.into_iter().enumerate().map(round).collect())
+    }
+
     /// Also returns what was rounded off them.
     pub fn read(&self, array: &ArrayRef) -> Converted<(Vec<Option<Instants>>, RoundedOff)> {
         let (array, plain) = match self.format.as_ref().filter(|_| !array.data_type().is_temporal())
@@ -143,7 +160,13 @@ impl Times {
     fn read_plain(&self, plain: &ArrayRef) -> Converted<Vec<Option<Instants>>> {
         if plain.data_type().is_string() {
             let texts = convert(plain, ColumnType::Text)?;
-            return each(texts.as_string_view(), |text| self.of_text(text));
+            let texts = texts.as_string_view();
+            if self.clocks_of.is_none()
+                && let Some(row) = periods::first_of_periods(texts)
+            {
+                return Err((row, periods::refusal(texts.value(row))));
+            }
+            return each(texts, |text| self.of_text(text));
         }
         let has_zone = matches!(plain.data_type(), DataType::Timestamp(_, Some(_)));
         let times = convert(plain, ColumnType::Timestamp)?;
@@ -155,6 +178,8 @@ impl Times {
             return Err((row, ErrorKind::TimeOutOfRange.error("the time is out of range")));
         }
         let read = |time| match self.clocks_of.filter(|_| is_finite(time)) {
+            // DuckDB's -infinity.
+            _ if time == -LATEST => Ok([EARLIEST; 2]),
             _ if !has_zone => self.of_clock(time, self.zone),
             Some(zone) => Ok([zone.to_local(time); 2]),
             None => Ok([time; 2]),
@@ -167,6 +192,10 @@ impl Times {
             moment @ Moment::At(_, _, own) => {
                 let local = moment.value(Type::Timestamp, self.zone)?;
                 let own = own.filter(|_| self.clocks_of.is_none());
+                if matches!(own, Some(Zone::Fixed(offset)) if periods::is_no_zone(text, offset, local))
+                {
+                    return Err(periods::refusal(text));
+                }
                 self.of_clock(local, own.map_or(Ok(self.zone), |own| self.meant(own, text))?)
             }
             Moment::Infinite(time) => Ok([time; 2]),
