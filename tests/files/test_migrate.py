@@ -119,6 +119,7 @@ def test_what_is_beyond_a_table_of_readings_is_carried_or_named(up):
     target.sql(keyless)
     done = migrate(source, target, "--json", check=False)
     assert json.loads(done.stdout)["not_carried"] == [
+        "schemas, with their owners and grants: work",
         "views: public.v",
         "the comments on: r",
         "NOT NULL of the column n in r",

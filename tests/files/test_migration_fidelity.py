@@ -174,3 +174,13 @@ def test_a_second_run_brings_changed_values_of_any_type(database, up):
     migrate_postgres(source, target)
     changed = ("7.50", ["b", "c"], None)
     assert target.sql("SELECT price::text, labels, note FROM assets ORDER BY site") == [changed, changed, ("3.00", ["a"], "x")]
+
+
+@pytest.mark.parametrize("rows_between", [0, 20_000], ids=["in one batch", "in two batches"])
+def test_two_rows_of_the_source_with_one_key_fail_the_run(database, up, rows_between):
+    source = database(f"""CREATE TABLE t (k int, note text); INSERT INTO t VALUES (0, 'first');
+        INSERT INTO t SELECT g, repeat('x', 1000) FROM generate_series(1, {rows_between}) g; INSERT INTO t VALUES (0, 'last')""")
+    (target := up(1)).sql("CREATE TABLE t (k int PRIMARY KEY, note text)")
+    done = migrate_postgres(source, target, check=False)
+    assert done.returncode != 0 and "the same key" in done.stderr
+    assert target.value("SELECT note FROM t WHERE k = 0") == "first"

@@ -35,7 +35,7 @@ def test_migrate_fails_if_one_range_replaces_rows_of_another(shared_cluster):
                 generate_series(timestamptz '2026-01-01', '2026-01-01 11:06:39', '1 second') t;
             INSERT INTO metered VALUES ('2026-01-09', '2026-01-01', 1);
             CREATE INDEX ON metered USING brin (received)""")
-        done = migrate(source, shared_cluster, "--jobs", 1, check=False)
+        done = migrate(source, shared_cluster, "--jobs", 1, "--overwrite", check=False)
     assert done.returncode != 0 and "4,000,001 rows were sent, but the 4,000,000" in done.stderr
 
 

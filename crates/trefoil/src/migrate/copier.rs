@@ -212,7 +212,8 @@ impl Copier {
         if spared > 0 {
             outcome.failures.push(format!(
                 "{} rows have other values in the target, which were kept, since clients may have \
-                 written them. If the source's are the right ones, give --overwrite",
+                 written them, unless the source has several rows with the same key. If the source's \
+                 are the right ones, give --overwrite",
                 count(spared)
             ));
         } else if there == sent {
