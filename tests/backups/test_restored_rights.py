@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
+from harness import releases
 from harness.bucket import bucket
 from harness.steps.backup import backup, restore
 from harness.steps.users import refused
@@ -116,6 +117,26 @@ def test_a_schema_that_a_table_brings_from_the_trash_stays_until_it_is_dropped_w
     ]:
         node.sql(statement)
     denies(node, "ann", "TABLE work.pay", "DROP TABLE work.pay")
+
+
+def test_the_rights_that_the_previous_release_has_left_of_a_schema_neither_leak_nor_fail_a_restore(up, tmp_path):
+    with releases.previous():
+        cluster = up(1, keep_free="0")
+        for statement in [
+            "CREATE USER ann; CREATE SCHEMA work; CREATE TABLE work.draft (n int); CREATE TABLE t AS SELECT 1 AS n",
+            "DROP SCHEMA work CASCADE",
+            "RESTORE TABLE work.draft",
+            "ALTER SCHEMA work OWNER TO ann",
+            "DROP TABLE work.draft",
+        ]:
+            cluster.sql(statement)
+        backup(cluster, tmp_path / "place")
+    releases.upgrade(cluster)
+    cluster.sql("DROP TABLE t")
+    restore(cluster, tmp_path / "place")
+    assert cluster.sql("TABLE t") == [(1,)]
+    cluster.sql("CREATE SCHEMA work; CREATE TABLE work.pay (n int)")
+    denies(cluster, "ann", "DROP TABLE work.pay")
 
 
 def test_a_copy_has_the_row_security_of_its_table_under_any_later_name(node, tmp_path):
