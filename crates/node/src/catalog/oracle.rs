@@ -394,6 +394,7 @@ impl LeaderTerm {
         for lapse in voter.lapses.unnoted() {
             leader_term.change(lapses::noting(lapse), leader_term.timekeeper.running()).await?;
         }
+        leader_term.mend_schemas().await?;
         Ok(leader_term)
     }
 
@@ -591,8 +592,13 @@ impl LeaderTerm {
         if catalog.has_anything_to_expire(time) {
             self.change(Change::Expire, time).await?;
         }
-        if let Some(mending) = self.catalog().mending_of_schemas() {
-            self.change(mending, time).await?;
+        self.mend_schemas().await
+    }
+
+    /// It runs before a term's first request, and again as a chore, since nodes of 0.3.0 may undo its work.
+    async fn mend_schemas(&mut self) -> Result<(), LeaderError> {
+        while let Some(mending) = self.catalog().mending_of_schemas() {
+            self.change(mending, self.timekeeper.running()).await?;
         }
         Ok(())
     }
