@@ -103,6 +103,7 @@ def test_a_batch_is_sent_again_if_a_constant_fills_its_key(shared_cluster, tmp_p
     (file := tmp_path / "narrow.csv").write_text("time,v\n2026-03-01,1\n2026-03-02,2\n")
     assert "saved 2 rows" in load_losing_a_reply(shared_cluster, "widened", file).stdout
     assert shared_cluster.value("SELECT count(*) FROM widened") == 2
+    shared_cluster.sql("DROP TABLE widened")
 
 
 def test_a_lost_reply_duplicates_no_row_whose_time_is_a_default(shared_cluster, tmp_path):
