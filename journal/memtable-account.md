@@ -32,3 +32,5 @@ Applying a batch takes the account's lock once for each entry and twice more. Th
 
 The account alone kept three nodes at 270 MiB, until a query came: they then rose to 500, and a lone node died. The bytes had left the account, but lived on in the views that the scan held.
 A charge that lay inside each chunk would have counted those, and then deadlocked, with the scan waiting for a replica that waits for the scan's memory. So the scan lets go instead.
+
+At first it kept the views that were ready at once, since those fit the account together. But each query that begins later keeps another account's worth. A test on a full disk showed the 130 MiB of one.

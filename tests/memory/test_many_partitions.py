@@ -2,6 +2,7 @@
 
 import contextlib
 import io
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import psycopg
@@ -17,6 +18,7 @@ pytestmark = pytest.mark.peak_memory
 DAYS, ROWS = 30, 26_000
 EVENTS = """CREATE TABLE events (time timestamptz, turbine int, note text, PRIMARY KEY (time, turbine))
     WITH (time_window = '1 day', shards = 16)"""
+APPLIED = "SELECT sum(rows) FROM system.replicas WHERE table_name = 'events'"
 BUFFERED = "SELECT used_bytes FROM system.memory WHERE share = 'buffers' AND cache IS NULL"
 
 
@@ -46,7 +48,13 @@ def test_one_copy_of_more_than_a_nodes_memory_waits_for_flushes_and_is_then_read
             wait_until(lambda: node.value(BUFFERED) > 110 * MIB, "the memtables have taken twice their share")
             node.sql("INSERT INTO other VALUES ('2025-01-01')")
             assert node.value("SELECT count(*) FROM other") == 1
-        assert node.value("SELECT count(*) FROM events") == DAYS * ROWS
+        # Each of these begins while other partitions' rows are in the memtables.
+        with ThreadPoolExecutor(8) as threads:
+            counts = []
+            for eighth in range(8):
+                wait_until(lambda goal=eighth * DAYS * ROWS // 8: node.value(APPLIED) >= goal, "more are applied")
+                counts.append(threads.submit(node.value, "SELECT count(*) FROM events"))
+        assert [count.result() for count in counts] == [DAYS * ROWS] * 8
     check_peaks(cluster)
 
 

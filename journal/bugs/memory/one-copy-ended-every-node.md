@@ -12,9 +12,9 @@ The commit was in their logs, so each restart ended the same way. Small `COPY`s 
 3. A scan took the view of each replica as that reached its threshold, and held it until the last had. A view keeps its memtable, so a query just after the commit gathered all the rows that the flushes were freeing. With only the first two mended, a lone node still died of a `count(*)`.
 
 **The fix.** A replica takes room from [one account](../../memtable-account.md) before it applies rows. Once packed chunks take half as much again as their limit, memtables are flushed to segments instead, and beyond twice the limit, as after a start, all are settled at once.
-A scan holds only a few of the views that it had to wait for, and takes the others again at the end, as it already did for series. The directory of tags holds none.
+A scan that must wait holds only a few views meanwhile, and takes the others again at the end, as it already did for series. The directory of tags holds none.
 
-**The tests.** `tests/memory/test_many_partitions.py` has one for the commit with a hung flush and a query just after, one for the packs, and one that starts on the folder of a killed a8b54d98. The account has unit tests.
+**The tests.** `tests/memory/test_many_partitions.py` has one for the commit with a hung flush and queries while it is being applied, one for the packs, and one that starts on the folder of a killed a8b54d98. The account has unit tests.
 
 **The cost.** Such a commit is applied at the pace of the node's flushes, and its queries wait for that. On a crowded host, the first `count(*)` after the `COPY` above took 34 s, and no node passed 271 MiB. A small writer and reader beside it waited 0.3 s at most.
 

@@ -273,8 +273,9 @@ impl Scanner {
         // room for the next one that is awaited. So it does its memtable, while a large commit passes through one
         // replica after another. So only a few are held meanwhile, and the others taken again.
         let (held, most) = (&AtomicU64::new(0), self.loans.advance());
-        let hold = &|view: View, buffered: usize| {
-            let bytes = if view.is_dormant() { 0 } else { view.series_bytes() + buffered as u64 };
+        let hold = &|view: View, must_wait: bool| {
+            let buffered = if must_wait { view.buffer_bytes() as u64 } else { 0 };
+            let bytes = if view.is_dormant() { 0 } else { view.series_bytes() + buffered };
             let fits = bytes == 0 || held.fetch_add(bytes, Relaxed) + bytes <= most;
             if fits || read.partitions.len() == 1 { Ok(view) } else { Err(view.position().index) }
         };
@@ -287,17 +288,17 @@ impl Scanner {
             let at_once = || view_at(partition, threshold).now_or_never();
             let may_be_ready = !matches!(threshold, Threshold::Stamp(_)) && !is_branch(partition);
             match may_be_ready.then(at_once).flatten() {
-                // The memtables of one moment fit the node together.
-                Some(view) => ready.push((partition, threshold, Ok(view.map(|it| hold(it, 0))))),
+                Some(view) => ready.push((partition, threshold, view)),
                 None => awaited.push(one),
             }
         }
+        let must_wait = !awaited.is_empty();
+        let ready = Vec::from_iter(ready.into_iter().map(|(partition, threshold, view)| {
+            (partition, threshold, Ok(view.map(|it| hold(it, must_wait))))
+        }));
         let views = awaited.into_iter().map(|&(partition, threshold, patience)| async move {
             // To make a large branch takes as long on any replica, and it cannot be taken again cheaply.
-            let hold = |view: View| {
-                let buffered = view.buffer_bytes();
-                if is_branch(partition) { Ok(view) } else { hold(view, buffered) }
-            };
+            let hold = |view| if is_branch(partition) { Ok(view) } else { hold(view, true) };
             let patience = patience.filter(|_| !is_branch(partition));
             tokio::select! {
                 biased;
