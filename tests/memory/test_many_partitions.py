@@ -82,4 +82,5 @@ def test_small_copies_of_wide_rows_over_many_partitions_leave_little_in_each(sma
     for day in range(60):
         copy_days(small.node(1), "wide", [day], columns)
     assert small.value("SELECT count(*) FROM wide") == 60 * 2000
-    check_peaks(small)
+    # The peak counts up to 150 MiB of the program's own pages, beside about 350 of memory.
+    check_peaks(small, 640 * MIB)
