@@ -5,6 +5,7 @@ import shutil
 from contextlib import closing
 
 from harness import trefoil, wait_until
+from harness.steps.corruption import flip
 
 
 def inspected(path, table):
@@ -23,12 +24,6 @@ def changes(files):
 
 def named(change, kind):
     return dict(zip(change["columns"], change[kind], strict=True))
-
-
-def flip(path, at):
-    content = bytearray(path.read_bytes())
-    content[at] ^= 1
-    path.write_bytes(content)
 
 
 def test_rows_have_the_present_names_and_types_of_their_columns(node, tmp_path):
@@ -107,9 +102,9 @@ def test_packs_staged_parts_and_the_log_are_read_and_damage_to_each_is_a_failure
     assert deletion[-1] == {"column": "site", "ranges": [{">=": "3", "<=": "3"}]}
 
     [pack], [staged] = data.glob("replicas/*/*.pack"), data.glob("replicas/*/*.staged")
-    flip(pack, -99), flip(staged, -1)
+    flip(pack, 0.9), flip(staged, 0.9)
     (data / "set-aside").mkdir(exist_ok=True)
     (data / "set-aside/5-6-0.tail").write_bytes(b"cut")
     done = trefoil("inspect", data, "--json", "--rows", "all", check=False)
     assert done.returncode == 1 and all(name in done.stderr for name in [pack.name, staged.name, "5-6-0.tail"])
-    assert len(saved_rows(json.loads(done.stdout))) == 3
+    assert len(saved_rows(json.loads(done.stdout))) == 75_003

@@ -16,7 +16,7 @@ use trefoil_model::{
 
 use crate::files::directory::{Kind, MANIFEST, StoredFile, corrupt, failed, unreadable};
 use crate::files::manifest::Manifest;
-use crate::memtable::Chunk;
+use crate::memtable::{Chunk, Unread};
 use crate::predicate::Predicate;
 use crate::replacements::WithReplacements;
 use crate::rowset::{RowSet, Visibility, range_of};
@@ -159,7 +159,14 @@ impl Inspection {
                 }
                 (Kind::Pack, Ok(version)) => {
                     for file in version.packs().filter(|it| wanted(&it.path)) {
-                        let outcome = found.add_pack(version, file, max_rows);
+                        let is_own = |it: &&Unread| it.home.file.number == file.number;
+                        let outcome = match version.unread.iter().find(is_own) {
+                            None => found.add_pack(version, file, max_rows),
+                            Some(unread) => {
+                                found.failures.push(unread.why.clone());
+                                found.add_pack(&version.with_mended_packs(), file, max_rows)
+                            }
+                        };
                         found.failures.extend(outcome.err());
                     }
                 }
@@ -223,13 +230,13 @@ impl Inspection {
     }
 
     fn add_pack(&mut self, version: &Version, pack: &StoredFile, max_rows: usize) -> Result<()> {
-        if let Some(unread) = version.unread.iter().find(|it| it.home.file.number == pack.number) {
-            return Err(unread.why.clone());
-        }
         let is_own = |chunk: &&WithReplacements<Chunk>| {
             chunk.data.home.as_ref().is_some_and(|home| home.file.number == pack.number)
         };
         let chunks = Vec::from_iter(version.packed().iter().filter(is_own));
+        if chunks.is_empty() {
+            return Ok(());
+        }
         let mut file = FileDescription {
             bytes: fs::metadata(&pack.path).map_err(unreadable(&pack.path))?.len(),
             time: range_of(chunks.iter().flat_map(|it| [it.time.first, it.time.last])),

@@ -8,18 +8,22 @@
 //! A store may also have been quarantined for an error that has passed. Then nothing is found damaged, no
 //! peer is needed, and it is back in service once it has passed the audit with which every salvage ends.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::Instant;
 use trefoil_model::{LogIndex, Result};
+use trefoil_store::Damage;
 
 use super::Replica;
 use super::local::ReplicaContext;
+use super::logged::Logged;
 use crate::runtime::threads::blocking;
 
 /// An attempt reads the whole store, so a failed one is followed by a pause this many times as long.
 const PAUSE_FACTOR: u32 = 10;
+const READ_BYTES: usize = 4 << 20;
 const LEAST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_RELAPSE_PAUSE: Duration = Duration::from_secs(16);
 
@@ -84,10 +88,30 @@ impl Replica {
         self.has_corrupt_files() && can_catch_up && status.needs_checkpoint.is_none()
     }
 
+    /// A quarantined store applies nothing, so it looks ahead in the log for the end of a transaction whose parts are damaged.
+    fn damage_to_mend(&self) -> Result<Damage> {
+        let (mut damage, mut ended) = (self.store.damage()?, HashSet::new());
+        let (mut read, committed) =
+            (self.store.stats().flushed, self.group.status().borrow().committed);
+        while damage.has_parts() && read < committed {
+            let entries = self.group.read(LogIndex(read.0 + 1), READ_BYTES)?;
+            let Some(last) = entries.last() else { break };
+            read = last.position.index;
+            for entry in entries.iter().take_while(|it| it.position.index <= committed) {
+                if let Some(Logged::Ended(transaction, parts)) = Logged::of(self.id, entry)?
+                    && ended.insert(transaction)
+                {
+                    damage.note_end(transaction, &parts);
+                }
+            }
+        }
+        Ok(damage)
+    }
+
     async fn salvage(self: &Arc<Self>, context: &ReplicaContext) -> Result<()> {
         let _turn = context.copies.acquire().await;
         let replica = self.clone();
-        let damage = Arc::new(context.installs.run(move || replica.store.damage()).await?);
+        let damage = Arc::new(context.installs.run(move || replica.damage_to_mend()).await?);
         let donors = match damage.is_empty() {
             true => Vec::new(),
             false => self.fetch_donors(&damage, context).await,

@@ -260,6 +260,7 @@ impl Manifest {
                             rows,
                             replacements,
                             why: why.clone(),
+                            series: None,
                         });
                     }
                 }

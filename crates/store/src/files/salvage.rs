@@ -14,12 +14,12 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::Arc;
 
-use trefoil_model::{ErrorKind, Result, Stamp, TimeRange};
+use trefoil_model::{ErrorKind, PartNumbers, Result, Stamp, TimeRange, TransactionId};
 
 use super::directory::{MANIFEST, StoredFile};
 use super::manifest::Manifest;
 use crate::audit::{check_rollup, check_segment};
-use crate::memtable::{Home, check_pack};
+use crate::memtable::{Home, Unread, check_pack};
 use crate::predicate::Predicate;
 use crate::rowset::{RowSet, Visibility};
 use crate::segment::Runs;
@@ -36,6 +36,8 @@ pub struct Damage {
     pub(crate) rollups: Vec<u64>,
     /// The damaged parts, which are copied from a donor that still has them.
     parts: Vec<PartId>,
+    /// The damaged parts that will never be published, which are dropped.
+    void_parts: Vec<PartId>,
 }
 
 impl Damage {
@@ -61,10 +63,28 @@ impl Damage {
         for (id, part) in version.flushed_transactions.parts() {
             parts.extend(is_corrupt(part.read().map(drop))?.then_some(id));
         }
-        Ok(Self { times: damaged_times(segments), rollups, parts })
+        Ok(Self { times: damaged_times(segments), rollups, parts, void_parts: Vec::new() })
     }
 
-    /// Whether every segment, pack, rollup and staged part is sound.
+    /// Whether a staged part is damaged.
+    pub fn has_parts(&self) -> bool {
+        !self.parts.is_empty()
+    }
+
+    /// Does without the damaged parts of a transaction that an entry of the log ends, but for those that it commits.
+    /// That entry must be committed, and be the first since the last flush to end the transaction.
+    pub fn note_end(&mut self, transaction: TransactionId, committed: &PartNumbers) {
+        let is_void =
+            |id: &mut PartId| id.0 == transaction && committed.iter().all(|it| it != id.1);
+        self.void_parts.extend(self.parts.extract_if(.., is_void));
+    }
+
+    /// Drops the parts that it does without.
+    pub(crate) fn drop_void_parts(&self, transactions: &mut Arc<Transactions>) {
+        self.void_parts.iter().for_each(|&id| Arc::make_mut(transactions).remove_part(id));
+    }
+
+    /// Whether every segment, pack, rollup and staged part that is needed is sound.
     pub fn is_empty(&self) -> bool {
         self.times.is_empty() && self.rollups.is_empty() && self.parts.is_empty()
     }
@@ -90,6 +110,7 @@ impl Damage {
         donors: &[impl AsRef<Path>],
     ) -> Result<Arc<Transactions>> {
         let mut mended = Arc::clone(&own.flushed_transactions);
+        self.drop_void_parts(&mut mended);
         let donors = donors.iter().filter_map(|staging| load(staging.as_ref()).ok());
         let donors = Vec::from_iter(donors.filter(|donor| donor.owner == own.owner));
         for &id @ (transaction, number) in &self.parts {
@@ -155,7 +176,8 @@ impl Sources {
         let donors = donors.iter().filter_map(|staging| open(staging.as_ref()).ok());
         let donors =
             donors.filter(|donor| donor.owner == own.owner && donor.flushed.stamp >= stamp);
-        Self::of(&own.dictionary, stamp, [Arc::clone(own)].into_iter().chain(donors))
+        let all = [Arc::clone(own)].into_iter().chain(donors);
+        Self::of(&own.dictionary, stamp, all.map(|it| it.with_mended_packs()))
     }
 
     /// Versions that are awake, whose rows are wanted with the ids of a dictionary.
@@ -249,7 +271,14 @@ fn read_stored(
 ) -> Result<bool> {
     let mut pruner = predicate.pruner(version);
     rows.clear();
-    if let Some(unread) = version.unread.iter().find(|it| it.time.overlaps(predicate.time)) {
+    // A damaged chunk may be wrong about its series too. Rows are then missed, which the replica's digest shows.
+    let is_wanted = |it: &&Unread| {
+        it.time.overlaps(predicate.time)
+            && it.series.as_ref().is_none_or(|ids| {
+                ids.iter().any(|&id| id as usize >= version.series() || predicate.wants(id))
+            })
+    };
+    if let Some(unread) = version.unread.iter().find(is_wanted) {
         return Err(unread.why.clone());
     }
     for chunk in version.packed().iter().filter(|it| it.may_match(predicate)) {

@@ -968,6 +968,7 @@ impl Replica {
             let gone = Vec::from_iter(gone.into_iter().map(|chunk| chunk.replacements));
             version.unread.retain(|it| !damage.touches(it.time));
             version.replace_holders((&inputs, &gone), &outputs, stamp);
+            damage.drop_void_parts(&mut version.transactions);
             version.note_saved(&transactions);
             let is_sound = |it: &Rollup| !damage.rollups.contains(&it.data.file.number);
             Arc::make_mut(&mut version.rollups).retain(is_sound);

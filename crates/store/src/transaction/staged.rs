@@ -126,6 +126,15 @@ impl Transactions {
         self.memory_bytes -= parts.values().map(StagedPart::memory_bytes).sum::<usize>();
     }
 
+    /// Drops one part.
+    pub fn remove_part(&mut self, (transaction, number): PartId) {
+        let Some(parts) = self.staged.get_mut(&transaction).map(Arc::make_mut) else { return };
+        self.memory_bytes -= parts.remove(&number).map_or(0, |part| part.memory_bytes());
+        if parts.is_empty() {
+            self.staged.remove(&transaction);
+        }
+    }
+
     pub fn get(&self, (transaction, number): PartId) -> Option<&StagedPart> {
         self.staged.get(&transaction)?.get(&number)
     }

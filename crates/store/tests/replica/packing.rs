@@ -331,6 +331,62 @@ fn damaged_packs_are_found_and_are_salvaged_from_peers_whose_other_packs_are_dam
     site.model.check_all(&mended.view());
 }
 
+/// Three replicas that have packed the same 200 s at once, and are opened after `harm` has had each one's pack.
+fn with_harmed_packs(
+    harm: impl Fn(usize, &mut [u8]),
+) -> (Site, [Replica; 3], [tempfile::TempDir; 3]) {
+    let (mut site, dirs) = (Site::new(2, 8, false), [(); 3].map(|()| tempfile::tempdir().unwrap()));
+    let table = Arc::clone(&site.model.table);
+    (0..10).for_each(|_| site.report(20));
+    let replicas = [0, 1, 2].map(|at| {
+        let replica = open(dirs[at].path(), &table, at, &options()).unwrap();
+        site.model.catch_up(&replica);
+        replica.pack().unwrap();
+        let [path] = &files(&replica, "pack")[..] else { panic!("one flush makes one pack") };
+        drop(replica);
+        let mut bytes = fs::read(path).unwrap();
+        harm(at, &mut bytes);
+        fs::write(path, bytes).unwrap();
+        Replica::open_damaged(
+            dirs[at].path(),
+            Arc::clone(&table),
+            table.layouts[at].clone(),
+            options(),
+        )
+        .unwrap()
+    });
+    (site, replicas, dirs)
+}
+
+#[test]
+fn one_wrong_byte_anywhere_in_a_pack_is_mended_without_a_peer_and_costs_no_snapshot() {
+    for twelfths in (0..=12).step_by(3) {
+        let place = |at: usize, len: usize| (len - 1) * twelfths / 12 / (at + 1);
+        let (site, replicas, _dirs) =
+            with_harmed_packs(|at, bytes| bytes[place(at, bytes.len())] ^= [1, 0x30, 0xff][at]);
+        for replica in replicas {
+            replica.salvage(&replica.damage().unwrap(), &[]).unwrap();
+            for stamp in [site.model.stamp_at(site.model.log.len() / 2), site.model.stamp()] {
+                site.model.check(&replica.view(), stamp, &Filter::default(), &[0, 1, 2, 3, 4, 5]);
+            }
+        }
+    }
+}
+
+#[test]
+fn packs_that_are_ruined_at_different_places_mend_one_another() {
+    let ruin = |at: usize, bytes: &mut [u8]| {
+        let start = bytes.len() * [5, 7, 9][at] / 10;
+        bytes[start..][..200].fill(0x55);
+    };
+    let (site, replicas, _dirs) = with_harmed_packs(ruin);
+    let damage = replicas[0].damage().unwrap();
+    assert_eq!(replicas[0].salvage(&damage, &[]).unwrap_err().kind, ErrorKind::Corrupt);
+    let donors = [1, 2].map(|at| stage(&replicas[at].pin_files().unwrap()));
+    replicas[0].salvage(&damage, &donors.each_ref().map(|donor| donor.path().into())).unwrap();
+    site.model.check_all(&replicas[0].view());
+}
+
 #[test]
 fn an_inspection_shows_the_flushed_rows_wherever_they_lie_and_names_what_it_cannot_read() {
     let mut with_packs = 0;
@@ -363,7 +419,8 @@ fn an_inspection_shows_the_flushed_rows_wherever_they_lie_and_names_what_it_cann
             with_packs += usize::from(extension == "pack");
             let sound = fs::read(&path).unwrap();
             let mut bytes = sound.clone();
-            bytes[sound.len() / 4] ^= 1;
+            let at = if extension == "pack" { sound.len() * 3 / 4 } else { sound.len() / 4 };
+            bytes[at..][..40].iter_mut().for_each(|it| *it ^= 0xff);
             fs::write(&path, bytes).unwrap();
             let found = inspected(dir.path(), usize::MAX).unwrap();
             let [failure] = &found.failures[..] else { panic!("{:?}", found.failures) };

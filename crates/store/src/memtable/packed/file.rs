@@ -7,6 +7,7 @@
 //! header | the chunks without their pages | the pages of each in turn | checksum
 //! ```
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 use std::sync::Arc;
@@ -44,14 +45,41 @@ pub struct Unread {
     pub rows: u64,
     pub replacements: Replacements,
     pub why: Error,
+    /// The series that it seems to have, ascending, if its pack has been [searched](super::mending) and says so.
+    pub series: Option<Arc<[u32]>>,
 }
 
 #[derive(Serialize, Deserialize)]
-struct Stored {
+pub(super) struct Stored {
     digest: Digest,
     /// Positions among the table's values.
     values: Vec<usize>,
     form: Form,
+}
+
+impl Stored {
+    /// Its series, ascending.
+    pub(super) fn series(&self) -> Arc<[u32]> {
+        let all: BTreeSet<u32> = match &self.form {
+            Form::Packed(_, series, ..) => series.iter().copied().collect(),
+            Form::List(keys, _) => keys.iter().map(|it| it.0).collect(),
+        };
+        all.into_iter().filter(|&id| id != VACANT).collect()
+    }
+}
+
+/// A chunk as it is stored, and its pages.
+type WithPages<'a> = (Stored, &'a [u8]);
+
+/// The chunks in a pack's bytes, each with its pages. Those of a file that is cut short have none.
+pub(super) fn chunks_in(bytes: &[u8]) -> Option<Vec<Option<WithPages<'_>>>> {
+    let (all, mut rest): (Vec<Stored>, _) =
+        postcard::take_from_bytes(bytes.get(HEADER_LEN..)?).ok()?;
+    let with_pages = |stored: Stored| {
+        let len = if let Form::Packed(.., len) = stored.form { len } else { 0 };
+        Some((stored, rest.split_off(..len).unwrap_or_default()))
+    };
+    Some(all.into_iter().map(with_pages).collect())
 }
 
 #[derive(Serialize, Deserialize)]
@@ -148,13 +176,7 @@ impl<'a> PackReader<'a> {
         let path = &homes[0].file.path;
         let bytes = read_checked(path)?;
         let mut decode = || {
-            let (all, mut rest): (Vec<Stored>, _) =
-                postcard::take_from_bytes(&bytes[HEADER_LEN..]).ok()?;
-            let with_pages = |stored: Stored| {
-                let len = if let Form::Packed(.., len) = stored.form { len } else { 0 };
-                Some(Some((stored, rest.split_off(..len)?)))
-            };
-            let mut all = all.into_iter().map(with_pages).collect::<Option<Vec<_>>>()?;
+            let mut all = chunks_in(&bytes)?;
             let chunk = |home: &Home| {
                 let (stored, pages) = all.get_mut(home.position)?.take()?;
                 Some(Chunk { home: Some(home.clone()), ..self.chunk(stored, pages)? })
@@ -164,7 +186,11 @@ impl<'a> PackReader<'a> {
         decode().ok_or_else(|| corrupt(path, "passes its checksum but does not decode"))
     }
 
-    fn chunk(&mut self, Stored { digest, values, form }: Stored, pages: &[u8]) -> Option<Chunk> {
+    pub(super) fn chunk(
+        &mut self,
+        Stored { digest, values, form }: Stored,
+        pages: &[u8],
+    ) -> Option<Chunk> {
         (values.is_sorted_by(|a, b| a < b) && values.last() < Some(&self.table.values.len()))
             .then_some(())?;
         let values =

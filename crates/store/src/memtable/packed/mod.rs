@@ -4,6 +4,7 @@
 //! are read without those before it, so a packed chunk serves a short window as quickly as its frames did.
 
 mod file;
+mod mending;
 mod packing;
 mod rows;
 

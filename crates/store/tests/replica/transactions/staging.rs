@@ -234,3 +234,24 @@ fn damaged_parts_are_salvaged_from_a_peer_whose_other_parts_are_damaged() {
     let found = rows_in(&history.model.table, &home.replica.view(), history.model.stamp());
     assert_eq!(found, rows_of(&history.model));
 }
+
+#[test]
+fn a_damaged_part_needs_no_peer_if_the_log_will_not_publish_it() {
+    let (mut history, mut home, transaction) = three_parts();
+    home.replica.flush().unwrap();
+    damage(&home, 0.2);
+    let mut found = home.replica.damage().unwrap();
+    found.note_end(transaction.id, &transaction.numbers());
+    found.note_end(history.begin().id, &PartNumbers::default());
+    assert_eq!(home.replica.salvage(&found, &[]).unwrap_err().kind, ErrorKind::Corrupt);
+
+    found.note_end(transaction.id, &PartNumbers::default());
+    home.replica.salvage(&found, &[]).unwrap();
+    home.replica.flush().unwrap();
+    home.crash();
+    home.replica.view().audit().unwrap();
+    history.log(Entry::Discard(transaction.id));
+    history.catch_up(&home.replica);
+    let found = rows_in(&history.model.table, &home.replica.view(), history.model.stamp());
+    assert_eq!(found, rows_of(&history.model));
+}

@@ -1,0 +1,48 @@
+"""Damage that leaves every saved row readable somewhere ends no partition."""
+
+from contextlib import closing
+
+from harness import eventually, trefoil, wait_until
+from harness.steps.corruption import flip
+
+TABLE = "CREATE TABLE t (time timestamptz, site int, sensor int, v float8, PRIMARY KEY (time, site, sensor))"
+
+
+def test_a_bad_bit_at_another_place_in_each_replicas_pack_is_mended(cluster):
+    cluster.sql(f"{TABLE} WITH (shards = 1)")
+    cluster.sql(
+        "INSERT INTO t SELECT date_trunc('hour', now()) - g * interval '1 second', s, k, random() "
+        "FROM generate_series(1, 30) g, generate_series(1, 50) s, generate_series(1, 50) k ORDER BY 1, 2, 3"
+    )
+    total = "SELECT count(*), sum(v) FROM t"
+    before = cluster.sql(total)
+
+    def packs():
+        return [next(node.data.glob("replicas/*/*.pack"), None) for node in cluster.nodes]
+
+    def are_flushed():
+        return all(packs()) and all(it.flushed_index == it.committed_index for it in cluster.replicas())
+
+    wait_until(are_flushed, "the rows are in packs")
+    cluster.kill(cluster.nodes)
+    for pack, share in zip(packs(), [0.2, 0.5, 0.8], strict=True):
+        flip(pack, share)
+    for node in cluster.nodes:
+        node.start()
+    assert eventually(lambda: cluster.sql(total)) == before
+    assert any("salvaged partition" in log for log in cluster.logs().values())
+
+
+def test_a_bad_bit_in_rows_that_are_rolled_back_costs_a_lone_node_nothing(node):
+    node.sql(f"{TABLE} WITH (shards = 1)")
+    node.sql("INSERT INTO t VALUES ('2020-01-01', 0, 0, 1)")
+    with closing(node.connect()) as connection:
+        connection.execute("BEGIN")
+        connection.execute("INSERT INTO t SELECT '2020-01-01', g, 0, random() FROM generate_series(1, 1000) g")
+        connection.execute("SELECT count(*) FROM t")
+        node.sql("CHECKPOINT")
+        [staged] = node.node(1).data.glob("replicas/*/*.staged")
+        flip(staged, 0.3)
+        assert trefoil("verify", "--url", node.url, check=False).returncode == 1
+        connection.execute("ROLLBACK")
+    assert eventually(lambda: node.value("SELECT count(*) FROM t")) == 1
