@@ -11,6 +11,7 @@ from harness import eventually, readings, wait_until
 from harness.command import BINARY, environment
 from harness.readings import grid
 from harness.steps.recovery import (
+    accept_torn_transactions,
     assert_everywhere,
     assert_pin_is_refused,
     assert_refused,
@@ -42,7 +43,9 @@ def test_copies_from_different_times_give_one_cluster_with_all_that_any_of_them_
     pin = cluster.value("SELECT trefoil_snapshot()")
 
     restore_all(cluster)
+    was_refused = accept_torn_transactions(cluster.node(1))
     kept = eventually(lambda: readings.read(cluster))
+    assert was_refused or len(set(kept) & set(late)) in (0, len(late))
     assert set(kept) <= set(rows + late) and set(day(0)) <= set(kept)
     assert set(rows) <= set(kept) or nodes > 4
     assert holds <= {replica.partition for replica in cluster.replicas()}

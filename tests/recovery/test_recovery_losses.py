@@ -16,6 +16,7 @@ from harness.command import spawn
 from harness.steps.old_disks import lose_a_write_unnoticed
 from harness.steps.old_disks import back_up as take_snapshot
 from harness.steps.recovery import (
+    accept_torn_transactions,
     assert_everywhere,
     assert_pin_is_refused,
     assert_refused,
@@ -327,6 +328,7 @@ def test_a_column_that_only_a_replica_remembers_keeps_its_place(up, flushed):
     survivor.start()
     until_listening(survivor)
     assert "only replicas remember" in recover(survivor, *lost).stdout
+    accept_torn_transactions(survivor)
 
     # For all that a replica knows, these integers are dates.
     with pytest.raises(psycopg.errors.UndefinedColumn):
@@ -519,6 +521,7 @@ def test_a_recovery_keeps_a_window_that_the_survivors_saved_catalog_lacks(up, ta
     survivor.start()
     until_listening(survivor)
     recover(survivor, *lost)
+    accept_torn_transactions(survivor)
     assert eventually(lambda: survivor.value(f"SELECT count(*) FROM {table}")) == held > 0
 
 
@@ -782,6 +785,7 @@ def test_every_node_has_saved_a_new_column_before_rows_can_have_it(up):
     survivor.start()
     until_listening(survivor)
     recover(survivor, *lost)
+    accept_torn_transactions(survivor)
     assert eventually(lambda: survivor.value("SELECT count(*) FROM t WHERE serviced <> date '2026-03-04'")) == 0
 
 

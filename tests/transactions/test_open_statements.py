@@ -7,6 +7,7 @@ import time
 
 import pytest
 
+from harness import PATIENCE, wait_until
 from harness.steps.transactions import KINDS, LOOK, in_background, outcome, put, rows, waiting
 
 SERIALIZABLE = "BEGIN ISOLATION LEVEL SERIALIZABLE"
@@ -112,3 +113,42 @@ def test_a_rollback_to_a_savepoint_forgets_a_change_of_type_and_lets_the_writers
     assert inserting.result() == "INSERT 0 1"
     assert outcome(both[0], "INSERT INTO u (k) VALUES (1); COMMIT") == "COMMIT"
     assert shared_cluster.value("SELECT count(*) FROM t, u") == 1
+
+
+@pytest.mark.parametrize("is_replaced", [True, False])
+def test_a_held_snapshot_writes_to_no_window_that_was_restored_or_replaced_since(both, shared_cluster, is_replaced):
+    own, other = both
+    old = "date_trunc('day', now()) - interval '10 days'"
+    other.execute(f"ALTER TABLE t SET (time_window = '1 day'); INSERT INTO t VALUES (1, 1, {old})")
+    hold = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1"
+    if is_replaced:
+        own.execute(hold)
+    other.execute("ALTER TABLE t SET (retention = '3 days')")
+    wait_until(lambda: rows(shared_cluster) == [], "the window has expired")
+    # A deletion outdates the expired window, so that another takes its place.
+    (other if is_replaced else own).execute("DELETE FROM t WHERE k = 1" if is_replaced else hold)
+    other.execute("ALTER TABLE t RESET (retention)")
+    assert outcome(own, "UPDATE t SET v = 2" if is_replaced else f"INSERT INTO t VALUES (2, 2, {old})") == "40001"
+
+
+@pytest.mark.parametrize("deletion", ["TRUNCATE t", "DELETE FROM t WHERE k = 1"])
+@pytest.mark.parametrize("counted_days", [1, 2])
+def test_a_lone_deletion_takes_all_rows_of_a_concurrent_insert_or_none(both, shared_cluster, deletion, counted_days):
+    deleter, inserter = both
+    deleter.execute("ALTER TABLE t SET (time_window = '1 day')")
+    pauses = random.Random(1)
+    for _ in range(30):
+        deleter.execute(f"TRUNCATE t; INSERT INTO t SELECT 1, 0, '2026-03-01 01:00Z'::timestamptz + g * interval '1 day' FROM generate_series(0, {counted_days - 1}) g")
+        inserter.execute("BEGIN; INSERT INTO t VALUES (1, 100, '2026-03-01Z'), (1, -100, '2026-04-01Z'); TABLE t")
+        deleting = in_background(deleter, deletion)
+        time.sleep(pauses.random() / 300)
+        inserter.execute("COMMIT")
+        assert deleting.result(PATIENCE).startswith(deletion.split()[0])
+        assert rows(shared_cluster) in ([], [(1, -100), (1, 100)], [(1, 100), (1, -100)])
+
+
+def test_an_insert_of_only_defaults_is_an_open_write_like_any_other(both):
+    both[0].execute(f"DROP TABLE t; CREATE TABLE t {KINDS['keyless']}")
+    both[0].execute("BEGIN; INSERT INTO t DEFAULT VALUES")
+    both[1].execute("ALTER TABLE t ADD w int NOT NULL DEFAULT 7")
+    assert outcome(both[0], "COMMIT") == "40001"

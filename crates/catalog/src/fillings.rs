@@ -14,7 +14,7 @@ use trefoil_model::{
 };
 
 use crate::{
-    Catalog, Change, Partition, PartitionKey, Phase, Redefinition, TableEntry, Window,
+    Catalog, Change, Fix, Partition, PartitionKey, Phase, Redefinition, TableEntry, Window,
     WriteWatermarks,
 };
 
@@ -39,6 +39,9 @@ pub(crate) struct Fillings {
     short: BTreeSet<PartitionId>,
     /// Snapshots below this would see what a short partition had.
     short_until: Stamp,
+    /// For an aggregate, the catalog's last change before one of its buckets last ceased to be final.
+    #[serde(default, deserialize_with = "trefoil_model::format::since_18")]
+    thawed_after: Option<Stamp>,
 }
 
 /// The last write of some partitions of each table.
@@ -146,6 +149,19 @@ impl Catalog {
         }
     }
 
+    /// Takes note if some of an aggregate's buckets that were `finals` before this change no longer are.
+    pub(crate) fn note_thawing(&mut self, id: TableId, finals: &TimeSet) {
+        let has_thawed = |entry: &&mut Arc<TableEntry>| {
+            let aggregate = entry.table.continuous();
+            aggregate.is_some_and(|it| !finals.without(&it.holdings.finals()).is_empty())
+        };
+        if self.has(Fix::WHOLE_BUCKETS)
+            && let Some(entry) = self.tables.get_mut(&id).filter(has_thawed)
+        {
+            Arc::make_mut(entry).lineage.fillings.thawed_after = Some(self.changed);
+        }
+    }
+
     /// Whether a change of format 15, which notes no filling, may have begun to count on a partition since `then`.
     pub fn may_lack_note_since(&self, partition: &Partition, then: &Self) -> bool {
         let entry = &self.tables[&partition.table];
@@ -184,8 +200,10 @@ impl Catalog {
                 let finals_in =
                     |windows: TimeSet| holdings.stored_in(&windows).intersect(&holdings.frozen());
                 let finals = finals_in(own.iter().map(|it| it.time).collect());
-                // Buckets that were final in the oldest copy are on the disks.
-                let earlier = then.and_then(|it| Some(it.table.continuous()?.holdings.frozen()));
+                // Buckets that were final in the oldest copy are on the disks, unless they may have been computed again.
+                let then =
+                    then.filter(|_| entry.lineage.fillings.thawed_after < Some(oldest.changed));
+                let earlier = then.and_then(|it| Some(it.table.continuous()?.holdings.finals()));
                 let mut after = holdings.clone();
                 let raw = aggregate.source.filter(|_| aggregate.is_following);
                 if let Some(raw) = raw.and_then(|id| self.tables.get_mut(&id)).map(Arc::make_mut) {

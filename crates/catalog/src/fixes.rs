@@ -41,6 +41,16 @@ impl Fix {
     /// A new kind of change reaches a table in the trash.
     pub const OWNERS_IN_TRASH: Self =
         Self { format: 20, gain: "REASSIGN OWNED passes on what is in the trash too" };
+    /// The catalog counts on a client's changes of buckets. It notes when a final one last thawed, and which commits define.
+    pub const WHOLE_BUCKETS: Self = Self {
+        format: 20,
+        gain: "a forced recovery refuses an aggregate whose final buckets it has mixed",
+    };
+    /// Leaders refuse such a deletion, which only this release sends again.
+    pub const WHOLE_DELETIONS: Self = Self {
+        format: 20,
+        gain: "a lone DELETE takes all of a concurrent transaction's rows or none",
+    };
 
     const ALL: &[Self] = &[
         Self::NEW_SERIES_REFUSED_ALONE,
@@ -49,6 +59,8 @@ impl Fix {
         Self::PIDS_NAME_THEIR_NODES,
         Self::OWNERS_IN_TRASH,
         Self::RESTORED_ADDED_COLUMNS,
+        Self::WHOLE_BUCKETS,
+        Self::WHOLE_DELETIONS,
     ];
 }
 

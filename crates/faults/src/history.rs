@@ -84,6 +84,9 @@ pub struct Recovery {
     /// Except in these windows, a bit for each, where some partition had all its replicas on lost nodes.
     #[serde(default)]
     pub emptied: u64,
+    /// If the table was refused for a transaction that may be torn, when the operator had accepted that.
+    #[serde(default)]
+    pub accepted: Option<Micros>,
 }
 
 impl Recovery {

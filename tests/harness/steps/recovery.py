@@ -1,5 +1,6 @@
 """Steps of `recovery/test_recovery.py` that other tests share."""
 
+import re
 import shutil
 import signal
 
@@ -61,6 +62,15 @@ def restore_all(cluster, nodes=None):
 
 def recover(through, *lost, check=True, url=None):
     return trefoil("recover", "--lost", ",".join(str(node.number) for node in lost), "--url", url or through.url, check=check)
+
+
+def accept_torn_transactions(node):
+    """Runs the command that each warning of an incomplete table names. Returns whether there was one."""
+    eventually(lambda: node.value("SELECT trefoil_snapshot()"))
+    warnings = node.sql("SELECT message FROM system.problems WHERE kind = 'table_incomplete'")
+    for warning in warnings:
+        trefoil("recover", "--lost-partitions", re.search(r"--lost-partitions ([\d,]+)", warning.message)[1], "--url", node.url)
+    return bool(warnings)
 
 
 def until_whole(cluster):

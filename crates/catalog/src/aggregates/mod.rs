@@ -261,7 +261,8 @@ impl Catalog {
             && let Some(entry) = self.tables.get_mut(&id).map(Arc::make_mut)
             && let Some(aggregate) = Arc::make_mut(&mut entry.table).continuous_mut()
         {
-            *aggregate = after;
+            let before = std::mem::replace(aggregate, after);
+            self.note_thawing(id, &before.holdings.finals());
         }
     }
 }

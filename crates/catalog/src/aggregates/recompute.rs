@@ -68,7 +68,7 @@ impl Catalog {
         let entry = Arc::make_mut(self.table_mut(id)?);
         let mut table = Table::clone(&entry.table);
         let aggregate = table.continuous_mut().ok_or_else(table_was_dropped)?;
-        let holdings = &mut aggregate.holdings;
+        let (finals, holdings) = (aggregate.holdings.finals(), &mut aggregate.holdings);
         if let Some((_, keys)) = query {
             // Its former table may be in the trash.
             holdings.lose_windows(stamp, id, &TimeSet::default(), &TimeSet::default());
@@ -80,6 +80,7 @@ impl Catalog {
             own.clone_from(view);
         }
         entry.redefine(stamp, table);
+        self.note_thawing(id, &finals);
         Ok(())
     }
 }

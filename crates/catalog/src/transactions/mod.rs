@@ -6,6 +6,7 @@
 //! A cluster may commit hundreds of transactions a second, and every node copies its catalog for each. So all state
 //! here is shared in small pieces, and a step that leaves the tables alone keeps the [revision](Catalog::revision).
 
+mod deletions;
 mod guards;
 mod outcomes;
 mod premises;
@@ -75,6 +76,8 @@ pub struct Transactions {
     serializable: Arc<BTreeMap<TableId, Stamp>>,
     /// For each partition, the last published commit that names [tables](Unpublished::tables).
     counted_on: Arc<BTreeMap<TableId, Arc<BTreeMap<PartitionKey, Stamp>>>>,
+    /// For each table that a commit has named since format 20, the last such commit that may have made definitions.
+    defining: Arc<BTreeMap<TableId, Stamp>>,
     /// The catalog's revision, if that is not its present version.
     pub(crate) revision: Option<Revision>,
 }
@@ -192,16 +195,19 @@ impl Catalog {
 
     /// Drops what refers to tables and partitions that the catalog no longer has.
     pub(crate) fn forget_commits_to_purged(&mut self) {
-        let Transactions { unpublished, serializable, counted_on, .. } = &self.transactions;
+        let Transactions { unpublished, serializable, counted_on, defining, .. } =
+            &self.transactions;
         let published = counted_on.values().flat_map(|of_table| of_table.keys().copied());
         let partitions = unpublished.values().map(|queue| queue.partition).chain(published);
         let purged = partitions.filter(|&key| self.partition(key).is_none()).map(PartitionKey::id);
         let purged = Vec::from_iter(purged);
-        if purged.is_empty() && serializable.keys().all(|id| self.tables.contains_key(id)) {
+        let mut tables = serializable.keys().chain(defining.keys());
+        if purged.is_empty() && tables.all(|id| self.tables.contains_key(id)) {
             return;
         }
         self.give_up_commits(&purged);
-        let Transactions { unpublished, serializable, .. } = &mut self.transactions;
+        let Transactions { unpublished, serializable, defining, .. } = &mut self.transactions;
+        Arc::make_mut(defining).retain(|id, _| self.tables.contains_key(id));
         Arc::make_mut(unpublished).retain(|id, _| !purged.contains(id));
         Arc::make_mut(serializable).retain(|id, _| self.tables.contains_key(id));
     }
@@ -219,6 +225,7 @@ impl Catalog {
 
     fn commit(&mut self, stamp: Stamp, record: &CommitRecord, defines: bool) {
         let tables = self.tables_to_keep_whole(record, defines);
+        self.note_defining(&tables, defines.then_some(stamp));
         for share @ Share { partition, parts, logged, .. } in &record.shares {
             if let Some(transition) = self.reopening(*partition) {
                 self.make_transition(stamp, &transition);

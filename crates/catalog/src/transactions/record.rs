@@ -39,8 +39,10 @@ pub struct Share {
     pub footprints: Vec<Footprint>,
     /// False only if each value of each of their tags is in a write that the partition's leader has applied.
     pub may_add_tags: bool,
-    /// Whether a part deletes or updates stored rows.
-    pub rewrites: bool,
+    /// False for a refresh of an aggregate's buckets, which a recovery has computed again. The previous release
+    /// also sends false for a share that only adds rows.
+    #[serde(rename = "rewrites")]
+    pub must_stay_whole: bool,
 }
 
 impl CommitRecord {

@@ -1,8 +1,8 @@
 //! Keeps a forced recovery from showing half of a transaction.
 //!
-//! A recovery may lose any partition's last writes, and the catalog's last changes. Some rows that a transaction has only
-//! added may be among those, like any others. But a table that has lost its share of a transaction which deleted, updated
-//! or defined would answer with a state that never was. Such a table becomes [short](crate::TableEntry::check_whole).
+//! A recovery may lose any partition's last writes, and the catalog's last changes. A table that has lost its share of a
+//! transaction, while another share or a definition survives, would answer with a state that never was. Such a table
+//! becomes [short](crate::TableEntry::check_whole).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -10,8 +10,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use trefoil_model::{PartitionId, Staged, Stamp, TableId, TransactionId};
 
-use super::{CommitRecord, Unpublished};
-use crate::{Catalog, PartitionKey};
+use super::{CommitRecord, Share, Unpublished};
+use crate::{Catalog, Fix, PartitionKey};
 
 /// What a replica that survives has of its partition's writes, in its store or only in its log.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,6 +43,14 @@ impl Catalog {
         published.map(|it| it.stamp).fold(writes.last_write, Stamp::max)
     }
 
+    /// The stamp of a partition's last commit that must stay whole, or else the earliest.
+    pub(super) fn last_shared_commit(&self, partition: PartitionKey) -> Stamp {
+        let of_table = self.transactions.counted_on.get(&partition.table());
+        let published = of_table.and_then(|all| all.get(&partition)).copied();
+        let unpublished = self.unpublished(partition.id()).filter(|it| !it.tables.is_empty());
+        unpublished.map(|it| it.stamp).fold(published.unwrap_or_default(), Stamp::max)
+    }
+
     /// Whether a partition has a share of any transaction that must stay whole.
     pub fn counts_on_commits(&self, partition: PartitionKey) -> bool {
         self.lacks_a_commit(partition, &SurvivingWrites::default())
@@ -53,6 +61,59 @@ impl Catalog {
         let of_table = self.transactions.counted_on.get(&partition.table());
         of_table.and_then(|all| all.get(&partition)).is_some_and(|&it| it > writes.last_write)
             || self.unpublished(partition.id()).any(|it| !it.tables.is_empty() && !writes.has(it))
+    }
+
+    /// Each commit that a replica has published or can, with each table that it [names](Unpublished::tables).
+    /// It leaves out some that are older than another which names the same table.
+    pub fn surviving_commits<'a>(
+        &'a self,
+        partition: PartitionId,
+        writes: &'a SurvivingWrites,
+    ) -> impl Iterator<Item = (TableId, Stamp)> {
+        let to_publish = self.unpublished(partition).filter(|it| writes.has(it));
+        let to_publish = to_publish.flat_map(|it| it.tables.iter().map(|&table| (table, it.stamp)));
+        writes.last_commits.iter().map(|(&table, &stamp)| (table, stamp)).chain(to_publish)
+    }
+
+    /// Whether a partition that carries on from a replica would lack its share of a commit of which something else may
+    /// survive. `last_surviving` is the last [surviving commit](Self::surviving_commits) that names its table.
+    pub fn would_tear(
+        &self,
+        partition: PartitionKey,
+        writes: &SurvivingWrites,
+        last_surviving: Stamp,
+    ) -> bool {
+        // The replica has every share up to its last write.
+        self.lacks_a_commit(partition, writes)
+            && last_surviving.max(self.last_defining(partition.table())) > writes.last_write
+    }
+
+    /// No commit that names a table has made definitions after this stamp.
+    fn last_defining(&self, table: TableId) -> Stamp {
+        self.transactions.defining.get(&table).copied().unwrap_or(self.redefined)
+    }
+
+    /// Notes a commit that names these tables, with its stamp if it makes definitions.
+    pub(super) fn note_defining(&mut self, tables: &[TableId], defined: Option<Stamp>) {
+        for &table in tables {
+            let is_known = self.transactions.defining.contains_key(&table);
+            if !self.has(Fix::WHOLE_BUCKETS) || is_known && defined.is_none() {
+                continue;
+            }
+            // The commits of format 18 have left no such note.
+            let has_earlier = self.transactions.counted_on.contains_key(&table)
+                || self.partitions_to_publish().any(|it| it.table() == table);
+            let last = defined.or(has_earlier.then_some(self.redefined)).unwrap_or_default();
+            Arc::make_mut(&mut self.transactions.defining).insert(table, last);
+        }
+    }
+
+    /// Ceases to count on a partition's commits after its `last_write`, since a recovery has lost all their shares.
+    pub fn forget_commits_after(&mut self, partition: PartitionKey, last_write: Stamp) {
+        let of_table = self.transactions.counted_on.get(&partition.table());
+        if of_table.and_then(|all| all.get(&partition)).is_some_and(|&it| it > last_write) {
+            self.count_on(partition, last_write);
+        }
     }
 
     /// The partitions of the tables with a commit that a replica has published, and that this catalog has lost.
@@ -92,11 +153,20 @@ impl Catalog {
         record: &CommitRecord,
         defines: bool,
     ) -> Arc<[TableId]> {
-        // A recovery has all buckets of a continuous aggregate computed again, and its fillings cover the final ones.
-        let is_aggregate =
-            |id| self.tables.get(&id).is_some_and(|it| it.table.continuous().is_some());
-        let shares = || record.shares.iter().filter(|it| !is_aggregate(it.partition.table()));
-        let must_stay_whole = defines || shares().count() > 1 && shares().any(|it| it.rewrites);
+        let counts = |share: &&Share| {
+            let entry = self.tables.get(&share.partition.table());
+            match self.has(Fix::WHOLE_BUCKETS) {
+                // No recovery keeps a table that stays unseen, such as a temporary one.
+                true => {
+                    share.must_stay_whole
+                        && (defines || entry.is_some_and(|it| it.restoring.is_none()))
+                }
+                false => entry.is_none_or(|it| it.table.continuous().is_none()),
+            }
+        };
+        let shares = || record.shares.iter().filter(counts);
+        let must_stay_whole =
+            defines || shares().count() > 1 && shares().any(|it| it.must_stay_whole);
         let tables = shares().filter(|_| must_stay_whole).map(|it| it.partition.table());
         BTreeSet::from_iter(tables).into_iter().collect()
     }

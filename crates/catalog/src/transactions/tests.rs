@@ -1,6 +1,6 @@
 use std::collections::BTreeSet;
 
-use trefoil_model::{Fence, LogIndex, NodeId, Term, Threshold};
+use trefoil_model::{Fence, LogIndex, NodeId, Term, Threshold, format};
 
 use super::*;
 use crate::example::{TABLE, at, catalog_with_windows, create_table, open_window_of};
@@ -46,7 +46,7 @@ impl Example {
                 ..Footprint::default()
             }],
             may_add_tags: false,
-            rewrites: false,
+            must_stay_whole: true,
         };
         let shares = partitions.iter().map(share).collect();
         CommitRecord {
@@ -267,8 +267,7 @@ fn a_serializable_commit_fails_if_another_has_changed_a_table_that_it_read() {
 #[test]
 fn commits_stay_listed_in_the_trash_and_go_with_their_table() {
     let mut it = Example::new();
-    let mut record = CommitRecord { serializable: Some((at(1), vec![])), ..it.record(1, &[0, 1]) };
-    record.shares[0].rewrites = true;
+    let record = CommitRecord { serializable: Some((at(1), vec![])), ..it.record(1, &[0, 1]) };
     it.commit(2, &record).unwrap();
     it.publish(3, 1, 2);
     it.change(4, Change::DropTable(TABLE)).unwrap();
@@ -369,7 +368,9 @@ fn a_survivor_lacks_a_commit_only_if_the_rest_of_it_would_show_a_state_that_neve
     ] {
         let mut it = Example::new();
         let mut record = it.record(1, partitions);
-        record.shares.last_mut().unwrap().rewrites = rewrites;
+        // As a coordinator of the previous release sends it.
+        record.shares.iter_mut().for_each(|it| it.must_stay_whole = false);
+        record.shares.last_mut().unwrap().must_stay_whole = rewrites;
         let step = TransactionStep::Commit { record: record.into(), deadline: at(9), defines };
         it.step(2, step).unwrap();
         is_published.then(|| it.publish(3, 0, 2));
@@ -378,6 +379,62 @@ fn a_survivor_lacks_a_commit_only_if_the_rest_of_it_would_show_a_state_that_neve
             found, lacks,
             "{partitions:?}, {rewrites}, {defines}, {is_published}, {writes:?}"
         );
+    }
+}
+
+#[test]
+fn a_lost_share_tears_a_commit_only_if_another_share_or_a_definition_may_survive() {
+    let up_to = |second| SurvivingWrites { last_write: at(second), ..SurvivingWrites::default() };
+    let published = SurvivingWrites { last_commits: [(TABLE, at(3))].into(), ..up_to(3) };
+    let staged = SurvivingWrites { staged: [(transaction(2), [0, 2].into())].into(), ..up_to(1) };
+    for format in [format::PREVIOUS, format::VERSION] {
+        for (own, other, defines, is_torn) in [
+            (up_to(1), &published, false, true),
+            (up_to(1), &staged, false, true),
+            (up_to(1), &up_to(1), false, false),
+            (up_to(1), &up_to(1), true, true),
+            (up_to(3), &published, true, false),
+        ] {
+            let mut it = Example::new();
+            it.catalog.format = format;
+            let record = it.record(2, &[0, 2]).into();
+            let step = TransactionStep::Commit { record, deadline: at(9), defines };
+            let definition = defines.then(|| create_table("new", 1, None));
+            let changes = [Change::Transactions(vec![(at(3), step)])].into_iter().chain(definition);
+            let changes = Vec::from_iter(changes);
+            it.change(3, if defines { Change::Together(changes) } else { changes[0].clone() })
+                .unwrap();
+            it.publish(4, 0, 3);
+            // Only format 20 can tell that this is no part of the commit.
+            if format == format::VERSION {
+                it.change(5, create_table("later", 1, None)).unwrap();
+            }
+            let surviving = it.catalog.surviving_commits(it.partitions[2].id, other);
+            let last = surviving.filter(|it| it.0 == TABLE).map(|it| it.1).max();
+            let key = it.partitions[0].key();
+            let found = it.catalog.would_tear(key, &own, last.unwrap_or_default());
+            assert_eq!(found, is_torn, "{own:?} beside {other:?}");
+
+            it.catalog.forget_commits_after(key, own.last_write);
+            assert!(!it.catalog.would_tear(key, &own, at(9)));
+        }
+    }
+}
+
+#[test]
+fn no_recovery_counts_on_a_refresh_or_on_the_share_of_a_temporary_table() {
+    for (is_refresh, is_temporary, counts) in
+        [(false, false, true), (true, false, false), (false, true, false)]
+    {
+        let mut it = Example::new();
+        it.catalog.format = format::VERSION;
+        let other = Arc::make_mut(it.catalog.tables.get_mut(&OTHER_TABLE).unwrap());
+        other.restoring = is_temporary.then_some(at(99));
+        let mut record = it.record(1, &[0, 2]);
+        record.shares.iter_mut().for_each(|it| it.must_stay_whole = !is_refresh);
+        let (record, defines) = (record.into(), is_refresh);
+        it.step(2, TransactionStep::Commit { record, deadline: at(9), defines }).unwrap();
+        assert_eq!(it.catalog.counts_on_commits(it.partitions[0].key()), counts);
     }
 }
 

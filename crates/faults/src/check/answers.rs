@@ -153,7 +153,9 @@ fn check_statements_are_whole(
 ) {
     let receipts = receipts_of(answer);
     let may_be_torn = |part: &Part| {
-        let is_between = |it: &Recovery| part.sent <= Some(it.end) && it.start <= call.end;
+        let is_between = |it: &Recovery| {
+            it.accepted.is_some() && part.sent <= Some(it.end) && it.start <= call.end
+        };
         recoveries.iter().any(is_between)
             || part.sent.zip(upgraded).is_some_and(|(sent, at)| sent < at)
     };

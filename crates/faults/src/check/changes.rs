@@ -293,7 +293,9 @@ mod tests {
 
     #[test]
     fn a_deletion_that_a_recovery_had_to_keep_is_missed() {
-        let recovery = |kept_before| Some(Recovery { start: 14, end: 16, kept_before, emptied: 0 });
+        let recovery = |kept_before| {
+            Some(Recovery { start: 14, end: 16, kept_before, emptied: 0, accepted: None })
+        };
         assert_eq!(violations_around(recovery(12), None, 8, 6), []);
         assert_eq!(violations_around(recovery(12), None, 8, 10), [Violation::MissedWrite]);
         assert_eq!(violations_around(recovery(5), None, 8, 10), []);

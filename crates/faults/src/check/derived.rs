@@ -188,7 +188,8 @@ mod tests {
             (Subject::Swapped(1), none.repeat(2)),
             (Subject::Swapped(1), [[20, 7, 7], none].concat()),
         ] {
-            let recovery = Recovery { start: 10, end: 20, kept_before: 8, emptied: u64::MAX };
+            let recovery =
+                Recovery { start: 10, end: 20, kept_before: 8, emptied: u64::MAX, accepted: None };
             let history = [
                 Event::Did(Done { act: Act::Swap(1, 7), rows: 0, call: call(9) }),
                 Event::ForcedRecovery(recovery),

@@ -1,11 +1,13 @@
 //! A power cut or a forced recovery ends the snapshots from before the cluster has got over it, and no later ones.
+//! After a recovery that may have torn a transaction, queries are also refused until the operator has accepted that.
 
 use std::collections::HashMap;
 
 use super::recoveries::NOTHING;
-use crate::history::{Call, Event, Micros, Recovery, Snapshot};
+use crate::history::{Call, Event, Micros, Recovery, SECOND, Snapshot};
 
 const SNAPSHOT_TOO_OLD: &str = "72000";
+const INCOMPLETE: &str = "55000";
 
 /// What a query asked for, the stamp that it was given, and its call.
 fn query(event: &Event) -> Option<(Snapshot, Option<i64>, &Call)> {
@@ -35,8 +37,20 @@ pub fn without_due_refusals(history: &[Event]) -> Vec<Event> {
         call.failure.as_ref().and_then(|failure| failure.code.as_deref()) == Some(SNAPSHOT_TOO_OLD)
             && taken.get(&stamp).is_some_and(has_ended)
     };
-    let keep =
-        |event: &Event| if query(event).is_some_and(is_due) { NOTHING } else { event.clone() };
+    let refusing = Vec::from_iter(history.iter().filter_map(|event| match *event {
+        Event::ForcedRecovery(Recovery { start, accepted, .. }) => Some(start..accepted?),
+        _ => None,
+    }));
+    let is_incomplete = |(snapshot, _, call): (Snapshot, _, &Call)| {
+        let age = if let Snapshot::Stale(seconds) = snapshot { seconds * SECOND } else { 0 };
+        call.failure.as_ref().and_then(|failure| failure.code.as_deref()) == Some(INCOMPLETE)
+            && refusing.iter().any(|it| it.start < call.end && call.start < it.end + age)
+    };
+    let keep = |event: &Event| match query(event).is_some_and(|it| is_due(it) || is_incomplete(it))
+    {
+        true => NOTHING,
+        false => event.clone(),
+    };
     history.iter().map(keep).collect()
 }
 
@@ -55,11 +69,38 @@ mod tests {
         for (taken, refused, is_due) in [(5, 30, true), (25, 30, false), (2, 5, false)] {
             let refusal = Failure { code: Some(SNAPSHOT_TOO_OLD.into()), message: String::new() };
             let history = [
-                Event::ForcedRecovery(Recovery { start: 10, end: 20, kept_before: 8, emptied: 0 }),
+                Event::ForcedRecovery(Recovery {
+                    start: 10,
+                    end: 20,
+                    kept_before: 8,
+                    emptied: 0,
+                    accepted: None,
+                }),
                 saw(Snapshot::Fresh, &[vec![Some("7")]], taken, None),
                 saw(Snapshot::Pinned(7), &[], refused, Some(refusal)),
             ];
             assert_eq!(query(&without_due_refusals(&history)[2]).is_none(), is_due);
+        }
+    }
+
+    #[test]
+    fn a_table_may_be_refused_only_until_its_loss_has_been_accepted() {
+        for (accepted, start, is_due) in
+            [(Some(25), 22, true), (Some(25), 26, false), (None, 15, false)]
+        {
+            let failure = Some(Failure { code: Some(INCOMPLETE.into()), message: String::new() });
+            let call = Call { start, end: start + 1, failure, ..Call::default() };
+            let history = [
+                Event::ForcedRecovery(Recovery {
+                    start: 10,
+                    end: 20,
+                    kept_before: 8,
+                    emptied: 0,
+                    accepted,
+                }),
+                Event::Saw(Sight::of(Subject::Swapped(1), Snapshot::Fresh, &[], call).unwrap()),
+            ];
+            assert_eq!(query(&without_due_refusals(&history)[1]).is_none(), is_due);
         }
     }
 }

@@ -77,7 +77,9 @@ mod tests {
     #[test]
     fn a_bucket_may_lose_nothing_unless_a_recovery_may_have_lost_it() {
         let (old, young) = ((0, "0 2 1.5; 1 4 0.5"), (3, "0 5 1.5"));
-        let recovery = |kept_before| Some(Recovery { start: 10, end: 20, kept_before, emptied: 0 });
+        let recovery = |kept_before| {
+            Some(Recovery { start: 10, end: 20, kept_before, emptied: 0, accepted: None })
+        };
         for (later, recovery, passes) in [
             (&[old, young][..], None, true),
             (&[old, (3, "0 6 1.5")], None, true),

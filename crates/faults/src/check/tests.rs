@@ -131,6 +131,13 @@ fn a_statement_is_seen_in_all_its_partitions_or_in_none() {
             [Event::Write(wide()[0].clone()), Event::Upgraded { at }, Event::Read(half.clone())];
         assert_eq!(violations_among(history), expected);
     }
+    for (accepted, is_torn) in [(None, true), (Some(2 * SECOND), false)] {
+        let recovery =
+            Recovery { start: SECOND, end: SECOND, kept_before: 0, emptied: 0, accepted };
+        let events = [Event::Write(wide()[0].clone()), Event::ForcedRecovery(recovery)];
+        let found = violations_among(events.into_iter().chain([Event::Read(half.clone())]));
+        assert_eq!(found.contains(&TornWrite), is_torn);
+    }
     let one_site = with(half.clone(), |read| read.question.scope.site = Some(0));
     assert_eq!(violations(wide(), [one_site]), []);
     let seen = half.answer.seen[0].2.clone();
@@ -268,8 +275,13 @@ fn violations_around_recovery<const W: usize, const R: usize>(
     writes: [Write; W],
     reads: [Read; R],
 ) -> Vec<Violation> {
-    let recovery =
-        Recovery { start: 10 * SECOND, end: 20 * SECOND, kept_before: 3 * SECOND, emptied: 0 };
+    let recovery = Recovery {
+        start: 10 * SECOND,
+        end: 20 * SECOND,
+        kept_before: 3 * SECOND,
+        emptied: 0,
+        accepted: None,
+    };
     let events = writes.map(Event::Write).into_iter().chain(reads.map(Event::Read));
     violations_among(events.chain([Event::ForcedRecovery(recovery)]))
 }

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use rand::Rng;
 use rustix::process::Signal;
 
@@ -161,12 +161,38 @@ impl Nemesis<'_> {
             self.stuck(format!("node {} does not serve after a recovery", nodes[0]))?;
         }
         let recorder = &self.workload.recorder;
+        let end = recorder.now();
+        let accepted = self.accept_the_loss(nodes[0]).await?.then(|| recorder.now());
         recorder.record(&Event::ForcedRecovery(Recovery {
             start,
-            end: recorder.now(),
+            end,
             kept_before,
             emptied,
+            accepted,
         }))
+    }
+
+    /// Runs the command that `status` names if the clients' table may have a part of a transaction. Says whether it had to.
+    async fn accept_the_loss(&self, node: usize) -> Result<bool> {
+        let (url, mut has_asked) = (self.workload.url(node), false);
+        let warnings = format!(
+            "SELECT message FROM system.problems WHERE kind = 'table_incomplete' AND message LIKE 'table \"{}\"%'",
+            self.workload.table.name
+        );
+        let accept = async || {
+            let Some(warnings) = self.ask(node, &warnings).await else { return Ok(false) };
+            let Some(warning) = warnings.first() else { return Ok(true) };
+            let named =
+                warning.split_once("--lost-partitions ").and_then(|it| it.1.split_once('`'));
+            let (partitions, _) = named.context("the warning names no partitions")?;
+            has_asked = true;
+            let arguments = ["recover", "--lost-partitions", partitions, "--url", &url];
+            self.cluster.command(node, &arguments).await.map(|_| false)
+        };
+        if !persist(self.patience, accept).await? {
+            self.stuck("the loss of a part of a transaction cannot be accepted".into())?;
+        }
+        Ok(has_asked)
     }
 
     pub(super) fn stuck(&self, detail: String) -> Result<()> {

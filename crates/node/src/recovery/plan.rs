@@ -117,8 +117,7 @@ impl Plan {
         }));
         losses.check_has(&catalog, lacking, &details)?;
         let left_out = &left_out((&catalog, &known), all, &holders) | &estranged;
-        let torn = transactions::torn(&catalog, (all, &holders), losses);
-        catalog.note_short(torn);
+        transactions::note_torn(&mut catalog, (all, &holders), losses);
         fillings::do_without(&mut catalog, (all, &holders), losses);
         let basis = all.iter().map(|it| it.basis).max().unwrap_or_default();
         // Any change that was committed is on some disk of each majority.

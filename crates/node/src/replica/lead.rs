@@ -627,6 +627,10 @@ impl Replica {
                 }
                 if let Some(premise) = &premise {
                     premise.check(&now, first).map_err(LeaderError::Refused)?;
+                    if payload.only_deletes() {
+                        let is_whole = now.check_deletion(&premise.table, &[partition.id]);
+                        is_whole.map_err(LeaderError::Refused)?;
+                    }
                 }
                 Ok((term, first, commits, now))
             });

@@ -570,7 +570,7 @@ impl Story {
         Baseline { receipts, first_write: checker.next_write(), stamp }
     }
 
-    /// If one of these writes must stay whole and has not, its table must refuse queries. The operator then accepts the loss.
+    /// If one of these writes has not stayed whole, its table must refuse queries. The operator then accepts the loss.
     async fn check_transactions(&self, absent: &[NodeId], writes: Range<i64>, receipts: &Receipts) {
         let (checker, catalog) = (&self.world.checker, self.latest_catalog_without(absent));
         let entry = catalog.table_at(clients::TABLE, catalog.changed).expect("it has been read");
@@ -578,9 +578,7 @@ impl Story {
         let mut receipts = receipts.clone();
         for partition in entry.partitions() {
             let cell = Cell::Partition((partition.time.first, partition.shard));
-            // An operator who names a partition's nodes is told that it begins empty.
-            let is_emptied = !absent.is_empty() && receipts[&cell].range(..writes.end).count() == 0;
-            if is_emptied || given_up.contains(&partition.id) {
+            if given_up.contains(&partition.id) {
                 receipts.remove(&cell);
             }
         }

@@ -174,7 +174,6 @@ impl Open {
             spares_registers: kind == Kind::Insert,
             guard: (!matches!(kind, Kind::Blind | Kind::Insert)).then_some(stamp),
             serializable: (kind == Kind::Serializable).then_some(stamp),
-            must_stay_whole: defines || kind == Kind::Update,
         };
         let cells = places.iter().map(|&place| Cell::Partition(place));
         let checker = &world().checker;

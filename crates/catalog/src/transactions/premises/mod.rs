@@ -3,11 +3,13 @@
 //! A premise holds if the catalog remembers each change since the statement, and each is
 //! [harmless](trefoil_model::Table::check_takes_rows_of). Only leaders test premises, before they log anything.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use trefoil_model::{ErrorKind, Result, ShardKey, Stamp, TableId};
 
 use super::CommitRecord;
-use crate::{Catalog, TableEntry, table_was_dropped};
+use crate::{Catalog, Partition, TableEntry, table_was_dropped};
 
 /// What a statement that writes takes for granted about its table.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -64,6 +66,21 @@ impl Catalog {
             let columns = entry.table_as_of(*snapshot).declared().into_iter().map(|it| it.0);
             entry.check_only_harmless_changes((*snapshot, stamp), &Vec::from_iter(columns))
         })
+    }
+
+    /// Fails if a snapshot at `seen` lacks a partition, since it was in the trash then, or has replaced one that the snapshot has.
+    /// What a statement has read there, or reads later, would be from other rows than it writes to.
+    pub fn check_window_since(&self, partition: &Partition, seen: Stamp) -> Result<()> {
+        let has_it = |entry: &Arc<TableEntry>| {
+            let window = entry.window_at(partition.time.first);
+            window.is_some_and(|all| all.partitions.iter().any(|it| it.id == partition.id))
+        };
+        match self.tables.get(&partition.table) {
+            Some(now) if has_it(now) && !has_it(&now.as_of(seen)) => Err(ErrorKind::Conflict
+                .error("a window of the table was restored or replaced after the snapshot")
+                .with_hint("Run the transaction again.")),
+            _ => Ok(()),
+        }
     }
 
     /// False if no definition has changed between two stamps. Fails if one may have, and the catalog has forgotten how.

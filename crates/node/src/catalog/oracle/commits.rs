@@ -137,6 +137,9 @@ impl LeaderTerm {
         let count = record.stamps();
         let stamp = Stamp(self.issue(count, time).await?.0 + i64::from(count) - 1);
         trial.check_premises(&record, stamp).map_err(LeaderError::Refused)?;
+        if guards.partitions.is_empty() {
+            trial.check_unguarded_deletion(&record).map_err(LeaderError::Refused)?;
+        }
         let step =
             TransactionStep::Commit { record: record.clone(), deadline, defines: change.is_some() };
         trial.take_transaction_step(stamp, &step).map_err(LeaderError::Refused)?;

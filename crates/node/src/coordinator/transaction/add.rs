@@ -210,6 +210,7 @@ impl Coordinator {
         let mut all = Saved::default();
         for piece in pieces {
             let since = piece.read().into_iter().chain(held).min();
+            since.map_or(Ok(()), |since| catalog.check_window_since(&partition, since))?;
             let guard = fresh.filter(|_| since.is_some() || piece.needs_verdict());
             let mut saved = Saved { rows: piece.count, ..Saved::default() };
             if let Some(fresh) = guard {
@@ -244,7 +245,6 @@ impl Coordinator {
                     (read, judged),
                     deletes,
                 ),
-                rewrites: read.is_some(),
                 traits: Some(traits),
             };
             self.changes.lock().push(&partition, new, &finals);
@@ -377,7 +377,6 @@ impl Coordinator {
                 rows: 0,
                 keys: None,
                 footprint: footprint(&catalog, table, times, (Some(stamp), stamp), true),
-                rewrites: true,
                 traits: None,
             };
             changes.push(&partition, new, &finals);

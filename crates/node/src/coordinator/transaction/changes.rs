@@ -76,7 +76,6 @@ struct Summary {
     /// The hashes of all the keys, unless they are too many, or a range is deleted.
     keys: Option<HashSet<u64>>,
     footprints: Vec<Footprint>,
-    rewrites: bool,
     /// How a plain write would treat the rows, unless a range is deleted.
     traits: Option<Traits>,
 }
@@ -84,7 +83,7 @@ struct Summary {
 impl Default for Summary {
     fn default() -> Self {
         let (keys, traits) = (Some(HashSet::new()), Some(Traits::default()));
-        Self { keys, footprints: Vec::new(), rewrites: false, traits }
+        Self { keys, footprints: Vec::new(), traits }
     }
 }
 
@@ -96,8 +95,6 @@ pub(super) struct NewPart<'a> {
     pub rows: usize,
     pub keys: Option<&'a [u64]>,
     pub footprint: Footprint,
-    /// See [`trefoil_catalog::Share::rewrites`].
-    pub rewrites: bool,
     pub traits: Option<Traits>,
 }
 
@@ -196,7 +193,6 @@ impl Changes {
             (keys, _) => *keys = None,
         }
         self.key_bytes += summary.key_bytes();
-        summary.rewrites |= new.rewrites;
         summary.traits = summary.traits.zip(new.traits).map(|(all, more)| all.and(more));
         let Footprint { times, read, deletes, .. } = &new.footprint;
         let is_like =
@@ -395,7 +391,11 @@ impl Share {
     }
 
     /// The same, as the catalog commits them.
-    pub fn to_commit(&self, transaction: TransactionId) -> trefoil_catalog::Share {
+    pub fn to_commit(
+        &self,
+        transaction: TransactionId,
+        is_refresh: bool,
+    ) -> trefoil_catalog::Share {
         let Staged { parts, logged, .. } = self.staged(transaction);
         trefoil_catalog::Share {
             partition: self.partition.key(),
@@ -403,7 +403,7 @@ impl Share {
             logged,
             footprints: self.summary.footprints.clone(),
             may_add_tags: self.may_add_tags,
-            rewrites: self.summary.rewrites,
+            must_stay_whole: !is_refresh,
         }
     }
 

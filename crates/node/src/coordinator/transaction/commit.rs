@@ -155,9 +155,11 @@ impl Coordinator {
                 .live_shares()
                 .filter_map(|it| Some((it.partition.id, it.keys(MOST_TOLD_KEYS)?)));
             guards.keys = keys.collect();
+            let is_refresh = matches!(commit.change, Some(Change::Upkeep(_)));
+            let shares = changes.live_shares().map(|it| it.to_commit(transaction, is_refresh));
             let record = CommitRecord {
                 transaction,
-                shares: changes.live_shares().map(|it| it.to_commit(transaction)).collect(),
+                shares: shares.collect(),
                 premises: changes.premises(),
                 serializable: commit.serializable.clone(),
             };

@@ -22,11 +22,13 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
+use trefoil_catalog::Catalog;
 use trefoil_catalog::buckets_have_changed;
 use trefoil_cluster::recency::for_unpinned;
 use trefoil_cluster::{Commit, Counted, OwnWrites, Savepoint, Snapshot, Transaction};
 use trefoil_model::{
-    Deletion, Error, ErrorKind, Gathered, Result, Saved, Sender, Stamp, TableId, TransactionId,
+    Content, Deletion, Error, ErrorKind, Gathered, Result, Saved, Sender, Stamp, TableId,
+    TransactionId,
 };
 
 use self::changes::Changes;
@@ -36,6 +38,8 @@ use crate::runtime::threads::finish;
 
 /// How often a statement that is a whole transaction is judged again, if others write its keys before it commits.
 const JUDGINGS: usize = 8;
+/// How often a blind deletion is sent, if commits keep reaching partitions that it has left out.
+const WIDENINGS: usize = 30;
 
 /// What the transactions of one node share.
 pub(crate) struct Transactions {
@@ -87,7 +91,36 @@ impl Transactions {
     }
 
     /// See [`trefoil_cluster::Cluster::delete`].
-    pub async fn delete(&self, counted: Counted) -> Result<()> {
+    pub async fn delete(&self, mut counted: Counted) -> Result<()> {
+        for _ in 0..WIDENINGS {
+            self.widen(&mut counted)?;
+            match self.delete_once(counted.clone()).await {
+                // A stamp brings the copy of the catalog up to the refusal.
+                Err(error) if error == Catalog::deletion_would_tear() => {
+                    self.writer.catalog.write_stamps(None, 1).await?;
+                }
+                outcome => return outcome,
+            }
+        }
+        Err(Catalog::deletion_would_tear())
+    }
+
+    /// Adds the partitions that it [must be logged in](Catalog::partitions_to_delete_in) too.
+    fn widen(&self, Counted { partitions, stamp, .. }: &mut Counted) -> Result<()> {
+        let catalog = self.writer.catalog.copy.get();
+        let Some(entry) = partitions.first().and_then(|it| catalog.tables.get(&it.0.table)) else {
+            return Ok(());
+        };
+        let logged = Vec::from_iter(partitions.iter().map(|it| it.0.id));
+        for partition in catalog.partitions_to_delete_in(entry, &logged, *stamp) {
+            // It had no rows at the count, unless it was in the trash then.
+            catalog.check_window_since(partition, *stamp)?;
+            partitions.push((partition.clone(), Content::default()));
+        }
+        Ok(())
+    }
+
+    async fn delete_once(&self, counted: Counted) -> Result<()> {
         if counted.partitions.len() <= 1 {
             return to_the_end(|abandoned| self.writer.clone().delete(counted, abandoned)).await;
         }

@@ -19,8 +19,6 @@ pub struct Terms {
     pub guard: Option<Stamp>,
     /// Its snapshot, if it is serializable. It has then read the whole table.
     pub serializable: Option<Stamp>,
-    /// Whether it updates or defines.
-    pub must_stay_whole: bool,
 }
 
 /// Of a write that has been seen, the highest stamp that lacks some of it and the lowest that has some.
@@ -32,11 +30,11 @@ impl Checker {
         self.0.lock().to_audit.extend(cells.into_iter().map(|cell| (cell, stamp)));
     }
 
-    /// The writes from `first` on that must stay whole, and that are in only some of these cells.
+    /// The writes from `first` on that are in only some of these cells.
     pub fn torn(&self, first: i64, receipts: &BTreeMap<Cell, BTreeSet<i64>>) -> Vec<i64> {
         let is_torn = |&(number, write): &(i64, &Write)| {
             let has = write.cells.iter().filter_map(|it| Some(receipts.get(it)?.contains(&number)));
-            write.terms.must_stay_whole && BTreeSet::from_iter(has).len() > 1
+            BTreeSet::from_iter(has).len() > 1
         };
         let History { writes, .. } = &*self.0.lock();
         (0..).zip(writes).skip(first as usize).filter(is_torn).map(|it| it.0).collect()

@@ -58,7 +58,7 @@ impl Leading {
             logged: LogIndex(1),
             footprints: Vec::new(),
             may_add_tags: false,
-            rewrites: true,
+            must_stay_whole: true,
         };
         let record = CommitRecord {
             transaction: TransactionId { began: checked, node: NodeId(node) },
