@@ -209,10 +209,6 @@ def test_a_late_row_that_is_saved_before_a_deletions_commit_stays_in_its_bucket(
     run(db, POLICY, begin, deletion)
     node.sql(LATE)
     shown = sorted(node.sql(old))
-    if "TRUNCATE" in deletion and "REPEATABLE" in begin:
-        # It would leave the late row in the table.
-        assert_refused(db, "COMMIT", "40001")
-        run(db, begin, deletion)
     db.execute("COMMIT")
     assert rows(db, old) == shown != before
     assert not set(shown) <= set(rows(db, DAYS))

@@ -26,6 +26,7 @@ use trefoil_model::{
 use trefoil_query::Running;
 use trefoil_scalar::Type;
 use trefoil_sql::Query;
+use trefoil_sql::modes::Isolation;
 use trefoil_sql::statement::{ASSIGN, Modification, Noun};
 
 use super::moving::changes_key;
@@ -73,9 +74,9 @@ impl Session {
         if statement.is_truncate && self.defers() {
             self.require_on(&entry.table, Privilege::Truncate)?;
             self.reserve_tables(vec![entry.id]).await?;
-            if self.is_isolated() {
-                // Rows that came after the snapshot would be left.
-                let held = self.held_stamp();
+            // Rows that came after a snapshot would be left. A serializable commit also counts as having come after all others.
+            let held = self.held_stamp();
+            if held.is_some() || self.modes().isolation == Isolation::Serializable {
                 self.transaction.replacements.note_emptying(entry.id, held);
             }
         }
