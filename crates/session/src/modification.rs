@@ -214,7 +214,8 @@ impl Session {
                 found => found?,
             };
             Box::pin(self.check_may_lose(delete, table, rows)).await?;
-            self.outdate(table, counted.stamp, counted.rows.time);
+            Box::pin(self.outdate_for(delete, (parameters, settings), table, counted.stamp))
+                .await?;
             let watch = Box::pin(self.watch(delete, table, counted.stamp)).await?;
             let watch = watch.filter(|it| it.meets(&counted));
             let can_list = rows <= MAX_LISTED_ROWS && self.can_list(table);

@@ -20,8 +20,10 @@ impl Session {
         if self.windows_missed(table, read, TimeRange::default()).is_empty() {
             return Ok(());
         }
+        let snapshot =
+            settings.snapshot.or(Some(self.engine.cluster().catalog().snapshot_id(read)));
         let clearance = self.cleared_settings().clearance.clone();
-        let settings = Settings { clearance, aggregate_part: None, ..settings.clone() };
+        let settings = Settings { clearance, snapshot, aggregate_part: None, ..settings.clone() };
         let running = self.engine.queries().begin(&statement.text().into(), &settings.client);
         let planned =
             self.engine.plan_deletion(running.part(), &statement.rows, parameters, &settings).await;
@@ -33,16 +35,11 @@ impl Session {
             }
             planned => planned?.0.time,
         };
-        self.outdate(table, read, time);
-        Ok(())
-    }
-
-    /// For a statement whose condition holds for no row outside some time.
-    pub(crate) fn outdate(&mut self, table: TableId, read: Stamp, time: TimeRange) {
         let missed = self.windows_missed(table, read, time);
         if !missed.is_empty() {
             self.define_unchecked(vec![Redefinition::Outdate(table, missed)]);
         }
+        Ok(())
     }
 
     /// The windows at some time that were in the trash at a stamp, or that the transaction has dropped.

@@ -10,8 +10,8 @@ const MOST_EXACT_GROUPS: usize = 32;
 /// A key with more values than this is taken to have any.
 const MOST_VALUES: usize = 4096;
 const MOST_RANGES: usize = 256;
-/// What an aggregate's kept groups may add to the catalog. The second half is for coarse ones, which later
-/// statements are likely to name again.
+/// What an aggregate's kept groups may add to the catalog. The second half is for those of a few values of one key,
+/// which later statements are likely to name again.
 const MOST_BYTES: usize = 256 << 10;
 const COARSE_BYTES: usize = 1 << 10;
 
@@ -93,8 +93,10 @@ pub(super) fn fitting(
     holdings: &Holdings,
 ) -> (Groups, TimeSet) {
     loop {
-        let most = if groups.bytes() <= COARSE_BYTES { MOST_BYTES } else { MOST_BYTES / 2 };
-        let largest = groups.0.iter().max_by_key(|it| it.1.0.len()).map(|it| *it.0);
+        let is_coarse = groups.0.len() == 1 && groups.bytes() <= COARSE_BYTES;
+        let most = if is_coarse { MOST_BYTES } else { MOST_BYTES / 2 };
+        // Of equals, the last key stays, which is usually the sensor.
+        let largest = groups.0.iter().rev().max_by_key(|it| it.1.0.len()).map(|it| *it.0);
         match largest.filter(|_| holdings.bytes_with(&[(groups.clone(), buckets.clone())]) > most) {
             Some(key) => groups.0.remove(&key),
             None => return (groups, buckets),
