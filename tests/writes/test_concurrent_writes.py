@@ -344,6 +344,10 @@ def test_repeatable_read_takes_no_change_of_its_own_for_anothers(one, other, ste
     other.sql("INSERT INTO u VALUES (3, 3)")
     one.execute(steps)
     assert one.execute("TABLE u").fetchall()
+    if steps.startswith("TRUNCATE"):
+        # The other's row would be left.
+        with pytest.raises(errors.SerializationFailure):
+            one.execute("COMMIT")
 
 
 @known_issue("a client that has gone cannot be made to wait for its write's deadline")
