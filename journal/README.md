@@ -106,6 +106,7 @@ Why things are as they are, with what was tried and what failed.
 - [Continuous aggregates](continuous-aggregates.md) (partly superseded by [a frozen trash](frozen-trash.md))
 - [A frozen trash, and views that hold their tables by id](frozen-trash.md)
 - [Answering queries of pg_catalog](pg-catalog.md)
+- [Keeping groups through a deletion](kept-groups.md)
 
 ### Writes, clients and rights
 
@@ -126,6 +127,10 @@ Why things are as they are, with what was tried and what failed.
 - [Adding a tag to a live table](added-tags.md)
 - [Prometheus' and OpenTelemetry's samples](metrics-in-one-table.md)
 - [Changes that rewrite rows, and hypertables](rewriting-in-a-transaction.md)
+- [What a collector may be told to drop](collectors.md)
+- [Which definitions an open write survives](harmless-definitions.md)
+- [One check of rights, on the definitions that are bound](one-check-of-rights.md)
+- [Restoring rights into a cluster that is in use](restoring-rights.md)
 
 ### Logs and snapshots
 
@@ -163,6 +168,7 @@ Why things are as they are, with what was tried and what failed.
 - [A console that tells the truth](a-truthful-console.md)
 - [Checking release 0.2](release-0.2.md)
 - [Repairing the trash](repairing-the-trash.md)
+- [The first rolling upgrade](first-rolling-upgrade.md)
 
 ### Memory and overload
 
@@ -180,6 +186,7 @@ Why things are as they are, with what was tried and what failed.
 - [One scheduler](one-scheduler.md) (partly superseded by [tiers](tiers-of-threads.md))
 - [Tiers of threads, and places for all queries](tiers-of-threads.md)
 - [Prices before planning](prices-before-planning.md) (taken out again)
+- [One account for all memtables](memtable-account.md)
 
 ### Scale and zones
 
