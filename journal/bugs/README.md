@@ -48,6 +48,10 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [A restored aggregate summed the column that had taken its own one's name](backups/restored-aggregate-and-a-reused-name.md)
 - [A table could not be restored after its own view](backups/table-refused-after-its-view.md)
 - [A view from a backup was refused on its own table](backups/view-refused-on-its-own-table.md)
+- [A cluster at its limit on definitions had backups that fitted no cluster like it](backups/backup-outgrew-the-limit-on-definitions.md)
+- [A restored table forgot which of its columns had been added](backups/restore-forgot-added-columns.md)
+- [A restore gave away schemas, and lost owners and teams](backups/restore-skipped-the-checks-of-rights.md)
+- [A backup had a transaction's change of a user, and not its change of a table](backups/users-of-a-later-stamp.md)
 
 ## Clients and protocols
 
@@ -83,6 +87,18 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [`--url 'host=db sslmode=require'` connected without TLS](clients/sslmode-in-keywords.md)
 - [A parameter without a value got XX000](clients/unbound-parameter.md)
 - [A bucket's zone could not be a parameter without a type](clients/zone-as-a-parameter.md)
+- [A bad point cost the others, or changed their table](clients/a-bad-point-cost-the-others.md)
+- [A request without a length was confirmed unread](clients/a-body-without-a-length.md)
+- [One fraction stopped all collectors of its table](clients/a-fraction-waited-for-a-row.md)
+- [A line replaced an ordinary table's row, where SQL gets `23505`](clients/a-line-replaced-an-ordinary-row.md)
+- [After a change of type, the catalog named the wrong key](clients/catalog-named-the-wrong-key.md)
+- [A failure's kind told collectors to drop good points](clients/collectors-dropped-good-points.md)
+- [The console applied a write twice, and misstated outcomes and values](clients/console-repeated-a-write.md)
+- [Flight SQL rounded exact numerics that it took for quotients](clients/flight-rounded-exact-numerics.md)
+- [One point without room blocked its collector for good](clients/one-point-without-room.md)
+- [A line without a time was saved twice when its request was sent again](clients/resent-lines-without-a-time.md)
+- [The shell committed a `DELETE` that was pasted between `BEGIN` and `ROLLBACK`](clients/shell-ran-a-block-outside-it.md)
+- [Samples of different streams replaced each other](clients/streams-shared-a-key.md)
 
 ## Failing disks and damaged files
 
@@ -136,6 +152,15 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [`--skip-footer` dropped a reading](files/skipped-empty-rows.md)
 - [Spark's times shifted, and a partitioned lake lost rows](files/spark-lakes.md)
 - [Fixes of imports and migrations broke other files](files/what-the-fixes-of-imports-broke.md)
+- [An export answered in UTC, and changed two kinds of value in Parquet](files/exports-zone-and-infinities.md)
+- [An import ignored flags for Parquet](files/flags-ignored-for-parquet.md)
+- [An import replaced an ordinary table's row, where SQL gets `23505`](files/import-replaced-an-ordinary-row.md)
+- [An import refused good work](files/imports-refused-good-work.md)
+- [An import took whatever SQL could read for a time](files/imports-took-whatever-sql-reads.md)
+- [`--repeated-hour in-order` misdated or replaced an hour](files/in-order-misdated-an-hour.md)
+- [A lake's nulls became texts, and its deleted rows came back](files/lakes-nulls-and-deleted-rows.md)
+- [`migrate` did not name all that it left behind](files/migrate-left-things-unnamed.md)
+- [`migrate` overwrote a value that a client wrote while it ran](files/migrate-overwrote-a-clients-value.md)
 
 ## Leaders, replicas and clocks
 
@@ -236,6 +261,7 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [Losing a node stalls machines that are short of cores](memory/stall-on-starved-machines.md)
 - [A worker outran its watchdog](memory/worker-outran-its-watchdog.md)
 - [A query got 53200 under faults](memory/query-short-of-memory-under-faults.md)
+- [One COPY over many partitions ended every node, and again at each restart](memory/one-copy-ended-every-node.md)
 
 ## Old disks and recoveries
 
@@ -305,6 +331,11 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [A definition that a power cut overtook got 72000](recovery/definition-and-a-power-cut.md)
 - [A moved data directory waited for an operator beside an emptied disk](recovery/moved-directory-waits.md)
 - [Snapshots' numbers can fall in a restore from copies](recovery/snapshot-numbers-fall.md)
+- [A tail was called unconfirmed](recovery/a-tail-was-called-unconfirmed.md)
+- [A recovery mixed old and new final buckets](recovery/final-buckets-computed-again.md)
+- [`inspect` left out rows, and misnamed values](recovery/inspect-left-out-rows.md)
+- [Salvage gave up on sound rows](recovery/salvage-gave-up-on-sound-rows.md)
+- [A forced recovery showed a part of a transaction, and said nothing](recovery/torn-inserts-and-buckets.md)
 
 ## Queries
 
@@ -398,6 +429,12 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [An open bucket lost rows while its aggregate was in the trash](queries/windows-expired-behind-an-aggregate.md)
 - [A restored aggregate left windows that it needed in the trash](queries/windows-that-an-aggregate-needed-stayed-in-the-trash.md)
 - [An abbreviation meant another zone than the connection's](queries/zone-abbreviations.md)
+- [`greatest` of a null reading, with a joined constant, was left out of its aggregate](queries/greatest-of-a-null-with-a-constant.md)
+- [`bool_and` and `bit_or` gave a value for a group of nulls](queries/groups-of-nulls-got-a-value.md)
+- [An operator after `LIKE ANY` was taken into its array](queries/operator-after-like-any.md)
+- [Two arrays of one query did not pair](queries/two-arrays-did-not-pair.md)
+- [`create_hypertable` shifted a view's columns](queries/view-shifted-its-columns-in-a-copy.md)
+- [A view stopped adding up its groups once a tag was added](queries/view-took-a-part-of-a-key-for-the-key.md)
 
 ## Security
 
@@ -443,6 +480,19 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [A view that 0.2.0 had filled was never locked](security/old-view-never-locked.md)
 - [A view from a backup showed a renamed table's hidden rows](security/restored-view-of-a-renamed-table.md)
 - [Rows that followed a REVOKE in its transaction were seen](security/rows-after-a-revoke.md)
+- [A schema's rights outlived it](security/a-schemas-rights-outlived-it.md)
+- [A new column's default missed the rows that a policy hid](security/default-missed-hidden-rows.md)
+- [A commit dropped a user who owned a view](security/dropped-owner-at-the-commit.md)
+- [Three holes that had been left by choice](security/lesser-holes.md)
+- [A grant on one column lifted a view's guards](security/one-column-lifted-a-views-guards.md)
+- [`pg_terminate_backend` also ended another connection](security/one-pid-for-two-connections.md)
+- [One user went past its limits, or stopped others](security/one-user-stopped-others.md)
+- [The owner of a materialized view passed its lock](security/owner-passed-the-lock.md)
+- [A replaced table or column ignored a later `REVOKE`](security/replaced-tables-kept-their-rights.md)
+- [`restore --as` opened the rows of a guarded table that had been renamed](security/restored-copy-of-a-renamed-table.md)
+- [Four statements went by the wrong user's rights](security/rights-of-the-wrong-user.md)
+- [Views gave rows that their owners could not read](security/views-outlasted-their-owners-rights.md)
+- [Some withdrawals did not wait for a node that was cut off](security/withdrawals-that-did-not-wait.md)
 
 ## The trash and materialized views
 
@@ -460,6 +510,15 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [A refresh was no read in REPEATABLE READ](trash/refresh-was-no-read.md)
 - [A deletion missed the windows that came back while it ran](trash/deletion-beside-a-longer-retention.md)
 - [A replaced column was null in windows that came back](trash/replaced-column-in-the-trash.md)
+- [A deletion passed over the buckets that it could not keep](statistics/buckets-passed-over.md)
+- [A dropped table took its aggregate's unstored buckets with it](statistics/drop-lost-unstored-buckets.md)
+- [Kept buckets ignored later rows](statistics/kept-buckets-ignored-rows.md)
+- [Kept and corrected buckets were computed again unasked](statistics/kept-buckets-released.md)
+- [An aggregate of local days blocked changes of columns and names](statistics/local-days-blocked-changes.md)
+- [An update gave an aggregate two rows for one group](statistics/two-rows-for-a-group.md)
+- [Dropped and emptied windows kept their room](statistics/windows-kept-their-room.md)
+- [A deletion kept other times than it deleted](statistics/wrong-times-kept.md)
+- [Rows expired by a second policy or another time, and the trash kept or withheld them](trash/second-policies-and-lost-copies.md)
 
 ## Transactions
 
@@ -518,6 +577,17 @@ These are bugs of the imitation that [real transactions](../real-transactions.md
 - [A large deletion went row by row after a small one](transactions/large-deletion-after-a-small-one.md)
 - [A serializable copy was refused beside writers of other series](transactions/serializable-copy-refused.md)
 - [A transaction took its own changes for another's](transactions/transaction-conflicted-with-itself.md)
+- [A lone `DELETE` of over 100,000 ordinary rows waited for no lock](transactions/large-delete-waited-for-no-lock.md)
+- [A late `GRANT` undid a `REVOKE` that was committed with a row](transactions/late-grant-after-a-commit-with-rows.md)
+- [A lone `DELETE` or `TRUNCATE` took half of a concurrent transaction](transactions/lone-deletion-took-half-a-commit.md)
+- [A lone serializable insert took effect both before and after a deletion](transactions/lone-serializable-insert-read-unseen.md)
+- [A pipeline that began with `COPY` was half saved](transactions/pipeline-that-begins-with-copy.md)
+- [An open write committed after a definition that it could not survive](transactions/premises-named-what-is-harmful.md)
+- [`ROLLBACK TO` left portals, holds and guards behind](transactions/rollback-to-left-state-behind.md)
+- [A statement was half saved in a temporary table](transactions/temporary-table-half-saved.md)
+- [`TRUNCATE` left the rows that came after its snapshot](transactions/truncate-at-a-held-snapshot.md)
+- [A unique index was accepted, and not enforced](transactions/unique-index-not-enforced.md)
+- [A transaction read one partition and wrote to another](transactions/window-replaced-under-a-snapshot.md)
 
 ## Upgrades
 
@@ -594,3 +664,4 @@ These are bugs of the imitation that [real transactions](../real-transactions.md
 - [A commit that fails can keep an update, and lose its new column](writes/grant-delays-a-new-column.md)
 - [A write can land after its client has hung up](writes/write-lands-after-a-hang-up.md)
 - [A deletion was refused for writes that it would not have taken](writes/deletion-refused-after-an-idle-alter.md)
+- [A change of type misread a default, and a `USING`](writes/change-of-type-misread-defaults-and-using.md)
