@@ -1,6 +1,7 @@
 """Damage that leaves every saved row readable somewhere ends no partition."""
 
 from contextlib import closing
+from pathlib import Path
 
 from harness import eventually, trefoil, wait_until
 from harness.steps.corruption import flip
@@ -17,20 +18,20 @@ def test_a_bad_bit_at_another_place_in_each_replicas_pack_is_mended(cluster):
     total = "SELECT count(*), sum(v) FROM t"
     before = cluster.sql(total)
 
-    def packs():
-        return [next(node.data.glob("replicas/*/*.pack"), None) for node in cluster.nodes]
+    def named_packs():
+        """A pack counts only once a manifest names it."""
+        files = [file for replica in cluster.replicas("t") for file in cluster.inspect(replica)]
+        packs = [Path(it["path"]) for it in files if (it["kind"], it["rows"]) == ("pack", 75_000)]
+        return len(packs) == 3 and packs
 
-    def are_flushed():
-        return all(packs()) and all(it.flushed_index == it.committed_index for it in cluster.replicas())
-
-    wait_until(are_flushed, "the rows are in packs")
+    packs = wait_until(named_packs, "the rows are in packs")
     cluster.kill(cluster.nodes)
-    for pack, share in zip(packs(), [0.2, 0.5, 0.8], strict=True):
+    for pack, share in zip(packs, [0.2, 0.5, 0.8], strict=True):
         flip(pack, share)
     for node in cluster.nodes:
         node.start()
     assert eventually(lambda: cluster.sql(total)) == before
-    assert any("salvaged partition" in log for log in cluster.logs().values())
+    wait_until(lambda: any("salvaged partition" in node.log() for node in cluster.nodes), "one has been salvaged")
 
 
 def test_a_bad_bit_in_rows_that_are_rolled_back_costs_a_lone_node_nothing(node):
