@@ -140,3 +140,12 @@ def test_a_tag_that_a_copy_adds_parts_two_buckets(shared_cluster):
     assert {status(node, it, f"{new},site={it} v={v} {time}") for it, time in own_points for v in (3, 4)} == {204}
     # The copied point may have been either bucket's.
     assert status(node, "north", f"{new},site=north v=3 60") == 400
+
+
+@known_issue("the record of a bucket's points ignores added tags")
+def test_a_bucket_corrects_its_point_if_an_added_tag_keeps_it_apart(shared_cluster):
+    node, table = shared_cluster.node(1), next(_names)
+    assert status(node, "north", f"{table},unit=1 v=1 60") == 204
+    assert status(node, "south", f"{table},unit=1,site=south v=2 60") == 204
+    if status(node, "south", f"{table},unit=1,site=south v=3 60") == 400:
+        raise StillBroken("the correction is refused")

@@ -7,6 +7,7 @@ import psycopg
 import pytest
 
 from harness import Load, eventually, readings, trefoil, wait_until
+from harness.known_issues import expect, known_under_load
 from harness.steps.verify import ROWS, faults, forge, load, segment_of, swap_in_forgery
 
 
@@ -114,3 +115,11 @@ def test_a_range_of_time_verifies_only_the_windows_that_it_touches(cluster):
     assert {partition for (partition,) in cluster.sql(recent)} == {it for _, it in windows[2:]}
     for flags in [("--from", "soon"), ("--from", third, "--until", first), ("--table", "none")]:
         assert trefoil("verify", "--url", cluster.url, *flags, check=False).returncode != 0
+
+
+@known_under_load("a query reads one replica, and no checksum shows what is wrong with it")
+def test_a_replica_that_is_well_formed_but_wrong_is_never_served(cluster, tmp_path):
+    replica, rows = swap_in_forgery(cluster, tmp_path)
+    cluster.node(replica.node).start()
+    cluster.settle()
+    expect(readings.read(cluster, layout=replica.layout) == sorted(rows), "the forged value")

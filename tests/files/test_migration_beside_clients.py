@@ -7,6 +7,7 @@ import threading
 import pytest
 
 from harness import trefoil
+from harness.known_issues import expect, known_issue
 from harness.steps.migrate import migrate
 
 TABLE = "CREATE TABLE t (time timestamptz, k int, v int, note text, PRIMARY KEY (time, k)) WITH (on_duplicate = 'replace')"
@@ -60,3 +61,12 @@ def test_a_value_that_a_client_writes_during_a_run_is_kept(up, is_second_run, ma
     assert target.value("SELECT count(*) FROM t") == 9000
     migrate(source, target, "--overwrite")
     assert target.sql("TABLE t ORDER BY k") == source.sql("TABLE t ORDER BY k")
+
+
+@known_issue("a key that was absent goes by 'match', which fills a null")
+def test_a_null_that_a_client_writes_during_a_run_is_kept(up):
+    source, target = up(1), up(1)
+    source.sql(f"{TABLE}; {ROWS.format(1)}")
+    with relayed(target, b"FROM STDIN", lambda: target.sql("INSERT INTO t VALUES ('2026-01-01', 7, NULL, NULL)")) as url:
+        trefoil("migrate", "--from", source.url, "--url", url, check=False)
+    expect((value := target.value("SELECT v FROM t WHERE k = 7")) is None, value)

@@ -12,6 +12,7 @@ from playwright.sync_api import expect
 
 from harness import PATIENCE, readings, wait_until
 from harness.browser import launch
+from harness.known_issues import known_under_load
 from harness.lost_answers import losing_answers
 from harness.readings import LAYOUTS, grid
 from harness.steps.users import ENDLESS
@@ -381,3 +382,19 @@ def test_a_thousand_nodes_fit_on_the_page_and_those_in_trouble_stand_out(browser
         page.get_by_title("Node 777:").click()
         expect(page.locator(".node", has_text="Node 777").locator(".replica")).to_have_count(4)
         page.unroute_all(behavior="ignoreErrors")
+
+
+@known_under_load("the header counts the nodes that are down, and goes no further")
+def test_the_header_says_that_writes_are_refused_without_a_majority(browser, cluster):
+    with console(browser, cluster.node(1), "#queries") as page:
+        expect(page.locator("#health")).to_have_text("3 nodes, 0 replicas")
+        cluster.kill(cluster.nodes[1:])
+        expect(page.locator("#health.bad")).to_contain_text(re.compile("refus", re.IGNORECASE), timeout=10_000)
+
+
+@known_under_load("it shows only the estimates of blocks")
+def test_the_editor_shows_the_prices_by_which_a_layout_was_chosen(browser, secure):
+    with as_admin(browser, secure, "#sql") as page:
+        run(page, "SELECT avg(value) FROM readings WHERE sensor = 'x002'")
+        expect(page.locator(".cost .name")).to_have_text(LAYOUTS)
+        assert re.search(r"\d ms", page.locator(".cost").first.inner_text())
