@@ -3,13 +3,14 @@
 from contextlib import closing
 from pathlib import Path
 
-from harness import eventually, trefoil, wait_until
+from harness import PATIENCE, eventually, trefoil, wait_until
+from harness.known_issues import broken_by, known_under_load
 from harness.steps.corruption import flip
 
 TABLE = "CREATE TABLE t (time timestamptz, site int, sensor int, v float8, PRIMARY KEY (time, site, sensor))"
 
 
-def test_a_bad_bit_at_another_place_in_each_replicas_pack_is_mended(cluster):
+def assert_packs_are_mended(cluster, shares_of_each, patience=PATIENCE):
     cluster.sql(f"{TABLE} WITH (shards = 1)")
     cluster.sql(
         "INSERT INTO t SELECT date_trunc('hour', now()) - g * interval '1 second', s, k, random() "
@@ -26,12 +27,23 @@ def test_a_bad_bit_at_another_place_in_each_replicas_pack_is_mended(cluster):
 
     packs = wait_until(named_packs, "the rows are in packs")
     cluster.kill(cluster.nodes)
-    for pack, share in zip(packs, [0.2, 0.5, 0.8], strict=True):
-        flip(pack, share)
+    for pack, shares in zip(packs, shares_of_each, strict=True):
+        for share in shares:
+            flip(pack, share)
     for node in cluster.nodes:
         node.start()
-    assert eventually(lambda: cluster.sql(total)) == before
+    assert wait_until(lambda: [cluster.sql(total)], "the cluster answers", patience) == [before]
     wait_until(lambda: any("salvaged partition" in node.log() for node in cluster.nodes), "one has been salvaged")
+
+
+def test_a_bad_bit_at_another_place_in_each_replicas_pack_is_mended(cluster):
+    assert_packs_are_mended(cluster, [[0.2], [0.5], [0.8]])
+
+
+@known_under_load("a checksum finds one wrong byte, and a digest only a whole chunk")
+def test_two_bad_bytes_at_other_places_of_one_chunk_in_each_replicas_pack_are_mended(cluster):
+    with broken_by(TimeoutError, "is being repaired"):
+        assert_packs_are_mended(cluster, [[0.2, 0.21], [0.5, 0.51], [0.8, 0.81]], patience=8)
 
 
 def test_a_bad_bit_in_rows_that_are_rolled_back_costs_a_lone_node_nothing(node):
