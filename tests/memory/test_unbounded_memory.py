@@ -51,7 +51,12 @@ def test_an_aggregate_of_series_that_change_daily_can_be_stored(up):
     node.sql(SERIES)
     for day in range(10):
         fill_day(node, day, 100_000, f"'pod-{day}-' || n")
-    with broken_by(errors.OutOfMemory):
+        if day % 5 == 4:
+            # A restart frees the series of the days before, as the passing of time does.
+            node.sql("CHECKPOINT")
+            node.stop()
+            node.start()
+    with broken_by(errors.OutOfMemory, "series"):
         node.sql("""CREATE MATERIALIZED VIEW m WITH (timescaledb.continuous) AS
             SELECT time_bucket('10 minutes', time), device, sum(v) FROM r GROUP BY 1, 2""")
         node.sql("CALL refresh_continuous_aggregate('m', NULL, NULL)")
