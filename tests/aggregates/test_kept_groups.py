@@ -224,10 +224,10 @@ def test_what_the_previous_release_has_kept_stays_and_thinning_waits_for_the_upg
         assert counts(db) == {"T1": 193, "T2": 192}
 
 
-def test_a_random_history_loses_no_acknowledged_row(shared_cluster):
+def test_a_random_history_loses_no_acknowledged_row(up):
     """A statement may be refused for an aggregate's sake, and has then changed nothing."""
     draw, expected, done = random.Random(1), Counter(), Counter()
-    with shared_cluster.connect() as db:
+    with up(keep_free="0").connect() as db:
         db.execute("CREATE TABLE r (time timestamptz, turbine int, sensor text, kw int, PRIMARY KEY (time, turbine, sensor)) WITH (time_window = '1 day')")
         run(db, aggregate(f"SELECT time_bucket({NEW_YORK}) AS day, turbine, sensor, sum(kw) AS total FROM r GROUP BY 1, 2, 3"), POLICY)
         [(today,)] = rows(db, "SELECT date_trunc('day', now())")
