@@ -67,3 +67,17 @@ None of these was measured. A table without aggregates pays nothing.
 - A thinned bucket is stored twice: before the deletion, and five minutes after it. In between, queries compute its other groups row by row.
 - A write that falls in a bucket with kept groups has its keys decoded once more.
 - `DROP TABLE ... CASCADE` may take up to 20 s longer for each aggregate.
+
+## What an independent test of the fix found
+
+| what | cause | fix and test |
+| --- | --- | --- |
+| A pinned snapshot lost its kept groups. | They were forgotten as soon as their windows were gone for good, and an earlier snapshot then computed the bucket from the thinned rows. The model never outdated a window. | They stay until no snapshot can see the bucket live. `a_snapshot_has_its_kept_groups_after_their_windows_have_gone_for_good` |
+| Deleting one row emptied a group that was past the aggregate's retention. | It was kept although it was never stored. | Such a bucket follows its rows. `test_a_bucket_past_the_aggregates_retention_that_was_never_stored_follows_its_rows` |
+| A healthy row was deleted unkept beside a faulty one. | The query was tried on the row's time and group, which may have several series. | It is tried on the row alone. `test_a_healthy_row_is_not_lost_for_a_faulty_one_of_its_group_and_time` |
+| One failing bucket made a drop store none after it. | The first error ended the storing. | A failing time is halved down to single buckets. `test_a_drop_stores_all_but_the_failing_buckets` |
+| Thinning a series that the aggregate's `WHERE` leaves out froze its groups. | Keys do not say whether a row counts. | The query is first run on the deleted series. `test_thinning_a_series_that_the_aggregate_ignores_keeps_nothing` |
+| A commit into a dropped window was told that its rows were past the retention. | Only expiry used to end a window. | It gets `40001`. `test_a_transaction_whose_window_is_dropped_meanwhile_can_run_again` |
+| With local days, `drop_chunks` and a deletion in one transaction lost a whole bucket. | The commit's own rows reopened the bucket that straddles the last dropped window. It became final without being held. The model had each in a commit of its own. | The drop holds its buckets again. `test_one_transaction_drops_windows_and_thins_the_local_day_that_reaches_beyond_them` |
+
+The extended model then failed in 3 of 2,000 seeds. A final bucket past both retentions was forgotten without a trace, and an earlier snapshot computed it from its last window. The holdings now keep their former state for that too.

@@ -105,6 +105,53 @@ def test_a_failing_bucket_loses_only_the_rows_that_fail_it(db):
     assert counts(db) == {"T1": 191, "T2": 192}
 
 
+@pytest.mark.parametrize("order", [1, -1])
+def test_one_transaction_drops_windows_and_thins_the_local_day_that_reaches_beyond_them(db, order):
+    before = create(db, bucket=NEW_YORK)
+    nightly = [DROP_CHUNKS.replace("4 days", "6 days"), THIN.replace("5 days", "4 days")]
+    run(db, POLICY, "BEGIN", *nightly[::order], "COMMIT")
+    assert rows(db) == refreshed(db) == before
+
+
+def test_a_healthy_row_is_not_lost_for_a_faulty_one_of_its_group_and_time(db):
+    run(db, READINGS, LATE, "INSERT INTO r SELECT time, 'T2', 0 FROM r")
+    run(db, aggregate("SELECT time_bucket('1 day', time) AS day, sum(1 / kw) FROM r GROUP BY 1"), POLICY)
+    for deletion in THIN.replace("T2", "T1"), "DELETE FROM r":
+        assert_refused(db, deletion, "22012")
+    db.execute(THIN)
+    assert rows(db, "SELECT sum FROM daily") == [(1,)]
+
+
+def test_a_drop_stores_all_but_the_failing_buckets(db):
+    run(db, READINGS, backfill("T1"), "INSERT INTO r VALUES (now() - interval '30 days', 'T2', 0), (now(), 'T1', 1)")
+    run(db, aggregate(DAYS.replace("sum(kw)", "sum(1 / kw)")), "DROP TABLE r CASCADE", "RESTORE TABLE daily")
+    assert counts(db) == {"T1": 193}
+
+
+@pytest.mark.parametrize("more", [0, 100_001])
+def test_thinning_a_series_that_the_aggregate_ignores_keeps_nothing(db, more):
+    many = f"SELECT now() - interval '7 days' + n * interval '1 ms', 'T2', 1 FROM generate_series(1, {more}) n"
+    run(db, READINGS, backfill("T1"), backfill("T2"), f"INSERT INTO r {many}")
+    run(db, aggregate("SELECT time_bucket('1 day', time) AS day, count(*) AS n FROM r WHERE turbine = 'T1' GROUP BY 1"), POLICY)
+    run(db, THIN, LATE, f"DELETE FROM r WHERE {OLD}")
+    assert rows(db, "SELECT sum(n) FROM daily") == [(193,)]
+
+
+def test_a_bucket_past_the_aggregates_retention_that_was_never_stored_follows_its_rows(db):
+    run(db, READINGS, backfill("T1"), aggregate(DAYS).replace("continuous", "continuous, retention = '4 days'"), POLICY)
+    run(db, "DELETE FROM r WHERE time = (SELECT min(time) FROM r)", "SELECT remove_retention_policy('daily')")
+    assert rows(db) == refreshed(db) == rows(db, DAYS)
+
+
+def test_a_transaction_whose_window_is_dropped_meanwhile_can_run_again(db, node):
+    run(db, f"{READINGS} WITH (time_window = '1 day')", LATE, "BEGIN ISOLATION LEVEL REPEATABLE READ", "TABLE r")
+    node.sql(DROP_CHUNKS)
+    assert_refused(db, LATE, "40001")
+    run(db, "ROLLBACK", "BEGIN", LATE, "TABLE r")
+    node.sql(DROP_CHUNKS)
+    assert_refused(db, "COMMIT", "40001")
+
+
 def test_a_policy_of_a_year_goes_by_the_calendar_and_a_deletion_by_its_snapshot(db, node):
     run(db, READINGS, "INSERT INTO r SELECT now() - interval '1 year' - n * interval '10 minutes', 'T1', 1 FROM generate_series(1, 144) n")
     run(db, aggregate(QUERY.format("'10 minutes', time")), POLICY.replace("3 days", "1 year"))

@@ -1,6 +1,6 @@
 //! Views whose rows are stored. To its replicas, such a view is a table like any other.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ptr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -95,7 +95,7 @@ impl Buckets {
 }
 
 /// Some of a continuous aggregate's rows, for the server's own queries.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AggregatePart {
     /// The buckets of this time, computed from the raw rows. It lacks their kept groups.
     Computed(TimeRange),
@@ -105,6 +105,8 @@ pub enum AggregatePart {
     Deletable,
     /// All the others.
     Live,
+    /// What its query gives on just the raw rows of this time whose tags have these values.
+    OfSeries(TimeRange, BTreeMap<usize, TagSet>),
 }
 
 impl AggregatePart {

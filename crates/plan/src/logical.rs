@@ -222,7 +222,7 @@ impl<'a> Planner<'a> {
 
     /// See [`Settings::aggregate_part`].
     pub(super) fn aggregate_part(&self) -> Option<(TableId, AggregatePart)> {
-        self.settings?.aggregate_part
+        self.settings?.aggregate_part.clone()
     }
 
     /// See [`Settings::own_writes`].

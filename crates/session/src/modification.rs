@@ -275,7 +275,7 @@ impl Session {
         self.require(Access::Write, || {
             trefoil_sql::statement::writing_to(&delete.table.to_string())
         })?;
-        let noun = settings.aggregate_part.map_or(Noun::Table, |_| Noun::MaterializedView);
+        let noun = settings.aggregate_part.as_ref().map_or(Noun::Table, |_| Noun::MaterializedView);
         let entry = self.find_as(&snapshot, &delete.table, Some(noun))?;
         let (id, table) = (entry.id, &entry.table);
         if table.continuous().is_none() {

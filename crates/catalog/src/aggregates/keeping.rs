@@ -2,7 +2,7 @@
 
 use trefoil_model::{Error, ErrorKind, Result, TableId, TimeSet};
 
-use crate::{Catalog, Change, Redefinition};
+use crate::{Catalog, Change, Redefinition, TableEntry};
 
 impl Change {
     fn definitions(&self) -> impl Iterator<Item = &Redefinition> {
@@ -52,16 +52,21 @@ impl Catalog {
         all
     }
 
-    /// Those of some buckets of an aggregate whose stored rows may lack a raw row. One that is past the aggregate's own
-    /// retention counts only while its window could return without it.
+    /// The buckets of an aggregate that are within its own retention, or whose own windows have them or could return without them.
+    pub fn wanted_buckets(&self, aggregate: &TableEntry) -> TimeSet {
+        let Some(it) = aggregate.table.continuous() else { return TimeSet::default() };
+        let outdated = self.outdated_past_retention(aggregate, &it.holdings, self.changed);
+        self.retained_buckets(aggregate, self.changed).union(&outdated).union(&it.holdings.right())
+    }
+
+    /// Those of some [wanted](Self::wanted_buckets) buckets of an aggregate whose stored rows may lack a raw row.
     pub fn unstored(&self, aggregate: TableId, buckets: &TimeSet) -> TimeSet {
         let entry = self.tables.get(&aggregate);
         let Some((entry, it)) = entry.and_then(|it| Some((it, it.table.continuous()?))) else {
             return TimeSet::default();
         };
-        let outdated = self.outdated_past_retention(entry, &it.holdings, self.changed);
-        let wanted = self.retained_buckets(entry, self.changed).union(&outdated);
-        buckets.intersect(&it.holdings.live()).intersect(&wanted).without(&it.holdings.right())
+        let stale = it.holdings.live().without(&it.holdings.right());
+        buckets.intersect(&stale).intersect(&self.wanted_buckets(entry))
     }
 
     /// Fails if a change would freeze [stale](Self::stale_buckets) buckets. This comes before any part of the change, since

@@ -5,7 +5,7 @@
 
 use trefoil_model::{Continuous, Holdings, Stamp, TableId, TimeRange, TimeSet};
 
-use crate::{Catalog, TableEntry};
+use crate::{Catalog, Fix, TableEntry};
 
 impl TableEntry {
     pub(crate) fn live_times(&self) -> TimeSet {
@@ -85,10 +85,13 @@ impl Catalog {
         holdings.forget_purged(stamp, |id| {
             raw.filter(|it| it.id == id).map(|it| it.all_times()).unwrap_or_default()
         });
-        holdings.forget_needless_groups();
+        holdings.forget_needless_groups(stamp);
         let retained = TimeRange { last: i64::MAX, ..self.accepted_times(&entry.table, stamp) };
         let kept = entry.all_times().iter().chain([retained]).collect();
-        holdings.forget_unstored(&holdings.buckets_of(&kept));
+        holdings.forget_unstored(
+            &holdings.buckets_of(&kept),
+            self.has(Fix::KEPT_GROUPS).then_some(stamp),
+        );
 
         let Some(raw) = raw else { return };
         let returned = holdings.returned(raw.id, &windows);

@@ -286,10 +286,17 @@ impl Farm {
             22..30 => commit = self.delete(group, rng),
             30..32 => {
                 let oldest = self.entry(TABLE).windows.values().take(rng.random_range(1..3));
-                let drop =
+                let mut drop =
                     vec![Redefinition::DropWindows(TABLE, oldest.map(|it| it.id()).collect())];
-                commit =
-                    self.store_for(&drop).then(|| Commit::Removal(Rows::new(), Rows::new(), drop));
+                // The same transaction may thin a bucket too.
+                let mut thinned = Rows::new();
+                if let Some(Commit::Removal(rows, meant, keep)) = self.delete(group, rng)
+                    && meant.is_empty()
+                {
+                    thinned = rows;
+                    drop.extend(keep);
+                }
+                commit = self.store_for(&drop).then(|| Commit::Removal(thinned, Rows::new(), drop));
             }
             32..44 => _ = self.fill(group.0),
             44..50 => {
@@ -300,6 +307,10 @@ impl Farm {
                 let trash = self.world.catalog.trash();
                 let raw = trash.iter().filter(|it| it.entry.id == TABLE);
                 self.world.change(Change::Purge(raw.map(TrashItem::key).collect()));
+            }
+            72 if rng.random_bool(0.5) => {
+                let missed = self.entry(TABLE).windows_missed_at(self.world.now, time_of(group.0));
+                self.world.change(Change::Redefine(vec![Redefinition::Outdate(TABLE, missed)]));
             }
             54 => self.world.change(Change::DropTable(VIEW)),
             55..59 => self.world.change(Change::RestoreTable { table: VIEW, name: "v".into() }),
@@ -381,6 +392,27 @@ fn each_rule_of_keeping_is_needed() {
     {
         assert!((0..400).any(|seed| history(seed, flaw).is_err()), "{flaw:?}");
     }
+}
+
+#[test]
+fn a_snapshot_has_its_kept_groups_after_their_windows_have_gone_for_good() {
+    let mut farm = Farm::new(Flaw::None);
+    let write = farm.write(0, 0, false).unwrap();
+    farm.commit(write);
+    let (rows, keep) = (farm.computed((0, 0), farm.world.now), vec![keeping((0, 0), false)]);
+    farm.commit(Commit::Removal(rows.clone(), Rows::new(), keep)).unwrap();
+    let (snapshot, ids) = (farm.world.stamp(), vec![farm.entry(TABLE).windows[&0].id()]);
+    let end =
+        vec![Redefinition::DropWindows(TABLE, ids.clone()), Redefinition::Outdate(TABLE, ids)];
+    farm.commit(Commit::Removal(Rows::new(), Rows::new(), end)).unwrap();
+    assert_eq!(farm.answer((0, 0), snapshot), rows);
+
+    farm.world.now = farm.world.now.plus(3 * Stamp::HORIZON_LAG);
+    farm.world.change(Change::Expire);
+    assert_eq!(
+        (farm.holdings().kept_groups().count(), farm.answer((0, 0), farm.world.now)),
+        (0, rows)
+    );
 }
 
 #[test]

@@ -149,7 +149,7 @@ impl Catalog {
         });
         let retained = TimeRange { last: i64::MAX, ..self.accepted_times(&entry.table, stamp) };
         let kept = entry.all_times().iter().chain([retained]).collect();
-        holdings.forget_unstored(&holdings.buckets_of(&kept));
+        holdings.forget_unstored(&holdings.buckets_of(&kept), None);
 
         if starts_over || *is_following != raw.is_some() {
             (*switched, *is_following) = (stamp, raw.is_some());

@@ -91,7 +91,8 @@ impl Catalog {
         let only_deletes = share.footprints.iter().all(|it| it.deletes);
         if !self.partition(share.partition).is_some_and(|it| only_deletes || !self.is_in_trash(it))
         {
-            return Err(window_has_expired());
+            let time = self.partition(share.partition).map(|it| it.time);
+            return Err(time.map_or_else(window_has_expired, |it| self.window_has_left(table, it)));
         }
         share.footprints.iter().try_for_each(|it| self.check_footprint(table, it, stamp))
     }

@@ -5,12 +5,23 @@
 
 use std::sync::Arc;
 
-use trefoil_model::{PartitionId, Result, Stamp, TableId, TimeRange, TimeSet};
+use trefoil_model::{Error, ErrorKind, PartitionId, Result, Stamp, TableId, TimeRange, TimeSet};
 
 use crate::retention::has_expired;
 use crate::{Catalog, Partition, Phase, TableEntry, Transition, Window};
 
 impl Catalog {
+    /// What a write is told whose window of some time has left its table. If it was dropped, the write can open another.
+    pub fn window_has_left(&self, table: TableId, time: TimeRange) -> Error {
+        let now = self.time.for_retention(self.changed);
+        match self.tables.get(&table).is_some_and(|it| !has_expired(&it.table, time, now)) {
+            true => ErrorKind::Conflict
+                .error("the window of some rows has been dropped meanwhile")
+                .with_hint("Run the transaction again."),
+            false => crate::window_has_expired(),
+        }
+    }
+
     /// Puts those of some windows in the trash that are still live.
     pub(crate) fn drop_windows(
         &mut self,
@@ -18,6 +29,13 @@ impl Catalog {
         table: TableId,
         windows: &[PartitionId],
     ) -> Result<()> {
+        let times = self.table_mut(table)?.times_of(windows);
+        for id in Vec::from_iter(self.aggregates_of(table).map(|it| it.0.id)) {
+            self.change_aggregate(id, |this, it| {
+                let stale = this.unstored(id, &it.holdings.buckets_of(&times));
+                it.holdings.hold_for_drop(stamp, &stale);
+            });
+        }
         let entry = Arc::make_mut(self.table_mut(table)?);
         let changed = entry.trash.changed.max(stamp);
         for first in Vec::from_iter(entry.windows_among(windows).map(|it| it.time.first)) {

@@ -130,10 +130,12 @@ impl Holdings {
         }
     }
 
-    /// Forgets the kept groups of buckets that are final for good.
-    pub fn forget_needless_groups(&mut self) {
+    /// Forgets the kept groups of buckets that are final for good, once no snapshot can see them live.
+    pub fn forget_needless_groups(&mut self, stamp: Stamp) {
         if !self.groups.is_empty() {
-            self.date_groups(&self.purged(), |_| None);
+            let long_ago = stamp.horizon().horizon();
+            let gone = self.raw.times_where(|(raw, since)| raw == Raw::Gone && since < long_ago);
+            self.date_groups(&self.buckets_of(&gone), |_| None);
         }
     }
 

@@ -57,6 +57,18 @@ impl Holdings {
         self.note_change(stamp);
     }
 
+    /// Holds some buckets as they were last stored, since their raw windows are being dropped. They were right
+    /// until the same commit deleted some of their rows.
+    pub fn hold_for_drop(&mut self, stamp: Stamp, buckets: &TimeSet) {
+        let buckets = buckets.intersect(&self.live());
+        self.step(
+            stamp,
+            &buckets,
+            |it| matches!(it, Bucket::Outdated | Bucket::Filling(_)),
+            Bucket::Held,
+        );
+    }
+
     /// Takes note that the raw table's windows of some times have gone, and had no rows.
     pub fn lose_empty_windows(&mut self, stamp: Stamp, times: &TimeSet) {
         let lost = times.intersect(&self.raw_times(Raw::Kept));
@@ -73,11 +85,19 @@ impl Holdings {
     }
 
     /// Lets the buckets take rows again of which nothing is left: no raw row, and no stored one at the `kept` times.
-    pub fn forget_unstored(&mut self, kept: &TimeSet) {
+    /// Since format 20 it has the change's `stamp`, so that a snapshot which still sees a window of one computes nothing from that.
+    pub fn forget_unstored(&mut self, kept: &TimeSet, stamp: Option<Stamp>) {
         let unstored = self.raw_times(Raw::Gone).without(&self.held().intersect(kept));
         if !unstored.is_empty() {
             let others = self.raw.times_where(|it| matches!(it.0, Raw::Kept | Raw::Aside(_)));
             let empty = unstored.without(&self.buckets_of(&others));
+            if let Some(stamp) = stamp {
+                let lately =
+                    self.raw.times_where(|it| it.0 == Raw::Absent && it.1 > stamp.horizon());
+                if !self.buckets_of(&empty).intersect(&lately).is_empty() {
+                    self.keep_former(stamp);
+                }
+            }
             self.raw.update(&empty, |(_, since)| (Raw::Absent, since));
         }
     }

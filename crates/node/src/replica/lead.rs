@@ -623,7 +623,9 @@ impl Replica {
                 let now = catalog.copy.get();
                 let takes_it = |it: &Arc<_>| !now.is_in_trash(it) || payload.only_deletes();
                 if !now.partition(partition.key()).is_some_and(takes_it) {
-                    return Err(LeaderError::Refused(window_has_expired()));
+                    return Err(LeaderError::Refused(
+                        now.window_has_left(partition.table, partition.time),
+                    ));
                 }
                 if let Some(premise) = &premise {
                     premise.check(&now, first).map_err(LeaderError::Refused)?;

@@ -64,6 +64,7 @@ impl Binder<'_> {
         let snapshot = self.planner.snapshot.expect("the view was found in it");
         let raw_table = snapshot.catalog.raw_table_of(&entry.table, snapshot.stamp);
         let part = self.aggregate_part.take_if(|it| it.0 == entry.id).map(|it| it.1);
+        let part = part.as_ref();
         // A refresh reads none of its rows.
         if !matches!(part, Some(AggregatePart::Computed(_))) {
             self.planner.clearance.check_not_withheld(entry).map_err(into_datafusion)?;
@@ -71,8 +72,10 @@ impl Binder<'_> {
         let none = TimeSet::default();
         let (stored, computed) =
             match (part, materialized.continuous.as_ref().map(|it| &it.holdings)) {
-                (Some(AggregatePart::STORED), _) => (TimeSet::all(), none),
-                (Some(AggregatePart::Computed(time)), _) => (none, time.into()),
+                (Some(&AggregatePart::STORED), _) => (TimeSet::all(), none),
+                (Some(&(AggregatePart::Computed(time) | AggregatePart::OfSeries(time, _))), _) => {
+                    (none, time.into())
+                }
                 (Some(AggregatePart::Kept(_)), _) => (none.clone(), none),
                 (_, None) if materialized.is_populated => (TimeSet::all(), none),
                 (_, None) => {
@@ -103,9 +106,9 @@ impl Binder<'_> {
             None | Some(AggregatePart::Deletable) => {
                 (kept_at(aggregate, &TimeSet::all().without(&stored)), Series::new())
             }
-            Some(AggregatePart::Kept(time)) => (kept_at(aggregate, &time.into()), Series::new()),
+            Some(&AggregatePart::Kept(time)) => (kept_at(aggregate, &time.into()), Series::new()),
             Some(AggregatePart::Live) => (Series::new(), kept_at(aggregate, &stored)),
-            Some(AggregatePart::Computed(_)) => Default::default(),
+            Some(AggregatePart::Computed(_) | AggregatePart::OfSeries(..)) => Default::default(),
         };
 
         let mut branches = Vec::new();
@@ -127,7 +130,12 @@ impl Binder<'_> {
         let mixed = aggregate.map(|it| it.holdings.partly_kept()).unwrap_or_default();
         let parts = [computed.without(&mixed), computed.intersect(&mixed)];
         for times in parts.iter().flat_map(in_few_scans) {
-            self.raw_rows = aggregate.map(|it| raw_rows(it, times));
+            self.raw_rows = match part {
+                Some(AggregatePart::OfSeries(_, tags)) => {
+                    Some(Selection { with: vec![(tags.clone(), times)], ..Selection::default() })
+                }
+                _ => aggregate.map(|it| raw_rows(it, times)),
+            };
             let rows = self.view_as(&entry.table, &materialized.view, shown, 0)?;
             branches.push(Relation { order: Vec::new(), ..rows });
         }

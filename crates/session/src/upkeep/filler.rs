@@ -67,9 +67,13 @@ impl Session {
         self.store_until(aggregate, time, Snapshot::now).await
     }
 
-    /// The same for all its buckets, ended or not.
-    pub(super) async fn store_even_unended(&self, aggregate: TableId) -> Result<()> {
-        self.store_until(aggregate, TimeRange::default(), |_| i64::MAX).await
+    /// The same, whether they have ended or not.
+    pub(super) async fn store_even_unended(
+        &self,
+        aggregate: TableId,
+        time: TimeRange,
+    ) -> Result<()> {
+        self.store_until(aggregate, time, |_| i64::MAX).await
     }
 
     async fn store_until(

@@ -3,18 +3,19 @@
 //! The buckets are stored first. If one cannot be, the statement fails. The catalog checks them again at the commit,
 //! since a late row may have come.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use datafusion::common::ScalarValue;
 use trefoil_catalog::{Fix, Redefinition, TableEntry, kept_buckets_were_written};
 use trefoil_cluster::{Counted, Settings, Snapshot};
 use trefoil_model::{
-    AggregatePart, Deletion, Error, ErrorKind, Groups, Result, TableId, Tag, TimeRange, TimeSet,
+    AggregatePart, Deletion, Error, ErrorKind, Groups, Result, TableId, Tag, TagSet, TimeRange,
+    TimeSet,
 };
 use trefoil_sql::Query;
 use trefoil_sql::statement::{Modification, TableName};
 
-use super::filler::{column_name, rows_of, sql_name};
+use super::filler::{rows_of, sql_name};
 use super::touched::fitting;
 use super::watch::{Cause, Watch, Watched, times_of};
 use crate::Session;
@@ -32,7 +33,14 @@ impl Session {
         outcome: Result<T>,
     ) -> Result<T> {
         let (outcome, mut changes) = (outcome?, Vec::new());
-        for watched in watch.iter().flat_map(|it| &it.aggregates) {
+        let Some(watch) = &watch else { return Ok(outcome) };
+        for watched in &watch.aggregates {
+            let series = watched.seen.lock().series.as_ref().map(|it| (it.buckets(), it.values()));
+            if let Some((times, tags)) = series
+                && self.ignores(watch, watched, &times, tags).await?
+            {
+                continue;
+            }
             let (mut buckets, rows) = {
                 let seen = watched.seen.lock();
                 let buckets = seen.touched.buckets().intersect(&watched.buckets);
@@ -44,7 +52,7 @@ impl Session {
             };
             match (self.store_to_keep(watched.entry.id, &buckets, &watched.written).await, rows) {
                 (Err(error), Some(rows)) if is_of_the_query(&error) => {
-                    buckets = self.store_around_faults(watched, &buckets, &rows).await?;
+                    buckets = self.store_around_faults(watch, watched, &buckets, &rows).await?;
                 }
                 (stored, _) => stored?,
             }
@@ -59,6 +67,11 @@ impl Session {
     pub(crate) async fn keep_range(&mut self, watch: &Watch, deletion: &Counted) -> Result<()> {
         let (tags, mut changes) = (deletion.rows.filter().tags, Vec::new());
         for watched in &watch.aggregates {
+            if watched.may_leave_out()
+                && self.ignores(watch, watched, &times_of(deletion), tags.clone()).await?
+            {
+                continue;
+            }
             let time = watched.unended().intersect(deletion.rows.time);
             if !time.is_empty() {
                 let catalog = self.latest_known().catalog;
@@ -252,6 +265,7 @@ impl Session {
     /// by itself, so that no statistic could have counted it.
     async fn store_around_faults(
         &mut self,
+        watch: &Watch,
         watched: &Watched,
         buckets: &TimeSet,
         rows: &[(i64, Vec<Tag>)],
@@ -264,9 +278,16 @@ impl Session {
             match self.store_to_keep(watched.entry.id, &bucket, &watched.written).await {
                 Ok(()) => stored = stored.union(&bucket),
                 Err(error) if is_of_the_query(&error) => {
-                    for row in rows.iter().filter(|it| bucket.contains(it.0)) {
-                        if !self.fails_alone(watched, row).await? {
-                            return Err(error);
+                    for (time, tags) in rows.iter().filter(|it| bucket.contains(it.0)) {
+                        let values = tags.iter().map(|it| TagSet::of([it.clone()]));
+                        let series = watch.table.table.tags.iter().copied().zip(values).collect();
+                        let row = AggregatePart::OfSeries(
+                            TimeRange { first: *time, last: *time },
+                            series,
+                        );
+                        match self.has_groups(watch, watched, row, "*").await {
+                            Err(own) if is_of_the_query(&own) => {}
+                            passed => return passed.and(Err(error)),
                         }
                     }
                 }
@@ -276,33 +297,43 @@ impl Session {
         Ok(stored)
     }
 
-    /// Whether an aggregate's query fails on the committed rows of just one time and one group.
-    async fn fails_alone(
+    /// Whether an aggregate counts no row of some series at some times.
+    async fn ignores(
         &self,
+        watch: &Watch,
         watched: &Watched,
-        (time, group): &(i64, Vec<Tag>),
+        times: &TimeSet,
+        tags: BTreeMap<usize, TagSet>,
     ) -> Result<bool> {
-        let table = &watched.entry.table;
-        let mut sql = format!("SELECT * FROM {} WHERE true", sql_name(table));
-        for (number, key) in (1..).zip(&watched.keys) {
-            let ty = table.declared_at(key.0).map(|it| it.ty.name).unwrap_or_default();
-            sql += &format!(" AND {} = CAST(${number} AS {ty})", column_name(table, key.0));
+        let Some(time) = times.hull() else { return Ok(true) };
+        match self.has_groups(watch, watched, AggregatePart::OfSeries(time, tags), "1").await {
+            Err(error) if is_of_the_query(&error) => Ok(false),
+            has_groups => has_groups.map(|it| !it),
         }
-        let value = |tag: &Tag| match tag {
-            Tag::Integer(integer) => ScalarValue::from(*integer),
-            Tag::Text(text) => ScalarValue::from(&**text),
+    }
+
+    /// Whether a part of an aggregate has a row, among the committed ones that a statement has read. It computes these `columns`.
+    async fn has_groups(
+        &self,
+        watch: &Watch,
+        watched: &Watched,
+        part: AggregatePart,
+        columns: &str,
+    ) -> Result<bool> {
+        let catalog = self.engine.cluster().catalog();
+        let entry = catalog.tables.get(&watched.entry.id);
+        // One that is in the trash cannot be asked.
+        let Some(entry) = entry.filter(|it| it.name_at(watch.read).is_some()) else {
+            return Ok(true);
         };
-        let part = AggregatePart::Computed(TimeRange { first: *time, last: *time });
-        let aggregate_part = Some((watched.entry.id, part));
-        let settings = Settings { aggregate_part, plan_cache: false, ..Settings::default() };
-        let parameters = group.iter().map(value).collect();
-        let rows = async {
-            rows_of(self.engine.run(&Query::new(&sql), parameters, &settings).await?).await
-        };
-        match rows.await {
-            Err(error) if is_of_the_query(&error) => Ok(true),
-            rows => rows.map(|_| false),
-        }
+        let sql =
+            format!("SELECT {columns} FROM {} LIMIT 1", sql_name(&entry.table_as_of(watch.read)));
+        let (aggregate_part, snapshot) =
+            (Some((entry.id, part)), Some(catalog.snapshot_id(watch.read)));
+        let settings =
+            Settings { aggregate_part, snapshot, plan_cache: false, ..Settings::default() };
+        let answer = self.engine.run(&Query::new(&sql), Vec::new(), &settings).await?;
+        Ok(!rows_of(answer).await?.is_empty())
     }
 }
 
@@ -311,7 +342,7 @@ fn keeping(watched: &Watched, (groups, buckets): (Groups, TimeSet)) -> Option<Re
 }
 
 /// Whether an aggregate's query has failed on the values of some rows.
-fn is_of_the_query(error: &Error) -> bool {
+pub(super) fn is_of_the_query(error: &Error) -> bool {
     error.kind.sqlstate().starts_with("22")
 }
 

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use trefoil_catalog::Redefinition;
-use trefoil_model::{ColumnEdit, Edit, Result, TableId};
+use trefoil_model::{ColumnEdit, Edit, Error, Result, TableId, TimeRange};
 
+use super::keeping::is_of_the_query;
 use crate::Session;
 
 /// A drop must work whatever keeps buckets from being stored, a full disk above all. The rows stay in the trash.
@@ -38,8 +39,35 @@ impl Session {
 
     /// Writers wait only for what they have reopened meanwhile.
     async fn store_all(&mut self, aggregate: TableId, table: TableId) -> Result<()> {
-        self.store_even_unended(aggregate).await?;
+        self.store_what_it_can(aggregate).await?;
         self.hold_tables(vec![table]).await;
-        self.store_even_unended(aggregate).await
+        self.store_what_it_can(aggregate).await?.map_or(Ok(()), Err)
+    }
+
+    /// It halves a time on which the query fails, down to single buckets. Returns the error of one of those.
+    async fn store_what_it_can(&self, aggregate: TableId) -> Result<Option<Error>> {
+        let catalog = self.engine.cluster().catalog();
+        let Some(it) = catalog.tables.get(&aggregate).and_then(|it| it.table.continuous()) else {
+            return Ok(None);
+        };
+        let (grid, mut failure) = (&it.holdings.grid, None);
+        let mut left = Vec::from_iter(it.holdings.live().hull());
+        while let Some(time) = left.pop() {
+            match self.store_even_unended(aggregate, time).await {
+                Err(error) if is_of_the_query(&error) => {
+                    let cut = grid.bucket(time.last).first;
+                    if time.first < cut {
+                        let last = grid.bucket(time.first.midpoint(cut - 1)).last;
+                        left.extend([
+                            TimeRange { last, ..time },
+                            TimeRange { first: last + 1, ..time },
+                        ]);
+                    }
+                    failure = Some(error);
+                }
+                stored => stored?,
+            }
+        }
+        Ok(failure)
     }
 }

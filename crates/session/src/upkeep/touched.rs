@@ -36,7 +36,7 @@ impl Times {
 
 #[derive(Debug)]
 pub(super) struct Touched {
-    /// The aggregate's columns for the keys that are tags.
+    /// The positions of the tags by which it tells groups apart.
     columns: Vec<usize>,
     buckets: Times,
     values: Vec<Option<BTreeSet<Tag>>>,
@@ -64,10 +64,14 @@ impl Touched {
         self.buckets.all()
     }
 
+    /// The values of each column, unless it has had too many.
+    pub fn values(&self) -> BTreeMap<usize, TagSet> {
+        let values = self.columns.iter().zip(&self.values);
+        values.filter_map(|(&at, all)| Some((at, TagSet::of(all.clone()?)))).collect()
+    }
+
     /// What an aggregate must keep of some buckets.
     pub fn to_keep(&self, buckets: &TimeSet, holdings: &Holdings) -> Vec<(Groups, TimeSet)> {
-        let values = self.columns.iter().zip(&self.values);
-        let product = values.filter_map(|(&at, all)| Some((at, TagSet::of(all.clone()?))));
         let exact = self.groups.iter().flatten().map(|(group, own)| {
             let values = group.iter().map(|it| TagSet::of([it.clone()]));
             (
@@ -82,7 +86,7 @@ impl Touched {
         if self.groups.is_some() && !is_product && holdings.bytes_with(&exact) <= MOST_BYTES / 2 {
             return exact;
         }
-        vec![fitting(Groups(product.collect()), buckets.clone(), holdings)]
+        vec![fitting(Groups(self.values()), buckets.clone(), holdings)]
     }
 }
 

@@ -14,6 +14,7 @@ use trefoil_cluster::{Counted, Snapshot};
 use trefoil_model::{
     Continuous, Error, ErrorKind, Keys, OnConflict, Result, Stamp, TableId, Tag, TimeRange, TimeSet,
 };
+use trefoil_sql::lexer::Lexer;
 use trefoil_sql::statement::Modification;
 
 use super::policy::start_of;
@@ -28,6 +29,8 @@ const MOST_ROWS: usize = 256;
 pub(crate) struct Watch {
     /// It knows of all that was frozen up to this.
     pub stamp: Stamp,
+    /// The stamp at which the statement has read its rows.
+    pub(super) read: Stamp,
     pub(super) table: Arc<TableEntry>,
     pub(super) aggregates: Vec<Watched>,
 }
@@ -55,7 +58,9 @@ pub(super) enum Cause {
 
 pub(super) struct Seen {
     pub touched: Touched,
-    /// The time and the group of each row, unless they are too many.
+    /// By all the tags of the statement's table, if the aggregate's query may leave series out.
+    pub series: Option<Touched>,
+    /// The time and all the tags of each row, unless they are too many.
     pub rows: Option<Vec<(i64, Vec<Tag>)>>,
     /// The buckets in which it has moved a row out of a frozen group.
     pub left_frozen: Times,
@@ -104,8 +109,12 @@ impl Session {
                 let (last, unended) = (start.min(now) - 1, holdings.grid.bucket(now).first);
                 let ended = TimeRange { last: last.min(unended - 1), ..TimeRange::default() };
                 let cause = Cause::Thinning(TimeRange { first: unended, last });
-                let buckets = holdings.buckets_of(&ended.into());
-                aggregates.push(Watched::new(&catalog.tables[&view.id], cause, &buckets));
+                let buckets =
+                    holdings.buckets_of(&ended.into()).intersect(&catalog.wanted_buckets(view));
+                let mut watched = Watched::new(&catalog.tables[&view.id], cause, &buckets);
+                watched.seen.get_mut().series =
+                    watched.may_leave_out().then(|| Touched::new(entry.table.tags.clone()));
+                aggregates.push(watched);
             }
         }
         aggregates.retain(|it| match it.cause {
@@ -116,8 +125,9 @@ impl Session {
         for it in aggregates.iter_mut().filter(|it| it.entry.id != table) {
             it.written = self.times_unstorable(it.entry.id, table, statement.is_truncate).await?;
         }
-        Ok((!aggregates.is_empty())
-            .then(|| Watch { stamp: read.max(stamp), table: entry.clone(), aggregates }.into()))
+        Ok((!aggregates.is_empty()).then(|| {
+            Watch { stamp: read.max(stamp), read, table: entry.clone(), aggregates }.into()
+        }))
     }
 }
 
@@ -164,7 +174,11 @@ impl Watch {
                 group.clear();
                 group.extend(tags.iter().map(|&tag| keys.tag(tag, place).clone()));
                 seen.touched.add(grid.bucket(time), &group);
-                seen.rows.iter_mut().for_each(|it| it.push((time, group.clone())));
+                let series = || {
+                    Vec::from_iter((0..table.tags.len()).map(|tag| keys.tag(tag, place).clone()))
+                };
+                seen.series.iter_mut().for_each(|it| it.add(grid.bucket(time), &series()));
+                seen.rows.iter_mut().for_each(|it| it.push((time, series())));
                 seen.rows.take_if(|it| it.len() > MOST_ROWS);
             }
         }
@@ -181,13 +195,22 @@ impl Watched {
         });
         let keys = Vec::from_iter(keys);
         let touched = Touched::new(keys.iter().map(|it| it.0).collect());
-        let seen = Seen { touched, rows: Some(Vec::new()), left_frozen: Times::default() }.into();
+        let seen =
+            Seen { touched, series: None, rows: Some(Vec::new()), left_frozen: Times::default() }
+                .into();
         let buckets = buckets.intersect(&aggregate.holdings.keepable());
         Self { entry: entry.clone(), cause, buckets, written: TimeSet::default(), keys, seen }
     }
 
     pub fn aggregate(&self) -> &Continuous {
         self.entry.table.continuous().expect("only aggregates are watched")
+    }
+
+    /// Whether the aggregate may ignore some series, and gives a group for any row that it does not ignore.
+    pub fn may_leave_out(&self) -> bool {
+        let text = self.entry.table.query().map_or("", |it| &it.text);
+        let has = |word| Lexer::new(text).names().any(|it| it == word);
+        matches!(self.cause, Cause::Thinning(_)) && has("where") && !has("having")
     }
 
     /// The times whose rows must stay, since their bucket can be neither kept nor computed without them.
