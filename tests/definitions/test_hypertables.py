@@ -149,13 +149,13 @@ def test_expired_rows_can_be_copied_whatever_their_table_has_come_to_demand(node
 
 
 def test_purging_a_tables_trash_purges_the_copies_that_its_keys_have_left(node):
-    for table in ["r", "other"]:
+    for table in ["other_r", "r"]:
         node.sql(f"CREATE TABLE {table} ({COLUMNS}); INSERT INTO {table} VALUES (now(), 'sold', 1)")
-    node.sql("SELECT create_hypertable('r', 'time')")
-    node.sql("CREATE UNIQUE INDEX ON r (time, turbine); ALTER TABLE other ADD PRIMARY KEY (time, turbine)")
+    node.sql("SELECT create_hypertable('other_r', 'time')")
+    node.sql("CREATE UNIQUE INDEX ON other_r (time, turbine); ALTER TABLE r ADD PRIMARY KEY (time, turbine)")
     assert node.value("SELECT count(*) FROM system.trash") == 3
-    node.sql("PURGE TRASH OF r")
-    assert [name.split("_")[-1] for (name,) in node.sql("SELECT table_name FROM system.trash")] == ["other"]
+    node.sql("PURGE TRASH OF other_r")
+    assert [name.split("_", 2)[-1] for (name,) in node.sql("SELECT table_name FROM system.trash")] == ["r"]
 
 
 def test_outdated_windows_must_be_purged_before_a_new_key(node):

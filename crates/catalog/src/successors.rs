@@ -20,6 +20,11 @@ impl TableEntry {
         format!("replaced_{}_", self.id.0)
     }
 
+    fn name_unless_replaced(&self) -> (&str, &str) {
+        let name = self.table.own_name();
+        (self.table.schema(), name.strip_prefix(&self.mark_of_replaced()).unwrap_or(name))
+    }
+
     /// The [place](Table::place_of) in a successor of the column that it has at a position.
     pub fn place_in(&self, successor: &Table, at: usize) -> Option<usize> {
         match self.table.materialized() {
@@ -55,9 +60,7 @@ impl Catalog {
             let mut successors = self.successors(entry).unwrap_or_default();
             // One transaction has given keys to several tables with these columns.
             if successors.len() > 1 {
-                let name = entry.table.own_name().strip_prefix(&entry.mark_of_replaced());
-                successors
-                    .retain(|it| name.is_some_and(|name| it.table.own_name().ends_with(name)));
+                successors.retain(|it| it.name_unless_replaced() == entry.name_unless_replaced());
             }
             ids.extend(successors.iter().any(|it| ids.contains(&it.id)).then_some(entry.id));
         }
