@@ -81,6 +81,15 @@ def test_a_dropped_user_comes_back_announced_and_without_its_connections(node, t
     node.connect(user="eve", password="a long phrase").close()
 
 
+def test_a_dropped_user_comes_back_without_what_it_or_its_team_has_gained_since(node, tmp_path):
+    node.sql("CREATE ROLE ops; CREATE USER ada IN ROLE ops; CREATE TABLE pay AS SELECT 1 AS n; GRANT SELECT ON pay TO ada")
+    backup(node, tmp_path / "place")
+    node.sql("CREATE TABLE later (n int); GRANT ALL ON later TO ada; DROP USER ada; GRANT admin TO ops; DROP TABLE pay")
+    restore(node, tmp_path / "place")
+    assert run(node, "ada", "TABLE pay") == [(1,)]
+    denies(node, "ada", "TABLE later", "CREATE USER eve")
+
+
 def test_a_restore_that_fails_at_its_end_leaves_no_schema_user_or_right(unstarted, tmp_path):
     cluster, place = unstarted(nodes=1).start(env={"NO_PROXY": "*", "no_proxy": "*"}), "s3://bucket/place"
     cluster.sql("CREATE USER ada; CREATE SCHEMA work AUTHORIZATION ada; CREATE TABLE t AS SELECT 1 AS n")

@@ -47,7 +47,12 @@ impl Completion {
         let refusal = self.by.iter().find_map(|it| catalog.users.check_may_manage(it).err());
         let (is_trusted, brings_users) = (refusal.is_none(), refusal.is_none() && self.is_whole);
         let takes_namesakes = is_trusted && !self.is_of_this_cluster(catalog);
-        let namesakes = Namesakes::new(catalog, &self.users, brings_users, takes_namesakes);
+        let namesakes = Namesakes::new(
+            catalog,
+            &self.users,
+            brings_users.then_some(self.request),
+            takes_namesakes,
+        );
 
         let refusal = refusal.filter(|_| self.is_whole);
         let mut notes =

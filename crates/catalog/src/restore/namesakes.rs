@@ -15,8 +15,8 @@ use crate::{Catalog, User};
 enum Match<'a> {
     /// This cluster has it under the same id.
     Same(&'a User),
-    /// The restore adds it.
-    Brought,
+    /// The restore adds it, under this id.
+    Brought(UserId),
     /// This user of the cluster takes its place.
     Namesake(&'a User),
     /// Nobody takes its place.
@@ -34,17 +34,26 @@ pub(super) struct Namesakes<'a> {
 }
 
 impl<'a> Namesakes<'a> {
+    /// If it `brings_missing` users, that is the number which the restore has drawn.
     pub fn new(
         catalog: &'a Catalog,
         users: &'a [(String, Arc<User>)],
-        brings_missing: bool,
+        brings_missing: Option<u64>,
         takes_namesakes: bool,
     ) -> Self {
+        let named = BTreeSet::from_iter(named_in_rights(catalog));
         let matched = |(name, user): &'a (String, Arc<User>)| {
             let found = match catalog.users.get(name) {
                 Some(own) if own.id == user.id => Match::Same(own),
                 Some(own) if takes_namesakes => Match::Namesake(own),
-                None if brings_missing => Match::Brought,
+                // A dropped user's grants still name its id, and must not come back with it.
+                None if let Some(drawn) = brings_missing => {
+                    Match::Brought(if named.contains(&user.id) {
+                        UserId(user.id.0 ^ drawn)
+                    } else {
+                        user.id
+                    })
+                }
                 Some(_) | None => Match::Missing,
             };
             (user.id, (name.as_str(), &**user, found))
@@ -61,8 +70,8 @@ impl<'a> Namesakes<'a> {
     /// The id that a backup's user has once the restore has finished, if it has any.
     fn id_here(&self, id: UserId) -> Option<UserId> {
         match self.saved.get(&id).map(|it| it.2) {
-            Some(Match::Same(_) | Match::Brought) => Some(id),
-            Some(Match::Namesake(own)) => Some(own.id),
+            Some(Match::Brought(id)) => Some(id),
+            Some(Match::Same(own) | Match::Namesake(own)) => Some(own.id),
             Some(Match::Missing) | None => self.here.get(&id).copied(),
         }
     }
@@ -83,11 +92,7 @@ impl<'a> Namesakes<'a> {
 
     /// Whether a user of this cluster, or a team of it, has any right on what the cluster had before the restore.
     fn has_rights_here(&self, own: &User) -> bool {
-        let tables = self.catalog.tables.values().filter(|it| it.restoring.is_none());
-        let mut named = tables
-            .flat_map(|it| it.table.declaration.rights.users())
-            .chain(self.catalog.schema_rights.values().flat_map(SchemaRights::users));
-        named.any(|it| it == own.id || own.teams().contains(&it))
+        named_in_rights(self.catalog).any(|it| it == own.id || own.teams().contains(&it))
     }
 
     /// The rights of a restored table.
@@ -162,7 +167,8 @@ impl<'a> Namesakes<'a> {
     pub fn brought(&self, password_id: u64, notes: &mut Vec<String>) -> Vec<(String, Arc<User>)> {
         let mut would_give_more = BTreeMap::new();
         let mut brought = Vec::new();
-        for (name, saved, _) in self.by_name().filter(|it| matches!(it.2, Match::Brought)) {
+        for (name, saved, found) in self.by_name() {
+            let Match::Brought(id) = found else { continue };
             let tokens = match self.takes_namesakes || saved.password.is_none() {
                 true => "",
                 false => ". Any token that this cluster gave it works again until it expires",
@@ -171,13 +177,13 @@ impl<'a> Namesakes<'a> {
                 "user \"{name}\" is brought back, with the password and roles that it had{tokens}"
             ));
             let mut user = saved.clone();
-            (user.password_id, user.member_of) = (password_id, BTreeSet::new());
+            (user.id, user.password_id, user.member_of) = (id, password_id, BTreeSet::new());
             for &(team_name, team, found) in
                 saved.member_of.iter().flat_map(|it| self.saved.get(it))
             {
                 let joined = match found {
-                    Match::Same(_) | Match::Brought => Some(team),
-                    Match::Namesake(own) => {
+                    Match::Brought(_) => Some(team),
+                    Match::Same(own) | Match::Namesake(own) => {
                         let gives_more = would_give_more.entry(own.id).or_insert_with(|| {
                             self.is_stronger(own, team) || self.has_rights_here(own)
                         });
@@ -185,7 +191,7 @@ impl<'a> Namesakes<'a> {
                     }
                     Match::Missing => None,
                 };
-                user.member_of.extend(joined.map(|it| it.id));
+                user.member_of.extend(joined.and_then(|_| self.id_here(team.id)));
                 keep_limits(&mut user, team, joined);
                 notes.extend(joined.is_none().then(|| {
                     format!(
@@ -202,7 +208,7 @@ impl<'a> Namesakes<'a> {
     /// What to tell of the users that the restore does not add, if they `matter`.
     pub fn notes_on_others(&self, matter: impl Fn(UserId) -> bool) -> Vec<String> {
         let note = |(name, saved, found): (&str, &User, Match)| match found {
-            Match::Brought => None,
+            Match::Brought(_) => None,
             Match::Same(own) => {
                 let mut saved = saved.clone();
                 saved.password_id = own.password_id;
@@ -227,6 +233,14 @@ impl<'a> Namesakes<'a> {
     fn by_name(&self) -> impl Iterator<Item = (&'a str, &'a User, Match<'a>)> {
         BTreeMap::from_iter(self.saved.values().map(|&it| (it.0, it))).into_values()
     }
+}
+
+/// The users that have any right on what a cluster had before the restore, also in its trash.
+fn named_in_rights(catalog: &Catalog) -> impl Iterator<Item = UserId> {
+    let tables = catalog.tables.values().filter(|it| it.restoring.is_none());
+    tables
+        .flat_map(|it| it.table.declaration.rights.users())
+        .chain(catalog.schema_rights.values().flat_map(SchemaRights::users))
 }
 
 /// Gives a user those limits of its former `team` that the one which it has `joined` does not set.
