@@ -26,6 +26,9 @@ const STATISTICS: [&str; 5] = ["corr", "covar_", "regr_", "stddev", "var"];
 /// That takes about as long as making their states so many times over.
 const STATISTIC_WORK: usize = 16;
 
+/// DataFusion's set of texts begins with a table of this size, which it does not count.
+const EMPTY_SET_BYTES: usize = 32 << 10;
+
 pub(super) struct Regroup {
     keys: Vec<Formula>,
     key_schema: SchemaRef,
@@ -90,6 +93,11 @@ impl Regroup {
             };
             let (arguments, name) = (arguments(call, batch)?, call.aggregate.fun().name());
             let is_statistic = STATISTICS.iter().any(|it| name.starts_with(it));
+            let has_sets = !call.aggregate.groups_accumulator_supported()
+                && arguments.iter().any(|it| !it.data_type().is_primitive());
+            if has_sets && count * EMPTY_SET_BYTES > room {
+                return too_large();
+            }
             let weight = if is_statistic { STATISTIC_WORK } else { 1 };
             for &(start, ref groups, so_far) in &parts {
                 let arguments = sliced(&arguments, start, groups.len());
