@@ -52,6 +52,8 @@ fn only_a_node_can_start_a_worker() {
 pub enum Fault {
     Fail(Error),
     Hang,
+    /// It hangs for so many requests, and has then caught up.
+    Behind(usize),
     /// It hangs, and knows that it is seconds behind its log.
     Lag,
     /// It hangs, and its node's link freezes before it can say that it is behind.
@@ -195,7 +197,12 @@ impl Cluster for Node {
                     self.world.link(self.id).freeze();
                     std::future::pending().await
                 }
-                Some(Fault::Hang | Fault::Lag) => {
+                Some(Fault::Behind(requests))
+                    if self.world.hangs.lock().get(&(partition, self.id)) >= Some(&requests) =>
+                {
+                    self.view(partition, None).await
+                }
+                Some(Fault::Hang | Fault::Lag | Fault::Behind(_)) => {
                     *self.world.hangs.lock().entry((partition, self.id)).or_default() += 1;
                     self.world.hanging.fetch_add(1, SeqCst);
                     let _hanging = Hanging(&self.world.hanging);

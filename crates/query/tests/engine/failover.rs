@@ -181,6 +181,16 @@ async fn replicas_that_are_all_behind_take_turns_and_a_suspect_is_not_waited_for
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_replica_that_stays_behind_for_long_outlasts_one_that_is_down() {
+    let cluster = TestCluster::with_readings(10).await;
+    let expected = cluster.rows(TOTALS).await;
+    cluster.link(2).cut();
+    cluster.world.suspects.lock().insert(NodeId(2));
+    cluster.world.afflict(Fault::Behind(4), |_, _| true);
+    assert_eq!(cluster.rows(TOTALS).await, expected);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_lost_stage_is_run_again_at_the_same_snapshot() {
     let cluster = TestCluster::with_readings(10).await;
     let sql = "SELECT sensor, count(*), sum(value) FROM readings GROUP BY 1 ORDER BY 1";

@@ -36,7 +36,7 @@ use crate::pools;
 
 const MAX_HELD_BYTES: usize = 8 << 20;
 const ROOM_WAIT: Duration = Duration::from_secs(1);
-/// With three replicas that are all behind, a query gives up after some ten seconds.
+/// With three replicas that are all behind, a query settles on one after some ten seconds.
 const MOST_PASSES: u32 = 3;
 
 /// One lane of a leaf.
@@ -95,7 +95,9 @@ impl Fetch {
     pub fn run(&self, mut targets: Vec<Target>) -> BoxFuture<'_, Result<Vec<Totals>>> {
         for target in &mut targets {
             // The route may be older than the suspicion.
-            target.replicas.sort_by_key(|replica| self.dispatcher.is_suspect(replica.node));
+            target
+                .replicas
+                .sort_by_key(|it| (it.passes > MOST_PASSES, self.dispatcher.is_suspect(it.node)));
         }
         let read = move |(node, targets)| async move {
             let (mut totals, unread) = self.request(node, targets).await?;
@@ -286,8 +288,13 @@ impl Fetch {
         }
         for target in targets.iter_mut().filter(|target| partitions.contains(&target.partition)) {
             let failed = target.replicas.remove(0);
-            if (may_return || behind.contains_key(&target.partition)) && failed.passes < MOST_PASSES
-            {
+            let is_behind = behind.contains_key(&target.partition);
+            // Only the last replica is waited for as long as it advances, so that must not be one which is down.
+            let is_last_resort = is_behind
+                && failed.passes == MOST_PASSES
+                && !target.replicas.is_empty()
+                && target.replicas.iter().all(|it| it.passes <= MOST_PASSES);
+            if (may_return || is_behind) && failed.passes < MOST_PASSES || is_last_resort {
                 target.replicas.push(Choice { passes: failed.passes + 1, ..failed });
             }
             if target.replicas.is_empty() {
