@@ -32,6 +32,7 @@ SCRIPTS = {
     "default_without_a_cast": ["ALTER TABLE fleet ADD hold int DEFAULT '10'", "ALTER TABLE fleet ALTER hold TYPE interval USING hold * interval '1 min'",
                                "ALTER TABLE fleet ADD state text DEFAULT '0'", "ALTER TABLE fleet ALTER state TYPE bool USING state = '0'",
                                "INSERT INTO fleet VALUES ('2026-01-02Z', 'a', 'b')"],
+    "default_dropped_later": ["ALTER TABLE fleet ALTER kw TYPE interval USING kw * interval '1 min', ALTER kw DROP DEFAULT"],
     "default_with_a_cast": ["""ALTER TABLE fleet ADD a bool DEFAULT 'yes', ADD b bool DEFAULT true, ADD c float8 DEFAULT 1.5, ADD d real DEFAULT 0.1,
                                    ADD e int DEFAULT '007', ADD f timestamp DEFAULT '2026-01-02 03:04', ADD g interval DEFAULT '90 min'""",
                             """ALTER TABLE fleet ALTER a TYPE text, ALTER b TYPE text, ALTER c TYPE int, ALTER d TYPE float8,

@@ -86,14 +86,15 @@ def at_a_terminal(cluster, home):
         env=environment({"HOME": str(home), "TERM": "xterm"}),
     )
 
-    def type_and_see(keys, *expected):
+    def type_and_see(keys, *expected, never=None):
         os.write(terminal, keys.encode())
         shown = ""
         for text in expected:
             while text not in shown:
                 assert select.select([terminal], [], [], PATIENCE)[0], f"no {text!r} in {shown!r}"
                 shown += os.read(terminal, 4096).decode()
-            shown = shown.split(text, 1)[1]
+            before, shown = shown.split(text, 1)
+            assert never is None or never not in before.split(), before
 
     try:
         type_and_see("", "trefoil=> ")
@@ -134,7 +135,7 @@ def test_nothing_that_was_meant_for_a_block_runs_outside_it(shared_cluster, tmp_
     name, delete = "SET application_name = 'paster';\r", "DELETE FROM spared;"
     with at_a_terminal(shared_cluster, tmp_path) as type_and_see:
         type_and_see(pasted("BEGIN;", delete, "COPY spared FROM STDIN;", "COMMIT;"), "cannot COPY", "not run", "trefoil=!> ")
-        type_and_see("COMMIT;\r", "rolled back", "trefoil=> ")
+        type_and_see("COMMIT;\r", "rolled back", "trefoil=> ", never="ok")
 
         type_and_see("BEGIN; SAVEPOINT s;\r", "trefoil=*> ")
         type_and_see("SELEC 1;\r", "42601", "trefoil=!> ")

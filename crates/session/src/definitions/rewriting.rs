@@ -36,6 +36,18 @@ impl Session {
         alterations: &[Alteration],
     ) -> Result<()> {
         let mut replaced = BTreeSet::new();
+        // As in PostgreSQL, a default is dropped before its column gets another type, wherever the statement says so.
+        let mut alterations = Vec::from_iter(alterations);
+        for at in 0..alterations.len() {
+            if let Alteration::Column { name, edit: ColumnEdit::Default(None), .. } =
+                alterations[at]
+                && let Some(retype) = alterations[..at].iter().position(
+                    |it| matches!(it, Alteration::Retype { name: own, .. } if own == name),
+                )
+            {
+                alterations[retype..=at].rotate_right(1);
+            }
+        }
         for alteration in alterations {
             let before = self.entry(id).await?;
             match alteration {

@@ -192,12 +192,17 @@ impl Shell {
         self.succeeded = None;
         let outcome = match (*block, &request, &steps[..]) {
             (Block::Failed, _, [Step::Commit { .. }, ..]) => {
-                let outcome = self.serve_or_reconnect(Request::Sql("ROLLBACK".into()), url).await;
-                if outcome.is_ok() {
-                    *block = Block::None;
+                // A lost connection has ended its transaction too.
+                if let Err(error) = self.client.run("ROLLBACK").await
+                    && !self.client.is_closed()
+                {
+                    return (Err(error), steps);
                 }
-                let failure = anyhow!("the transaction had failed, and has been rolled back");
-                return (outcome.and(Err(failure)), steps);
+                *block = Block::None;
+                return (
+                    Err(anyhow!("the transaction had failed, and has been rolled back")),
+                    steps,
+                );
             }
             (Block::Failed, _, [Step::Rollback { .. } | Step::RollbackToSavepoint, ..]) => {
                 self.serve_or_reconnect(request, url).await
