@@ -116,14 +116,51 @@ def test_a_field_with_a_tags_name_and_that_tags_series_do_not_replace_each_other
     assert send(shared, "modes,mode=new kw=8 60")[0] == 400
 
 
-def test_a_fraction_outdates_no_expired_window(node):
+def test_a_refused_line_bars_no_correction_of_its_series(shared):
+    assert send(shared, *(f'barred,k={k} kw=1,mode="auto" 60' for k in "abc"))[0] == 204
+    assert send(shared, "barred,k=a,mode=manual kw=2 60")[0] == 400
+    assert send(shared, "barred,k=b,mode=manual kw=2 60", "barred,k=c,mode=manual kw=2 61")[0] == 422
+    assert [send(shared, f"barred,k={it}")[0] for it in ("a kw=3 60", "b kw=3 60", "c kw=3 61")] == [204, 204, 400]
+
+
+@pytest.fixture
+def widened(node):
+    """A node whose table got its first fraction while it had an expired window."""
     node, now = node.node(1), int(time.time())
     assert send(node, f"power kw=1i {now - YEAR}", f"power kw=2i {now}")[0] == 204
     node.sql("ALTER TABLE power SET (retention = '30 days')")
     wait_until(lambda: node.sql("SELECT 1 FROM system.trash"), "the old window has expired")
-    status, error = send(node, f"power kw=7.5 {now + 1}")
-    assert status == 400 and "expired windows" in error["message"]
-    assert node.sql("SELECT outdated FROM system.trash") == [(False,)]
+    assert answer(node, f"power kw=7.5 {now + 1}")[0] == 204
+    return node
+
+
+def test_a_fraction_is_saved_beside_an_expired_window_whose_rows_can_still_be_copied(widened):
+    assert widened.sql("SELECT kw FROM power ORDER BY time") == [(2,), (7.5,)]
+    widened.sql("RESTORE WINDOWS OF power AS expired")
+    assert widened.sql("SELECT kw FROM expired") == [(1,)]
+
+
+@known_issue("a change of type replaces the column, and the trash is frozen")
+def test_a_fraction_outdates_no_expired_window(widened):
+    if widened.sql("SELECT outdated FROM system.trash") != [(False,)]:
+        raise StillBroken
+
+
+def test_a_table_without_room_for_its_current_window_holds_up_no_other(up):
+    node = up(1, max_replicas=40).node(1)
+    wait_until(lambda: node.value("SELECT max_replicas FROM system.nodes") == 40, "the node has said")
+    columns = "time timestamptz, k text, v float8, PRIMARY KEY (time, k)"
+    node.sql(f"CREATE TABLE roomy ({columns}) WITH (shards = 1)")
+    node.sql(f"CREATE TABLE cramped ({columns}) WITH (time_window = '1 second', shards = 8)")
+    assert answer(node, "roomy v=1 60")[0] == 204
+
+    def without_room(*lines):
+        return wait_until(lambda: "no room" in (it := send(node, *lines))[1].get("message", "") and it, "the room is used up")
+
+    wait_until(lambda: without_room("cramped v=1")[0] == 503, "a request for that table alone is kept")
+    status, error = without_room("cramped v=1", "roomy v=1 61")
+    assert status == 422 and [(it["line"], it["sqlstate"]) for it in error["lines"]] == [(1, "53000")]
+    assert node.value("SELECT count(*) FROM roomy") == 2
 
 
 def test_a_line_whose_window_has_no_room_is_refused_by_itself(up):

@@ -6,6 +6,7 @@ import os
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from decimal import Decimal
 
 import pytest
 
@@ -73,6 +74,16 @@ def test_no_integer_is_rounded_into_a_field_that_has_got_a_fraction(node):
     assert node.sql("SELECT n FROM counter ORDER BY time") == [(1,), (1.5,), (2**60,)]
     assert send(node, "total n=1i 1")[0] == send(node, f"total n={2**53 + 1}i 2", "total n=1.5 3")[0] == 204
     assert node.sql("SELECT n FROM total ORDER BY time") == [(1,), (2**53 + 1,), (1.5,)]
+
+
+def test_the_advice_for_a_long_integer_rounds_no_saved_value(node):
+    node.sql("DROP TABLE IF EXISTS advised")
+    values = ["0.1", "1799611070123456", str(-(2**60)), "1e300"]
+    assert send(node, *(f"advised n={it} {at}" for at, it in enumerate(values)))[0] == 204
+    line = f"advised n={2**53 + 1}i 9"
+    node.sql("ALTER TABLE advised " + send(node, line)[1]["hint"].partition("with: ")[2])
+    assert send(node, line)[0] == 204
+    assert node.sql("SELECT n FROM advised ORDER BY time") == [(Decimal(it),) for it in [*values, 2**53 + 1]]
 
 
 def test_collectors_that_start_together_lose_no_field(shared_cluster):

@@ -128,6 +128,19 @@ def test_streams_with_the_same_labels_stay_apart_through_any_node(shared_cluster
     assert node.value("SELECT count(*) FROM renamed") == 3
 
 
+def test_streams_keep_their_keys_in_a_copy_of_their_table(node):
+    node.sql("DROP TABLE IF EXISTS original, copied")
+    for count in 1, 2:
+        assert export(node, "original", calls(count), version=str(count)) == (200, b"")
+    key = 'time, metric, "service.name", trefoil_stream'
+    node.sql(f"""CREATE TABLE copied (time timestamptz, metric text, "service.name" text, trefoil_stream text, value float8,
+        PRIMARY KEY ({key})) WITH (on_duplicate = 'replace')""")
+    node.sql(f"INSERT INTO copied SELECT {key}, value FROM original")
+    for count in 2, 1:
+        assert export(node, "copied", calls(10 * count), version=str(count)) == (200, b"")
+    assert node.sql("SELECT value, trefoil_stream = '' FROM copied ORDER BY 1") == [(10, True), (20, False)]
+
+
 def test_an_integer_is_not_rounded_in_silence(node):
     node.sql("DROP TABLE IF EXISTS counted")
     points = [calls(2**53 + n, more=attribute(7, "n", str(n))) for n in (1, 2)]

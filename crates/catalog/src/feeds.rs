@@ -15,6 +15,8 @@ use crate::{Catalog, Change};
 const MOST_BUCKETS: usize = 32;
 /// With more values of a tag, a bucket may have any.
 const MOST_VALUES: usize = 16;
+/// A copy adds no names to a table that has so many.
+const MOST_NAMES: usize = 8192;
 
 /// Names and values are known by their hashes. Since format 17.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -133,8 +135,8 @@ impl Feeds {
 }
 
 impl Catalog {
-    /// The change which notes that a table is to get another's points, unless it knows their buckets. Each of its tags
-    /// gets the values of the other's tag at the position that `tags` has for it.
+    /// The change which notes that a table is to get another's points, unless it knows their buckets and names.
+    /// Each of its tags gets the values of the other's tag at the position that `tags` has for it.
     pub fn passing_on_feeds(
         &self,
         from: TableId,
@@ -154,8 +156,14 @@ impl Catalog {
                 .feeds
                 .cover(&only(vec![it.clone()]), it.last_time.min(self.time.at(stamp)))
         };
-        let unknown = Vec::from_iter(copied.filter(|it| !is_known(it)));
-        (!unknown.is_empty()).then(|| Change::Feed(to, only(unknown).into()))
+        let known = &target.lineage.feeds.names;
+        let names = source.lineage.feeds.names.iter().filter(|it| !known.contains_key(it.0));
+        let names = names.take(MOST_NAMES.saturating_sub(known.len()));
+        let unknown = Feeds {
+            buckets: copied.filter(|it| !is_known(it)).collect(),
+            names: names.map(|(key, first)| (*key, *first)).collect(),
+        };
+        (unknown != Feeds::default()).then(|| Change::Feed(to, unknown.into()))
     }
 
     pub(crate) fn note_feeds(&mut self, stamp: Stamp, table: TableId, new: &Feeds) {

@@ -132,7 +132,8 @@ impl Growth {
         if table.is_none() && self.is_of_samples {
             new.drain(..point.tags - 1);
         }
-        let by_hand = |field| widening::statement(name, field, "double precision");
+        let ty = "double precision /* or numeric, to keep integers of over 15 digits */";
+        let by_hand = |field| widening::statement(name, field, ty);
         if !self.is_allowed(table) {
             return lack.with_hint(match narrow.first() {
                 Some(field) => format!("Have its owner run: {}", by_hand(field)),

@@ -27,6 +27,7 @@ use trefoil_model::{
     Collisions, ColumnType, EMPTY_TEXT, Error, ErrorKind, NAME_BYTES, OnDuplicate, Result, Rounded,
     Rows, Scope, ShardKey, SqlType, Table, TableKind,
 };
+use trefoil_scalar::quote_name;
 use trefoil_sql::literal::excerpt;
 use trefoil_sql::off_the_reactor;
 
@@ -80,6 +81,8 @@ struct Target {
     names: BTreeMap<ShardKey, ShardKey>,
     /// Whether some line has had loose tags.
     has_loose_series: bool,
+    /// The series that the feeds have not noted as loose, each with its lines that have loose tags.
+    new_loose_series: BTreeMap<ShardKey, Vec<u32>>,
     /// The columns of integers for which a line has one that a double would round.
     long_integers: BTreeSet<usize>,
     /// Those that each of its rows must lie in.
@@ -161,6 +164,7 @@ impl Session {
         bucket: Option<ShardKey>,
         undated: &mut Undated<'_>,
     ) -> Result<Refusals> {
+        let (mut without_window, mut has_table_with_room) = (Vec::new(), false);
         // Each load carries on the count of the one before, so that a failure reports all that was saved.
         for mut target in targets {
             let cut = Vec::from_iter(
@@ -188,6 +192,8 @@ impl Session {
                 refusals: &mut refusals,
                 postponed: &mut postponed,
                 shared: Vec::new(),
+                written: Vec::new(),
+                without_window: Vec::new(),
                 is_full: false,
             };
             for (rows, lines, rule) in target.defaults.writes(&load.table, rows, &origins) {
@@ -198,9 +204,19 @@ impl Session {
                     return Err(to_be_resent(recency::for_unpinned(error)));
                 }
             }
-            let mut shared = saving.shared;
+            let Saving { mut shared, mut written, without_window: waiting, .. } = saving;
             shared.sort_unstable();
             let Collisions { count, first } = load.collisions.take().unwrap_or_default();
+            let has_saved = load.saved > refusals.saved;
+            if has_saved && !target.new_loose_series.is_empty() {
+                written.retain(|it| !first.contains(it));
+                let noting =
+                    load.note_loose_series(&target.feeds, target.new_loose_series, written);
+                let in_doubt = |error| Error { kind: ErrorKind::OutcomeUnknown, ..error };
+                Box::pin(noting).await.map_err(in_doubt)?;
+            }
+            has_table_with_room |= has_saved && waiting.is_empty();
+            without_window.extend(waiting);
             refusals.refused += count - first.len();
             for line in first.into_iter().map(|line| line as usize) {
                 let error = || match load.collision() {
@@ -218,6 +234,14 @@ impl Session {
                 refusals.add(line, || at_line(error(), line));
             }
             (refusals.saved, memory) = (load.saved, load.memory);
+        }
+        // To wait for a table's window is right only if that holds up no other table's points.
+        for (lines, error) in without_window {
+            if has_table_with_room {
+                room::refuse(&mut refusals, lines, &error);
+            } else {
+                postponed = Some(error);
+            }
         }
         self.progress.lock().unfinished = None;
         undated.may_have_saved = refusals.saved > 0;
@@ -250,10 +274,7 @@ impl Target {
     fn new(mut load: Load, measurement: &str, rule: Option<OnDuplicate>) -> Result<Self> {
         load.on_conflict = defaults::rule(&load.table, &[]);
         load.collisions = Some(Collisions::default());
-        // To SQL, a key that an ordinary table has is an error. A line may come twice, and so may repeat its row.
-        let is_ordinary = load.table.declaration.kind == TableKind::Keyed;
-        let usual = if is_ordinary { OnDuplicate::Match } else { load.duplicates.rule };
-        load.duplicates.rule = rule.unwrap_or(usual);
+        load.follow_rule(rule);
         let all = Vec::from_iter(0..load.table.columns.len());
         let feeds = load.snapshot.catalog.tables[&load.id].lineage.feeds.clone();
         Ok(Self {
@@ -266,6 +287,7 @@ impl Target {
             feeds,
             columns: Vec::new(),
             names: BTreeMap::new(),
+            new_loose_series: BTreeMap::new(),
             long_integers: BTreeSet::new(),
             filled: vec![false; all.len()],
             origins: Vec::new(),
@@ -308,7 +330,7 @@ impl Target {
         let is_like_a_plain_one =
             above.is_some_and(|it| it.loose_tags == 0) && !self.has_loose_series;
         let has_none = is_refused || self.is_ordinary() || is_like_a_plain_one;
-        let loose_tags = if has_none { 0 } else { self.number_loose_tags(point) };
+        let loose_tags = if has_none { 0 } else { self.number_loose_tags(point, line) };
         let names = point.pairs.iter().map(|it| &*it.0).zip(self.columns.iter().copied());
         let has_cut_name =
             !is_refused && above.map_or_else(|| self.is_any_cut(names), |it| it.has_cut_name);
@@ -502,7 +524,12 @@ fn would_replace(other: &str) -> Error {
 
 pub(super) fn would_round(column: &str) -> Error {
     let error = ErrorKind::BadData.error("a double precision would round this integer");
-    in_column(error, column).with_hint("Change its type to numeric.")
+    // A plain cast keeps only 15 digits of the stored values, and one through text only 17.
+    let it = quote_name(column);
+    in_column(error, column).with_hint(format!(
+        "Change its type with: ALTER {it} TYPE numeric USING CASE WHEN {it} = trunc({it}) AND \
+         abs({it}) < 2^63 THEN {it}::bigint::numeric ELSE {it}::text::numeric END"
+    ))
 }
 
 fn shares_a_name(whose: &str) -> Error {

@@ -56,15 +56,10 @@ pub(super) async fn widen(
     Ok(())
 }
 
-/// Whether the field is still one of integers. Fails if no line may change that.
+/// Whether the field is still one of integers.
 fn is_due(snapshot: &Snapshot, name: &str, field: &str) -> Result<bool> {
-    let (id, table) = find_table(snapshot, name)?;
-    let is_due = is_of_integers(&table, table.declared_named(field)?);
-    if is_due && !snapshot.catalog.tables[&id].trashed_times().is_empty() {
-        return Err(ErrorKind::Unsupported
-            .error("No line changes a type while that would outdate the table's expired windows"));
-    }
-    Ok(is_due)
+    let (_, table) = find_table(snapshot, name)?;
+    Ok(is_of_integers(&table, table.declared_named(field)?))
 }
 
 /// Whether a double would not hold all its stored values. Fails if they are too many.

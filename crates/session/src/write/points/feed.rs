@@ -48,9 +48,9 @@ fn used_values(keys: &Keys, hashes: &[(usize, Vec<ShardKey>)]) -> Vec<BTreeSet<S
 }
 
 impl Load {
-    /// Notes the buckets of the points that a query is about to copy to these columns of the table.
+    /// Notes the buckets and the names of the points that a query is about to copy to these columns of the table.
     ///
-    /// Points that keep their keys keep their buckets. Any others are [noted](Self::note_copied) as they come.
+    /// Points that keep their keys keep both. The buckets of any others are [noted](Self::note_copied) as they come.
     pub(crate) async fn inherit_feeds(
         &mut self,
         engine: &Arc<Engine>,
@@ -59,7 +59,7 @@ impl Load {
         settings: &Settings,
     ) -> Result<()> {
         let snapshot @ Snapshot { catalog, stamp } = &self.snapshot.clone();
-        let is_fed = |entry: &&Arc<TableEntry>| !entry.lineage.feeds.buckets.is_empty();
+        let is_fed = |entry: &&Arc<TableEntry>| *entry.lineage.feeds != Feeds::default();
         let fed = |sources: BTreeSet<(TableId, Option<usize>)>| {
             let tables = sources.into_iter().filter(|it| it.1.is_none());
             Vec::from_iter(tables.filter_map(|it| catalog.tables.get(&it.0)).filter(is_fed))
@@ -189,7 +189,7 @@ impl Load {
     }
 
     /// The table's feeds, once they cover `new` as far as this time.
-    async fn noted(&mut self, new: &Arc<Feeds>, last_time: i64) -> Result<Arc<Feeds>> {
+    pub(super) async fn noted(&mut self, new: &Arc<Feeds>, last_time: i64) -> Result<Arc<Feeds>> {
         let (cluster, id) = (&self.cluster, self.id);
         let covering = || {
             let feeds = cluster.catalog().tables.get(&id)?.lineage.feeds.clone();

@@ -24,6 +24,10 @@ pub(super) struct Saving<'a> {
     pub postponed: &'a mut Option<Error>,
     /// The lines that could change no value, because of another bucket.
     pub shared: Vec<usize>,
+    /// The lines that have been written, with those that the replicas have left out for a collision.
+    pub written: Vec<u32>,
+    /// The lines for which a current window has no room, and the error that says so.
+    pub without_window: Vec<(Vec<u32>, Error)>,
     /// Whether not even one more series has fitted.
     pub is_full: bool,
 }
@@ -34,10 +38,12 @@ enum Next {
     Divide(Vec<Vec<u32>>),
     Refuse(Error),
     Postpone(Error),
+    /// They need a current window, as the table's later points will.
+    LackWindow(Error),
 }
 
 impl Load {
-    /// Each of these lines is then saved, refused or postponed, unless it fails.
+    /// Each of these lines is then saved, refused, postponed or without a window, unless it fails.
     pub(super) async fn save_what_fits(
         &mut self,
         rows: Rows,
@@ -49,6 +55,7 @@ impl Load {
             let error = match self.save_points(&rows, &lines, saving.bucket, saving.names).await {
                 Ok(shared) => {
                     saving.shared.extend(shared);
+                    saving.written.extend(lines);
                     continue;
                 }
                 Err(error) => error,
@@ -61,11 +68,8 @@ impl Load {
             match Box::pin(self.after(&error, &rows, &mut saving.is_full)).await {
                 None => return Err(in_doubt.unwrap_or(error)),
                 Some(Next::Postpone(error)) => *saving.postponed = Some(error),
-                Some(Next::Refuse(error)) => {
-                    for line in lines.into_iter().map(|it| it as usize) {
-                        saving.refusals.add(line, || at_line(error.clone(), line));
-                    }
-                }
+                Some(Next::LackWindow(error)) => saving.without_window.push((lines, error)),
+                Some(Next::Refuse(error)) => refuse(saving.refusals, lines, &error),
                 Some(Next::Divide(parts)) => {
                     for part in parts.into_iter().rev().filter(|it| !it.is_empty()) {
                         assert!(part.len() < rows.len(), "each part is smaller");
@@ -108,8 +112,7 @@ impl Load {
         missing.first()?;
         let error = catalog.check_room(self.id, &missing, self.snapshot.stamp).err()?;
         Some(match parts.len() {
-            // All the table's later points need it too, so nothing is gained by dropping these.
-            1 if is_current(missing[0], now) => Next::Postpone(error),
+            1 if is_current(missing[0], now) => Next::LackWindow(error),
             1 => Next::Refuse(error),
             _ => Next::Divide(parts.into_values().collect()),
         })
@@ -136,6 +139,12 @@ impl Load {
             first.abs_diff(self.snapshot.now()) < TURN_OF_WINDOWS
                 && entry.window_at(first - 1).is_some()
         })
+    }
+}
+
+pub(super) fn refuse(refusals: &mut Refusals, lines: Vec<u32>, error: &Error) {
+    for line in lines.into_iter().map(|it| it as usize) {
+        refusals.add(line, || at_line(error.clone(), line));
     }
 }
 
