@@ -123,6 +123,15 @@ def test_a_refused_line_bars_no_correction_of_its_series(shared):
     assert [send(shared, f"barred,k={it}")[0] for it in ("a kw=3 60", "b kw=3 60", "c kw=3 61")] == [204, 204, 400]
 
 
+@known_issue("replicas name only their first hundred collisions")
+def test_no_line_of_many_that_are_refused_bars_a_correction(shared):
+    assert send(shared, *(f'many_barred,k={k} kw=1,mode="auto" 60' for k in range(101)))[0] == 204
+    status, error = send(shared, *(f"many_barred,k={k},mode=manual kw=2 60" for k in range(102)))
+    assert (status, error["saved"]) == (422, 1)
+    if send(shared, "many_barred,k=100 kw=3 60")[0] == 400:
+        raise StillBroken
+
+
 @pytest.fixture
 def widened(node):
     """A node whose table got its first fraction while it had an expired window."""

@@ -6,6 +6,7 @@ import struct
 
 import pytest
 
+from harness.known_issues import StillBroken, known_issue
 from harness.steps.collectors import send
 from harness.steps.http import post
 from harness.steps.users import new_user, refused
@@ -128,17 +129,32 @@ def test_streams_with_the_same_labels_stay_apart_through_any_node(shared_cluster
     assert node.value("SELECT count(*) FROM renamed") == 3
 
 
-def test_streams_keep_their_keys_in_a_copy_of_their_table(node):
+def streams_in_a_copy(node, copy):
+    """Gives each stream's value, and whether its key is plain, once both have gone on in a copy that `copy` has filled."""
     node.sql("DROP TABLE IF EXISTS original, copied")
     for count in 1, 2:
         assert export(node, "original", calls(count), version=str(count)) == (200, b"")
     key = 'time, metric, "service.name", trefoil_stream'
     node.sql(f"""CREATE TABLE copied (time timestamptz, metric text, "service.name" text, trefoil_stream text, value float8,
         PRIMARY KEY ({key})) WITH (on_duplicate = 'replace')""")
-    node.sql(f"INSERT INTO copied SELECT {key}, value FROM original")
+    copy(f"SELECT {key}, value FROM original")
     for count in 2, 1:
         assert export(node, "copied", calls(10 * count), version=str(count)) == (200, b"")
-    assert node.sql("SELECT value, trefoil_stream = '' FROM copied ORDER BY 1") == [(10, True), (20, False)]
+    return node.sql("SELECT value, trefoil_stream = '' FROM copied ORDER BY 1")
+
+
+def test_streams_keep_their_keys_in_a_copy_of_their_table(node):
+    assert streams_in_a_copy(node, lambda query: node.sql(f"INSERT INTO copied {query}")) == [(10, True), (20, False)]
+
+
+@known_issue("only the catalog knows whose a plain key is")
+def test_streams_keep_their_keys_in_a_copy_that_a_client_makes(node):
+    def copy(query):
+        for row in node.sql(query):
+            node.sql("INSERT INTO copied VALUES (%s, %s, %s, %s, %s)", list(row))
+
+    if streams_in_a_copy(node, copy) != [(10, True), (20, False)]:
+        raise StillBroken
 
 
 def test_an_integer_is_not_rounded_in_silence(node):
