@@ -39,6 +39,12 @@ def test_the_subquery_of_a_delete_counts_towards_its_roles_limit_on_queries(o):
         o.run("ada", "DELETE FROM power WHERE time < (SELECT to_timestamp(count(*)) FROM generate_series(1, 9))")
 
 
+def test_a_closed_query_leaves_its_place_to_the_next_at_once(o):
+    o.admin("ALTER ROLE {ada} SET trefoil.max_running_queries = 1; ALTER ROLE {ada} SET trefoil.max_statement_time = '10min'")
+    once = "DECLARE c CURSOR FOR SELECT * FROM generate_series(1, 1000000000); FETCH c; CLOSE c;"
+    o.run("ada", f"BEGIN; {once * 100} COMMIT")
+
+
 def test_only_an_owner_adds_a_value_with_a_default(o):
     o.admin("GRANT writer TO {ada}; ALTER TABLE pay ENABLE ROW LEVEL SECURITY")
     o.denies("ada", "ALTER TABLE pay ADD remark text DEFAULT ''")

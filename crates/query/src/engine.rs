@@ -319,13 +319,15 @@ impl Engine {
         settings: &Settings,
     ) -> Result<Answer> {
         let running = Arc::new(self.system.queries.begin(&query.text, &settings.client));
-        let answer = self.start(running, query, parameters, settings).await?;
+        let answer = self.start(running.clone(), query, parameters, settings).await?;
         let catalog = self.cluster.catalog();
         let user = settings.client.as_ref().and_then(|it| catalog.users.get(&it.user));
-        Ok(match user.and_then(|it| it.most_statement_time()) {
+        let answer = match user.and_then(|it| it.most_statement_time()) {
             Some(limit) => crate::time_limit::within(limit, answer),
             None => answer,
-        })
+        };
+        let has_limit = user.is_some_and(|it| !it.limits_on_queries().is_empty());
+        Ok(if has_limit { running.part().closed_with(answer) } else { answer })
     }
 
     async fn start(

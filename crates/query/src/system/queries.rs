@@ -6,6 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use chrono::Utc;
+use futures::StreamExt;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use trefoil_catalog::{Catalog, Users};
@@ -236,10 +237,13 @@ impl Running {
         let user_of = |record: &Record| users.get(&record.client.as_ref()?.user);
         for &(team, most) in user_of(&self.record).map_or(&[][..], |it| it.limits_on_queries()) {
             let records = self.queries.records.lock();
-            let earlier = records.running.range(..self.record.id).filter_map(|it| user_of(it.1));
-            if earlier.filter(|it| it.id == team || it.teams().contains(&team)).count()
-                >= most as usize
-            {
+            let earlier = records.running.range(..self.record.id).map(|it| it.1);
+            let is_of_team = |record: &&Arc<Record>| {
+                user_of(record).is_some_and(|it| it.id == team || it.teams().contains(&team))
+            };
+            // One that has just ended is still listed while that is recorded.
+            let unended = earlier.filter(is_of_team).filter(|it| it.progress.lock().end.is_none());
+            if unended.count() >= most as usize {
                 let name = users.with_id(team).map_or("", |it| it.0);
                 return Err(ErrorKind::TooManyConnections
                     .error(format!(
@@ -302,11 +306,30 @@ impl Running {
         self.record.progress.lock().rows += rows as u64;
     }
 
+    /// The same answer, whose drop ends the query at once. Its tasks hold this place until they have been stopped, which
+    /// may be after the client's next query has begun.
+    pub(crate) fn closed_with(self: Arc<Self>, Answer { schema, batches }: Answer) -> Answer {
+        let closing = Closing(self);
+        let batches = batches.inspect(move |_| {
+            let _held = &closing;
+        });
+        Answer { schema, batches: batches.boxed() }
+    }
+
     /// Records how it ended.
     pub fn finish(&self, error: Option<&Error>) {
         if !self.is_part {
             self.queries.end(&self.record, error.map_or(Outcome::Finished, Outcome::of), error);
         }
+    }
+}
+
+/// Cancels a query as it is dropped, unless that has ended.
+struct Closing(Arc<Running>);
+
+impl Drop for Closing {
+    fn drop(&mut self) {
+        self.0.queries.end(&self.0.record, Outcome::Cancelled, None);
     }
 }
 
