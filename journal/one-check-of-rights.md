@@ -46,6 +46,11 @@ A view in the trash can outlast its owner. Giving it to the admins as it returns
 all rights, beneath any view of an admin's. Refusing to restore it could lose an aggregate's final buckets. So it returns
 with the missing owner, and reads nothing until an admin chooses another.
 
+## Stored rows
+
+The walk follows a view's present sources, but stored rows outlast those. So the rule for them is kept at the two moments
+at which the walk stops being evidence: [as they are stored, and as an aggregate loses its table](bugs/security/stored-rows-outlasted-the-check-of-their-sources.md).
+
 ## The test
 
 `crates/cluster/src/rights/model.rs` keeps every past state of a small model, in which a user may read at a snapshot

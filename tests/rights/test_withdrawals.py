@@ -146,6 +146,52 @@ def test_a_refresh_shows_the_owner_none_of_the_refreshers_queries(o):
     assert o.run("ada", "SELECT DISTINCT user_name FROM history") == [(o.names["ada"],)]
 
 
+def test_no_rows_are_stored_through_a_view_whose_owner_has_lost_the_table(o):
+    o.admin("GRANT SELECT ON pay TO {ada}; GRANT reader TO {bob}")
+    o.run("ada", "CREATE VIEW base AS SELECT note FROM pay")
+    o.admin("CREATE MATERIALIZED VIEW m AS TABLE base; CREATE MATERIALIZED VIEW of_bob AS TABLE base")
+    o.admin("GRANT SELECT ON m TO {ada}; ALTER MATERIALIZED VIEW of_bob OWNER TO {bob}")
+    fillings = ["REFRESH MATERIALIZED VIEW m", "REFRESH MATERIALIZED VIEW of_bob", "CREATE MATERIALIZED VIEW new AS TABLE base"]
+    o.admin(*fillings, "DROP MATERIALIZED VIEW new")
+    o.admin("REVOKE ALL ON pay FROM {ada}", "INSERT INTO pay VALUES ('kim', 'other', 'later')")
+    o.denies("admin", *fillings)
+    o.run("ada", "CREATE OR REPLACE VIEW base AS SELECT ''::text AS note")
+    assert ("later",) not in o.run("ada", "TABLE m")
+    o.admin(*fillings)
+    assert o.run("ada", "TABLE m") == [("",)]
+
+
+@pytest.mark.parametrize(
+    "query", ["SELECT sql FROM system.queries", "TABLE statements", "SELECT statement FROM pg_prepared_statements",
+              "SELECT count(*)::text FROM trefoil_verify()"]
+)  # fmt: skip
+def test_a_view_beneath_a_materialized_one_gets_nothing_of_its_refresher(o, query):
+    o.admin("CREATE VIEW statements AS SELECT sql FROM system.queries; GRANT SELECT ON statements TO {ada}")
+    o.run("ada", "CREATE VIEW base (note) AS SELECT ''::text")
+    o.admin("CREATE MATERIALIZED VIEW m AS TABLE base; CREATE MATERIALIZED VIEW own AS TABLE statements")
+    o.run("ada", f"CREATE OR REPLACE VIEW base (note) AS {query}")
+    o.denies("admin", "REFRESH MATERIALIZED VIEW m", "CREATE MATERIALIZED VIEW new AS TABLE base")
+    o.admin("REFRESH MATERIALIZED VIEW own")
+
+
+@pytest.mark.parametrize("keeps_the_table", [True, False])
+def test_an_aggregate_returns_without_its_table_only_to_an_owner_who_could_read_that(o, keeps_the_table):
+    o.run("ada", """CREATE TABLE power (time timestamptz PRIMARY KEY, kw int);
+        CREATE MATERIALIZED VIEW hourly WITH (timescaledb.continuous) AS SELECT time_bucket('1 hour', time), sum(kw) FROM power GROUP BY 1""")  # fmt: skip
+    o.admin("INSERT INTO power VALUES (now() - interval '8 days', 1)")
+    refreshes = ["CALL refresh_continuous_aggregate('hourly', NULL, NULL)", "REFRESH MATERIALIZED VIEW hourly"]
+    if keeps_the_table:
+        o.run("ada", *refreshes)
+    else:
+        o.admin("ALTER TABLE power OWNER TO trefoil")
+        o.denies("ada", *refreshes)
+    o.admin("DROP TABLE power CASCADE", "RESTORE TABLE hourly")
+    if not keeps_the_table:
+        o.denies("ada", "TABLE hourly")
+        o.admin("ALTER TABLE hourly DISABLE ROW LEVEL SECURITY")
+    assert len(o.run("ada", "TABLE hourly")) == 1
+
+
 def test_discard_all_keeps_the_role_of_the_login(o):
     with o.users["ada"].node.connect(options=f"-c role={o.names['ada']}") as pooled:
         pooled.execute("SET ROLE NONE")

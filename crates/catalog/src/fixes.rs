@@ -51,6 +51,11 @@ impl Fix {
         format: 20,
         gain: "a lone DELETE takes all of a concurrent transaction's rows or none",
     };
+    /// The catalog locks such an aggregate.
+    pub const PARTED_AGGREGATES: Self = Self {
+        format: 20,
+        gain: "an aggregate whose owner has lost its table stays closed once that is dropped",
+    };
 
     const ALL: &[Self] = &[
         Self::NEW_SERIES_REFUSED_ALONE,
@@ -61,6 +66,7 @@ impl Fix {
         Self::RESTORED_ADDED_COLUMNS,
         Self::WHOLE_BUCKETS,
         Self::WHOLE_DELETIONS,
+        Self::PARTED_AGGREGATES,
     ];
 }
 

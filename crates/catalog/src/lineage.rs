@@ -3,18 +3,19 @@
 //! Policies reach a materialized one through the names in its query. But it keeps its rows when it is dropped, or when a view that it
 //! reads is replaced, and those names then lead elsewhere. So it remembers every table that they have led to. If
 //! one that they no longer lead to has row security, or ever gets it, so does the view, which leaves it to admins.
+//! So does a continuous aggregate that is parted from a table which its owner may not read.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use trefoil_model::{SnapshotId, Stamp, Table, TableId, View};
+use trefoil_model::{Privilege, SnapshotId, Stamp, Table, TableId, View};
 
 use crate::fillings::Fillings;
 use crate::originals::Restored;
 use crate::replay::presumed_ties;
 use crate::ties::by_name;
-use crate::{Catalog, Feeds, Redefinition, TableEntry};
+use crate::{Catalog, Feeds, Fix, Redefinition, TableEntry};
 
 /// The default is that of any other table.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -164,7 +165,9 @@ impl Catalog {
             origins.extend(with_origins(&reached));
             // The names of one that awaits its commit do not follow renames yet.
             let escapes = |id: &TableId| {
-                view.restoring.is_none() && guarded.contains(id) && !reached.contains_key(id)
+                view.restoring.is_none()
+                    && !reached.contains_key(id)
+                    && (guarded.contains(id) || self.parts_from_ungranted(view, *id, stamp))
             };
             // They are forgotten, so that an admin can unlock it.
             let must_lock = origins.extract_if(.., escapes).count() > 0;
@@ -180,6 +183,20 @@ impl Catalog {
                 Arc::make_mut(&mut declaration.rights).has_row_security = true;
             }
         }
+    }
+
+    /// Whether an aggregate, whose names no longer lead to a table, loses that for good while its owner may not read it.
+    ///
+    /// Buckets are stored whatever the owner's rights, or raw rows could not expire. Only the check of the table's rights
+    /// keeps them from the aggregate's readers, and that check ends with the table.
+    fn parts_from_ungranted(&self, view: &TableEntry, table: TableId, stamp: Stamp) -> bool {
+        let owner = view.table.continuous().and(view.table.declaration.rights.owner);
+        let owner = owner.filter(|_| self.has(Fix::PARTED_AGGREGATES));
+        let owner = owner.and_then(|it| self.users.owner(it));
+        owner.zip(self.tables.get(&table)).is_some_and(|(owner, table)| {
+            table.dropped.map_or(view.dropped.is_none(), |it| it == stamp)
+                && !table.table.declaration.rights.allow(owner, Privilege::Select)
+        })
     }
 }
 

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use trefoil_catalog::{Catalog, TableEntry};
 use trefoil_model::{
     Client, Error, ErrorKind, Filter, Holder, Privilege, Result, Rights, Role, Scope, Stamp, Table,
-    TableId,
+    TableId, UserId,
 };
 
 use super::grant::{Grant, times_with};
@@ -34,6 +34,8 @@ struct Limits {
     narrower: BTreeMap<TableId, Vec<Range<Stamp>>>,
     /// Whether it would rather fail than see only some of a table's rows: `row_security = off`.
     wants_all_rows: bool,
+    /// The user as whom the query runs, if its rows fill a materialized view.
+    stores_as: Option<UserId>,
     /// Whether policies hide rows of a live table that everyone can list.
     misses_live_rows: bool,
     /// The same for one in the trash.
@@ -183,6 +185,17 @@ impl Clearance {
     pub(crate) fn without_row_security(mut self) -> Self {
         self.0.iter_mut().for_each(|it| Arc::make_mut(it).wants_all_rows = true);
         self
+    }
+
+    /// The same, for a query whose rows fill a materialized view. Those outlast the views that they came through, so no
+    /// role of this `user` stands in for the rights of those views' owners.
+    pub fn for_storing(mut self, user: UserId) -> Self {
+        Arc::make_mut(self.0.get_or_insert_default()).stores_as = Some(user);
+        self
+    }
+
+    pub(super) fn stores_as(&self) -> Option<UserId> {
+        self.0.as_ref()?.stores_as
     }
 
     /// Whether a `later` one of this catalog has all its grants at the newest snapshot, and gives the same rows of the

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use trefoil_catalog::{Catalog, TableEntry};
 use trefoil_model::{
-    Error, Holder, Privilege, Result, Stamp, Table, TableKind, UserId, ViewSource,
+    Error, Holder, Privilege, Result, Role, Stamp, Table, TableKind, UserId, ViewSource,
 };
 
 use super::grant::Grant;
@@ -20,20 +20,27 @@ enum Refusal {
     OwnerIsGone,
     NotGranted,
     GrantedLater,
+    DescribesAnother,
 }
 
 impl Clearance {
     /// Fails unless a query may name a table or a view of its snapshot. That must be granted both then and now, and so
-    /// must each source of a view be to the view's owner. A role covers all of them.
+    /// must each source of a view be to the view's owner. A role covers all of them, unless the rows are to be stored.
     pub fn check_may_read(&self, snapshot: &Snapshot, named: &TableEntry) -> Result<()> {
-        let Some(granted) = self.granted() else { return Ok(()) };
-        let (stamp, committed) = (snapshot.stamp, snapshot.catalog.committed());
-        let grant = granted.get(&named.id).ok_or_else(|| lacks(Privilege::Select, &named.table))?;
-        if grant.postdates(stamp) {
-            return Err(Refusal::GrantedLater.error(&named.table));
+        let granted = self.granted();
+        if granted.is_none() && self.stores_as().is_none() {
+            return Ok(());
         }
-        // With each goes whether its query is run. A materialized view has its rows already.
-        let (mut views, mut seen) = (vec![(named, true)], BTreeSet::new());
+        let (stamp, committed) = (snapshot.stamp, snapshot.catalog.committed());
+        if let Some(granted) = granted {
+            let grant =
+                granted.get(&named.id).ok_or_else(|| lacks(Privilege::Select, &named.table))?;
+            if grant.postdates(stamp) {
+                return Err(Refusal::GrantedLater.error(&named.table));
+            }
+        }
+        // With each goes whether its query is run on a grant. A materialized view has its rows already.
+        let (mut views, mut seen) = (vec![(named, granted.is_some())], BTreeSet::new());
         while let Some((view, is_run)) = views.pop() {
             if view.table.query().is_none() || !seen.insert((view.id, is_run)) {
                 continue;
@@ -55,7 +62,9 @@ impl Clearance {
                     return Err(Refusal::GrantedLater.error(&named.table));
                 }
                 let checked = match &owners {
-                    None => check_source(granted.get(&entry.id), entry, source, stamp),
+                    None => granted
+                        .iter()
+                        .try_for_each(|it| check_source(it.get(&entry.id), entry, source, stamp)),
                     Some(owners) => owners.iter().try_for_each(|&owner| {
                         let grant = grant_of_owner(committed, owner, entry, stamp)?;
                         check_source(grant.as_ref(), entry, source, stamp)
@@ -66,6 +75,23 @@ impl Clearance {
             }
         }
         Ok(())
+    }
+
+    /// Fails unless a query may read a table that describes the cluster or the connection, `within` some views.
+    ///
+    /// Such a table shows what the query's user may see. If that is stored, another owner's view must not choose it.
+    pub fn check_may_describe(
+        &self,
+        snapshot: Option<&Snapshot>,
+        within: &[Arc<Table>],
+    ) -> Result<()> {
+        let Some((user, snapshot)) = self.stores_as().zip(snapshot) else { return Ok(()) };
+        let users = &snapshot.catalog.committed().users;
+        let may_see = |owner: UserId| {
+            owner == user || users.owner(owner).is_some_and(|it| it.role == Some(Role::Admin))
+        };
+        let foreign = within.iter().find(|it| !it.declaration.rights.owner.is_none_or(may_see));
+        foreign.map_or(Ok(()), |view| Err(Refusal::DescribesAnother.error(view)))
     }
 }
 
@@ -138,6 +164,9 @@ impl Refusal {
                 "Its owner, or that of a view which it reads, may not read all of that view's tables."
             }
             Self::GrantedLater => "It was granted or replaced after this snapshot. Take a new one.",
+            Self::DescribesAnother => {
+                "It reads a system or catalog table, whose rows are stored only for its own owner. Give both views one owner."
+            }
         })
     }
 }

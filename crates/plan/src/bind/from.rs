@@ -221,6 +221,7 @@ impl Binder<'_> {
             }
             Found::Computed(schema, table) => (Some(schema.name()), table),
         };
+        self.check_may_describe()?;
         let is_of_catalog = trefoil_pgcatalog::is_catalog_relation(schema, &name);
         let scan = self.scan(&qualifier, provider_as_source(table))?;
         for column in scan.plan.schema().columns() {
@@ -233,6 +234,12 @@ impl Binder<'_> {
             }
         }
         Ok((Stored::without_key(scan), schema.map(Into::into)))
+    }
+
+    /// Fails if the views that are being bound may not read a table that describes the cluster or the connection.
+    pub(super) fn check_may_describe(&self) -> Result<()> {
+        let checked = self.planner.clearance.check_may_describe(self.planner.snapshot, &self.views);
+        checked.map_err(trefoil_sql::failure::into_datafusion)
     }
 
     pub(super) fn scan(&mut self, name: &str, table: Arc<dyn TableSource>) -> Result<Relation> {

@@ -207,6 +207,9 @@ impl Binder<'_> {
         } else if with_ordinality {
             return Err(refusal(&format!("{name} WITH ORDINALITY"), "Use row_number()."));
         } else {
+            if crate::system::FUNCTIONS.contains(&name) {
+                self.check_may_describe()?;
+            }
             let mut arguments = self.expressions(arguments)?;
             if name == "trefoil_verify" {
                 for time in arguments.iter_mut().skip(1) {

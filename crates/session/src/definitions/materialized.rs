@@ -76,6 +76,7 @@ impl Session {
             Materialization::Refresh(with_data) => self.refresh(name, *with_data).await?,
             Materialization::Store(query) => {
                 let (entry, ends) = (aggregate(self)?, self.row_of(query, parameters).await?);
+                self.variables.settings.clearance.check_may_read(snapshot, &entry)?;
                 let last = time_in(&ends[1]).map_or(i64::MAX, |it| it.saturating_sub(1));
                 let time = TimeRange { first: time_in(&ends[0]).unwrap_or(i64::MIN), last };
                 let has_kept = |it: &Continuous| !it.holdings.kept_within(time).is_empty();
@@ -221,6 +222,7 @@ impl Session {
         if new.with_data && !new.is_continuous {
             let settings =
                 self.at_held_snapshot(Cow::Borrowed(&self.variables.settings)).into_owned();
+            let settings = self.for_storing(settings)?;
             let Snapshot { stamp, catalog } =
                 settings.view(self.engine.cluster().snapshot(settings.snapshot).await?);
             let trace = table.query().map(|it| catalog.tracing(created.new_table(), it, stamp));
@@ -251,6 +253,7 @@ impl Session {
                     ErrorKind::Unsupported.error("a continuous aggregate cannot be emptied")
                 );
             }
+            settings.clearance.check_may_read(&snapshot, &old)?;
             return self.store_buckets(old.id, TimeRange::default()).await;
         }
         let mut copy = Table::clone(&old.table);

@@ -207,9 +207,19 @@ impl Session {
         Ok(table)
     }
 
-    /// The settings for running a view's query, which must read only what the view's owner may.
+    /// The settings for filling a materialized view as this user. Each view beneath it gives only what its owner may read.
+    pub(super) fn for_storing(&self, settings: Settings) -> Result<Settings> {
+        let user = holder(&self.engine.cluster().catalog(), &self.client)?.id;
+        Ok(Settings {
+            clearance: settings.clearance.for_storing(user),
+            plan_cache: false,
+            ..settings
+        })
+    }
+
+    /// The same as the view's owner, whoever asks.
     pub(super) fn as_owner_of(&self, view: &Table, mut settings: Settings) -> Result<Settings> {
-        let Some(owner) = view.declaration.rights.owner else { return Ok(settings) };
+        let Some(owner) = view.declaration.rights.owner else { return self.for_storing(settings) };
         let catalog = self.engine.cluster().catalog();
         let owner = catalog.users.owner(owner).ok_or_else(|| {
             let message =
@@ -219,6 +229,7 @@ impl Session {
         settings.client = Some(self.client.for_owner(owner).into());
         (settings.inventory, settings.cleared_at) = Default::default();
         settings.clear_by(&catalog);
+        settings.clearance = settings.clearance.for_storing(owner.id);
         Ok(settings)
     }
 
