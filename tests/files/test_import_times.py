@@ -9,6 +9,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from harness import trefoil
+from harness.known_issues import expect, known_issue
 
 numbers = itertools.count()
 PARIS = ("--time-zone", "Europe/Paris")
@@ -209,6 +210,13 @@ def test_in_order_refuses_a_file_whose_newest_row_comes_first(table):
 def test_the_end_of_a_period_is_not_taken_for_a_zone(table, periods):
     said = table.load(csv(*(f"2026-03-01 {it}" for it in periods)))
     assert "line 2" in said and "period" in said and table.rows() == []
+
+
+@known_issue("with a T, or with unequal lengths, periods look just like times with offsets")
+@pytest.mark.parametrize("periods", [["T08:00-09:00", "T09:00-10:00"], [" 00:00-06:00", " 06:00-08:00", " 08:00-12:00"]])
+def test_nor_is_the_end_of_a_period_of_whole_hours_that_is_written_otherwise(table, periods):
+    table.load(csv(*(f"2026-03-01{it}" for it in periods)))
+    expect(table.rows() == [], table.rows())
 
 
 def test_an_offset_west_of_greenwich_is_no_period(table):

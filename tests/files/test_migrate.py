@@ -43,6 +43,20 @@ def test_a_second_run_copies_only_what_has_changed_and_reports_what_differs(sour
     assert contents(target, [ODD]) == contents(source, [ODD]) and target.value("SELECT count(*) FROM untagged") == 4
 
 
+def test_a_second_run_touches_no_row_beside_those_that_have_changed(source, up):
+    source.sql("CREATE TABLE t (time timestamptz, k int, v int, PRIMARY KEY (time, k))")
+    start = datetime(2026, 1, 1, tzinfo=UTC)
+    write(source, "t", [(start + day * DAY, k, 0) for day in (0, 1) for k in (0, 1)])
+    migrate(source, target := up(1))
+    write(source, "t", [(start, 0, 5), (start + DAY, 1, 5)])
+    with target.connect() as client:
+        client.execute("BEGIN")
+        client.execute("UPDATE t SET v = 9 WHERE time = %s AND k = 1", [start])
+        migrate(source, target)
+        client.execute("COMMIT")
+    assert target.sql("SELECT v FROM t ORDER BY time, k") == [(5,), (9,), (0,), (5,)]
+
+
 def test_a_run_that_is_killed_is_resumed_and_one_outlives_a_nodes_crash(source, cluster, tmp_path):
     create = "CREATE TABLE t (time timestamptz, k int, note text, PRIMARY KEY (time, k))"
     source.sql(create)

@@ -1,5 +1,6 @@
 """Small cases of what takes a node past its memory, or has work refused for memory that is there."""
 
+import pytest
 from psycopg import errors
 
 from harness.container import MIB, status_bytes
@@ -12,16 +13,28 @@ def fill_day(node, day, devices, name="'device-' || n"):
     node.sql(f"INSERT INTO r SELECT to_timestamp({day} * 86400), {name}, 1 FROM generate_series(1, {devices}) n")
 
 
-@known_under_load("each group gets a set of several kilobytes before any is counted")
-def test_a_count_of_distinct_texts_in_many_groups_stays_within_the_query_memory(up):
+def count_distinct_texts(up):
+    """Gives the growth of the node's peak in MiB, and the error if the query was refused."""
     node = up(1, query_memory="64MiB")
     node.sql(SERIES)
-    node.sql("INSERT INTO r SELECT to_timestamp(n / 100), 'd' || n % 100, n FROM generate_series(1, 20000) n")
-    before = status_bytes(node.node(1), "VmHWM")
-    with broken_by(errors.OutOfMemory):
-        node.sql("SELECT v, count(DISTINCT device) FROM r GROUP BY 1 ORDER BY 2, 1 LIMIT 1")
-    growth = (status_bytes(node.node(1), "VmHWM") - before) // MIB
-    expect(growth < 128, f"{growth} MiB")
+    node.sql("INSERT INTO r SELECT to_timestamp(n / 100), 'd' || n % 100, n FROM generate_series(1, 40000) n")
+    before, refusal = status_bytes(node.node(1), "VmHWM"), None
+    try:
+        assert node.sql("SELECT v, count(DISTINCT device) FROM r GROUP BY 1 ORDER BY 2, 1 LIMIT 1") == [(1, 1)]
+    except errors.OutOfMemory as error:
+        refusal = error
+    return (status_bytes(node.node(1), "VmHWM") - before) // MIB, refusal
+
+
+@pytest.mark.peak_memory
+def test_a_count_of_distinct_texts_in_many_groups_stays_within_the_query_memory(up):
+    assert count_distinct_texts(up)[0] < 128
+
+
+@known_under_load("each group gets a set of several kilobytes, which does not spill")
+def test_a_count_of_distinct_texts_in_many_groups_is_answered(up):
+    _, refusal = count_distinct_texts(up)
+    expect(refusal is None, refusal)
 
 
 @known_under_load("a branch with one new series copies the whole dictionary, and the copy counts as written")

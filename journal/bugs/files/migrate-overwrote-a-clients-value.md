@@ -16,3 +16,5 @@ Reading the target again before each batch was rejected, since it only narrows t
 **Cost.** A first run waits for a lookup of its keys, also in a table that replaces, and a changed row takes three statements' work. Neither was measured. `--overwrite` has neither cost.
 
 **Test.** tests/files/test_migration_beside_clients.py writes at each of the three moments.
+
+**What the fix broke.** An independent test found that it held every combination of the changed keys' values: 3.9 million rows for 3,904. A client's write to any of them failed the run with `40001`. It now names the exact keys (`test_a_second_run_touches_no_row_beside_those_that_have_changed`).

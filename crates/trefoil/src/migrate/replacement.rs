@@ -79,16 +79,22 @@ pub async fn replace(
     Ok(rows)
 }
 
-/// Updates the stored rows with the keys of these, and maybe others, to what they are. Returns them.
+/// Updates the stored rows with the keys of these to what they are. Returns them.
 async fn hold(target: &Client, transfer: &Transfer, rows: &[Bytes]) -> Result<Vec<Vec<u8>>> {
     let Transfer { table, columns, key, .. } = transfer;
-    let (mut conditions, mut lists) = (Vec::new(), Vec::new());
-    for at in (0..columns.len()).filter(|&at| key[at]) {
-        let distinct = HashSet::<_>::from_iter(rows.iter().filter_map(|it| values(it).nth(at)));
-        lists.push(Vec::from_iter(distinct));
-        conditions.push(format!("{} = ANY(${})", quoted_name(&columns[at]), lists.len()));
-    }
-    let condition = conditions.join(" AND ");
+    let positions = Vec::from_iter((0..columns.len()).filter(|&at| key[at]));
+    let names = Vec::from_iter(positions.iter().map(|&at| columns[at].clone()));
+    let list = |&at: &usize| Vec::from_iter(rows.iter().filter_map(|it| values(it).nth(at)));
+    let (keys, lists) = (quoted_list(&names), Vec::from_iter(positions.iter().map(list)));
+    let described = target.driver().prepare(&format!("SELECT {keys} FROM {table}")).await;
+    let types =
+        Vec::from_iter(described.map_err(explain)?.columns().iter().map(|it| it.type_().clone()));
+    let arrays = Vec::from_iter((1..).zip(types).map(|(at, ty)| format!("${at}::{}[]", ty.name())));
+    // Each column's own list narrows the scan. Together they would also match the other combinations of their values.
+    let each =
+        names.iter().zip(&arrays).map(|(name, it)| format!("{} = ANY({it})", quoted_name(name)));
+    let exact = format!("({keys}) IN (SELECT * FROM unnest({}))", arrays.join(", "));
+    let condition = Vec::from_iter(each.chain([exact])).join(" AND ");
     let value = transfer.value_columns().next().expect("rows of one key differ in a value");
     let update = format!("UPDATE {table} SET {value} = {value} WHERE {condition}");
     target.driver().execute_raw(&update, &lists).await.map_err(explain)?;
