@@ -58,6 +58,13 @@ def test_a_truncate_leaves_no_row_from_after_its_transactions_snapshot(both, sha
     assert rows(shared_cluster) == [(2, 20)]
 
 
+def test_nor_one_from_between_itself_and_a_later_snapshot(both, shared_cluster):
+    both[0].execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TRUNCATE t")
+    both[1].execute(put((1, 10)))
+    assert outcome(both[0], "SELECT 1; COMMIT") == "40001"
+    assert rows(shared_cluster) == [(1, 10)]
+
+
 @pytest.mark.parametrize(
     ("read", "change", "expected"),
     [

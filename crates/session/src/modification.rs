@@ -78,6 +78,8 @@ impl Session {
             let held = self.held_stamp();
             if held.is_some() || self.modes().isolation == Isolation::Serializable {
                 self.transaction.replacements.note_emptying(entry.id, held);
+            } else {
+                self.transaction.replacements.note_early_emptying(entry.id);
             }
         }
         let running = self.engine.queries().begin(&statement.text().into(), &settings.client);

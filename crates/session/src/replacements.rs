@@ -27,6 +27,8 @@ pub(super) struct Replacements {
     copied: BTreeMap<(TableId, Option<usize>), Stamp>,
     /// Those of `since` from which it has later deleted rows. In PostgreSQL none of those could have been another's new row.
     deleted_from: BTreeSet<TableId>,
+    /// Those that it has truncated before it had a snapshot.
+    emptied_early: BTreeSet<TableId>,
     /// Whether its client may have been told of a change before the commit.
     pub is_interactive: bool,
 }
@@ -50,6 +52,16 @@ impl Replacements {
     pub fn note_emptying(&mut self, table: TableId, held: Option<Stamp>) {
         self.note_deletion(table);
         self.copied.extend(held.map(|stamp| ((table, None), stamp)));
+    }
+
+    /// Notes that all of a table's rows go, in a transaction that has no snapshot yet.
+    pub fn note_early_emptying(&mut self, table: TableId) {
+        self.emptied_early.insert(table);
+    }
+
+    /// A snapshot that is taken after a truncation may show others' rows which that has left.
+    pub fn note_snapshot(&mut self) {
+        std::mem::take(&mut self.emptied_early).into_iter().for_each(|it| self.note_deletion(it));
     }
 
     /// The tables that nobody else may have written to, and since when, if these changes are to be made.

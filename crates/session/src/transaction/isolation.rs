@@ -67,6 +67,9 @@ impl Session {
             let has_truncated = !self.transaction.replacements.is_empty();
             Box::pin(self.hold_snapshot(is_write || has_truncated)).await?;
         }
+        if self.transaction.held.is_some() {
+            self.transaction.replacements.note_snapshot();
+        }
         let settings = &mut self.variables.settings;
         if let Some(rows) = &self.transaction.rows
             && reads
