@@ -44,7 +44,7 @@ def test_a_second_run_copies_only_what_has_changed_and_reports_what_differs(sour
 
 
 def test_a_second_run_touches_no_row_beside_those_that_have_changed(source, up):
-    source.sql("CREATE TABLE t (time timestamptz, k int, v int, PRIMARY KEY (time, k))")
+    source.sql("CREATE TABLE t (time timestamptz, k int, v int, PRIMARY KEY (time, k)) WITH (shards = 1)")
     start = datetime(2026, 1, 1, tzinfo=UTC)
     write(source, "t", [(start + day * DAY, k, 0) for day in (0, 1) for k in (0, 1)])
     migrate(source, target := up(1))
