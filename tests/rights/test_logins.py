@@ -377,9 +377,13 @@ def test_a_user_cannot_fill_the_queue_for_new_passwords(shared_secure_cluster):
         except psycopg.Error as error:
             return error.sqlstate
 
-    with contextlib.ExitStack() as held, ThreadPoolExecutor(10) as threads:
-        connections = [held.enter_context(user.postgres()) for _ in range(10)]
-        wait_until(lambda: "53000" in list(threads.map(change, connections)), "one is turned away", 30)
+    def one_is_turned_away():
+        # A new password ends the other connections, so each try needs its own.
+        with contextlib.ExitStack() as held, ThreadPoolExecutor(10) as threads:
+            connections = [held.enter_context(user.postgres()) for _ in range(10)]
+            return "53000" in list(threads.map(change, connections))
+
+    wait_until(one_is_turned_away, "one is turned away", 60)
 
 
 def test_no_other_user_can_push_an_admins_new_password_out_of_the_audit_log(up):
