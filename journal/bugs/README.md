@@ -99,6 +99,7 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [A line without a time was saved twice when its request was sent again](clients/resent-lines-without-a-time.md)
 - [The shell committed a `DELETE` that was pasted between `BEGIN` and `ROLLBACK`](clients/shell-ran-a-block-outside-it.md)
 - [Samples of different streams replaced each other](clients/streams-shared-a-key.md)
+- [Two fixes for collectors refused good lines, and three gaps beside them](clients/fixes-for-collectors-refused-good-lines.md)
 
 ## Failing disks and damaged files
 
@@ -262,6 +263,7 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [A worker outran its watchdog](memory/worker-outran-its-watchdog.md)
 - [A query got 53200 under faults](memory/query-short-of-memory-under-faults.md)
 - [One COPY over many partitions ended every node, and again at each restart](memory/one-copy-ended-every-node.md)
+- [One `count(DISTINCT text)` of many groups took a node past its memory](memory/distinct-texts-of-many-groups.md)
 
 ## Old disks and recoveries
 
@@ -435,6 +437,7 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [Two arrays of one query did not pair](queries/two-arrays-did-not-pair.md)
 - [`create_hypertable` shifted a view's columns](queries/view-shifted-its-columns-in-a-copy.md)
 - [A view stopped adding up its groups once a tag was added](queries/view-took-a-part-of-a-key-for-the-key.md)
+- [Two replicas that were catching up were given up for one that was down](queries/behind-replicas-given-up-for-a-dead-one.md)
 
 ## Security
 
@@ -493,6 +496,9 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [Four statements went by the wrong user's rights](security/rights-of-the-wrong-user.md)
 - [Views gave rows that their owners could not read](security/views-outlasted-their-owners-rights.md)
 - [Some withdrawals did not wait for a node that was cut off](security/withdrawals-that-did-not-wait.md)
+- [A closed query kept its place under its role's limit](security/a-closed-query-kept-its-place.md)
+- [A user that a restore brought back gained rights from after the backup](security/restored-user-gained-later-rights.md)
+- [Stored rows outlasted the check of their sources](security/stored-rows-outlasted-the-check-of-their-sources.md)
 
 ## The trash and materialized views
 
