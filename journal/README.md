@@ -161,6 +161,7 @@ Why things are as they are, with what was tried and what failed.
 - [Proving that a stopped disk is current](receipts.md)
 - [One survey at every start](surveys.md)
 - [Recovery epochs](recovery-epochs.md)
+- [Keeping every transaction whole through a forced recovery](whole-through-a-recovery.md)
 - [Naming a cluster, and saying what a restore is for](naming-a-cluster.md)
 - [Backups](backups.md)
 - [Rolling upgrades](upgrades.md)

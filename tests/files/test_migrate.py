@@ -1,7 +1,7 @@
 """`trefoil migrate` copies tables from a running cluster, which is of TREFOIL_SOURCE_BIN if that is set."""
 
 import json
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 
 import pytest
 
@@ -46,9 +46,10 @@ def test_a_second_run_copies_only_what_has_changed_and_reports_what_differs(sour
 def test_a_second_run_touches_no_row_beside_those_that_have_changed(source, up):
     source.sql("CREATE TABLE t (time timestamptz, k int, v int, PRIMARY KEY (time, k)) WITH (shards = 1)")
     start = datetime(2026, 1, 1, tzinfo=UTC)
-    write(source, "t", [(start + day * DAY, k, 0) for day in (0, 1) for k in (0, 1)])
+    later = start + timedelta(seconds=1)
+    write(source, "t", [(time, k, 0) for time in (start, later) for k in (0, 1)])
     migrate(source, target := up(1))
-    write(source, "t", [(start, 0, 5), (start + DAY, 1, 5)])
+    write(source, "t", [(start, 0, 5), (later, 1, 5)])
     with target.connect() as client:
         client.execute("BEGIN")
         client.execute("UPDATE t SET v = 9 WHERE time = %s AND k = 1", [start])
