@@ -367,9 +367,9 @@ def test_a_refused_read_of_the_audit_log_is_recorded(shared_secure_cluster):
 
 
 def test_a_user_cannot_fill_the_queue_for_new_passwords(shared_secure_cluster):
-    cluster = shared_secure_cluster
-    cluster.sql("CREATE USER pushy PASSWORD 'secret'")
-    user = User(cluster.node(3), "pushy", "secret")
+    cluster, name = shared_secure_cluster, f"pushy_{os.urandom(4).hex()}"
+    cluster.sql(f"CREATE USER {name} PASSWORD 'secret'")
+    user = User(cluster.node(3), name, "secret")
 
     def change(connection):
         try:
