@@ -18,3 +18,10 @@ At a load of 300 on 24 cores, three process tests failed once each, and passed w
 In `test_large_overwrites_are_held_back_while_most_replicas_are_far_behind` no write was held back for 90 s, which is untraced.
 
 On a busy host, a node that had lost its leads to elections over lossy links once had none back 90 s after the links were mended. It usually takes up to 50 s. That is untraced.
+
+These were read in the code of format 20's fixes, and not reproduced:
+
+- The catalog [locks an aggregate](bugs/security/stored-rows-outlasted-the-check-of-their-sources.md) that loses a table which its owner may not read. It passes over one whose owner has been dropped.
+- A `COPY` that is under way goes on after its user's password is replaced.
+- An `UPDATE` that moves a row in time may race with the keeping of the group that it moves to.
+- In `REPEATABLE READ`, a transaction that only truncates an *empty* table has nothing to commit. So it gets no `40001` if its later snapshot shows another's new row there. That row rightly stays.

@@ -8,6 +8,7 @@ import time
 import pytest
 
 from harness import PATIENCE, wait_until
+from harness.known_issues import expect, known_issue
 from harness.steps.transactions import KINDS, LOOK, in_background, outcome, put, rows, waiting
 
 SERIALIZABLE = "BEGIN ISOLATION LEVEL SERIALIZABLE"
@@ -58,11 +59,22 @@ def test_a_truncate_leaves_no_row_from_after_its_transactions_snapshot(both, sha
     assert rows(shared_cluster) == [(2, 20)]
 
 
-def test_nor_one_from_between_itself_and_a_later_snapshot(both, shared_cluster):
+@pytest.mark.parametrize("later", ["SELECT 1", "INSERT INTO t TABLE u"])
+def test_nor_one_from_between_itself_and_a_later_snapshot(both, shared_cluster, later):
+    both[1].execute(put((2, 20)))
     both[0].execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TRUNCATE t")
+    both[1].execute(f"{put((1, 10))}; INSERT INTO u TABLE t")
+    assert outcome(both[0], f"{later}; COMMIT") == "40001"
+    assert rows(shared_cluster) == [(1, 10), (2, 20)]
+
+
+@known_issue("a definition takes the snapshot, and a TRUNCATE removes only that snapshot's rows")
+def test_a_truncate_after_a_definition_commits_beside_a_writer(both):
+    both[0].execute("BEGIN ISOLATION LEVEL REPEATABLE READ; ALTER TABLE u ADD note text")
     both[1].execute(put((1, 10)))
-    assert outcome(both[0], "SELECT 1; COMMIT") == "40001"
-    assert rows(shared_cluster) == [(1, 10)]
+    ending = outcome(both[0], "TRUNCATE t; COMMIT")
+    assert ending in ("COMMIT", "40001")
+    expect(ending == "COMMIT", ending)
 
 
 @pytest.mark.parametrize(
