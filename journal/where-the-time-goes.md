@@ -1,5 +1,8 @@
 # Where the time goes
 
+**The question for separate machines:** with an hour of the whole fleet on 18 machines of four cores, where do a panel's work and its waits go, and what does one machine that is held to one core cost the others?
+One host cannot answer it. Its nodes share their cores, and have no network between them.
+
 The main job, with the whole fleet: 4.5 million rows, 1,200 varied panels and 5 studies a second. **This is six processes and the driver on one host, with six minutes of history,**
 so no panel's window is full, most rows are still packed in memory, and a lost node's cores go to the others. The host had 32 virtual cores of an AMD EPYC without AVX-512, 128 GiB and ext4.
 

@@ -100,14 +100,14 @@ def machine_counters():
 
 
 def thread_counters(pid):
-    """For each thread of the node and of its workers: its name, seconds on a core, and seconds waiting for one."""
+    """For each thread of the node and of its workers: its name, seconds on a core and waiting for one, and its turns."""
     threads, processes = {}, [pid]
     for process in processes:
         for task in Path(f"/proc/{process}/task").glob("*"):
             try:
                 name = (task / "comm").read_text().strip() if process == pid else "worker"
-                ran, waited, _ = (task / "schedstat").read_text().split()
-                threads[task.name] = [name, int(ran) // 10**6 / 1e3, int(waited) // 10**6 / 1e3]
+                ran, waited, turns = (task / "schedstat").read_text().split()
+                threads[task.name] = [name, int(ran) // 10**6 / 1e3, int(waited) // 10**6 / 1e3, int(turns)]
                 processes += (task / "children").read_text().split()
             except OSError:
                 pass  # It has ended.
@@ -115,10 +115,10 @@ def thread_counters(pid):
 
 
 def by_name(before, after):
-    """For each name, the seconds that its threads have run and waited between two readings."""
-    names = collections.defaultdict(lambda: [0, 0])
+    """For each name, the seconds that its threads have run and waited between two readings, and their turns."""
+    names = collections.defaultdict(lambda: [0, 0, 0])
     for thread, (name, *now) in after.items():
-        _, *then = before.get(thread, [name, 0, 0])
+        _, *then = before.get(thread, [name, 0, 0, 0])
         name = name.rstrip("-0123456789")
         names[name] = [round(total + new - old, 3) for total, new, old in zip(names[name], now, then)]
     return {name: seconds for name, seconds in names.items() if any(seconds)}
@@ -181,7 +181,7 @@ def report(options):
         span = stage["start"], stage["start"] + stage["live"]["seconds"]
         print_stage(stage)
         if time_spent.samples(options.client, "queries", span):
-            lines = [*time_spent.queries(options.client, span)]
+            lines = [*time_spent.queries(options.client, span), *time_spent.kinds_of_panel(options.client, span)]
             lines += time_spent.finishes(options.client, span, True) if stage["stage"] == "loss" else []
             print("\n".join(f"  {line}" for line in lines))
         print_machines(machines, span)
@@ -192,13 +192,15 @@ def usage(samples):
     first, last = samples[0], samples[-1]
     seconds = last["time"] - first["time"]
     rates = {name: (last[name] - first[name]) / seconds for name in RATES}
-    ran, waited = collections.Counter(), collections.Counter()
+    ran, waited, turns = collections.Counter(), collections.Counter(), collections.Counter()
     for sample in samples[1:]:
-        for name, (running, waiting) in sample["threads"].items():
+        for name, (running, waiting, count) in sample["threads"].items():
             ran[name] += running / seconds
             waited[name] += waiting / seconds
+            turns[name] += count / seconds
     overslept = max(sample["overslept"] for sample in samples)
-    return rates | {"node": last["node"], "used": last["used"], "ran": ran, "waited": waited, "overslept": overslept}
+    threads = {"ran": ran, "waited": waited, "turns": turns}
+    return rates | threads | {"node": last["node"], "used": last["used"], "overslept": overslept}
 
 
 def print_stage(stage):
@@ -209,6 +211,8 @@ def print_stage(stage):
     print(f"  p50 / p99 / most, in ms: panels {waits(stage['panels'])}, writes {waits(stage['writes'])}")
     print("  " + ", ".join(f"{it['class']} {waits(it)}" for it in stage["classes"]))
     print("  panels' p99 in each 10 s: " + " ".join(f"{it['p99_ms']:.0f}" for it in stage["windows"]))
+    missed = " ".join(str(it["misses"]) for it in stage["windows"])
+    print(f"  missed {stage['panels']['misses']} of {stage['panels']['count']}; in each 10 s: {missed}")
 
 
 def print_machines(records, span):
@@ -231,6 +235,7 @@ def print_machines(records, span):
     for name in sorted(names):
         spread(f"{name}: running, %", 100, lambda it: it["ran"][name])
         spread(f"{name}: waiting for a core, %", 100, lambda it: it["waited"][name])
+        spread(f"{name}: that for each turn, µs", 1e6, lambda it: it["waited"][name] / max(1, it["turns"][name]))
 
 
 def main():

@@ -3,6 +3,7 @@
 
     time_spent.py record FOLDER [arguments of trefoil bench]
     time_spent.py report FOLDER
+    time_spent.py fold FOLDER STAGE >FILE     the stacks of a stage, for stacks.py
 
 `record` runs bench.sh, whose variables apply, and needs Linux's `perf` and the right to profile the whole host.
 Nothing else should run there. `report` needs the programs that ran to be still in place.
@@ -22,8 +23,11 @@ import time
 import urllib.request
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
+from datetime import datetime
 from pathlib import Path
 from typing import Any
+
+import stacks
 
 Record = dict[str, Any]
 Span = tuple[float, float]
@@ -31,12 +35,20 @@ Span = tuple[float, float]
 NODES = range(1, int(os.environ.get("NODES", "6")) + 1)
 HERTZ = 49
 PHASES = ["admission", "worker", "snapshot", "planning", "routing", "running", "sending"]
-# What the kernel was doing, by the first of these that matches a function on its stack.
-KERNEL_WORK = {
-    "memory": re.compile(r"page_fault|sys_(mmap|munmap|madvise|mremap)"),
-    "sending": re.compile(r"^(tcp|sock|unix|net_rx)_|sys_(send|recv)"),
-    "disk": re.compile(r"^(ext4|xfs|vfs|blk|jbd2|filemap|virtblk)_|sys_(openat|unlink|rename)"),
-    "waking": re.compile(r"futex|epoll|schedule|eventfd|nanosleep"),
+# A varied panel's scope and the dearest state that it keeps, each by the first of these that matches its text.
+SCOPES = {
+    "turbine": re.compile(r"'wt-|\(wt-|'serial_number "),
+    "site": re.compile(r"(WHERE|AND) (site|farm) |chosen\(site\)"),
+    "region": re.compile(r"(WHERE|AND) (region|area) |chosen\(region\)"),
+    "model": re.compile(r"(WHERE|AND) (model|product) |chosen\(model\)"),
+    "fleet": re.compile(""),
+}
+STATES = {
+    "percentile": re.compile("approx_percentile"),
+    "distinct values": re.compile(r"count\(DISTINCT (?!turbine)"),
+    "distinct turbines": re.compile("DISTINCT"),
+    "test or formula on the value": re.compile(r"value [-<>*/B]|(abs|greatest)\(value"),
+    "plain": re.compile(""),
 }
 
 
@@ -165,33 +177,21 @@ def host(folder: Path, span: Span) -> Iterator[str]:
     yield "fsyncs, a second (their sum is in seconds): " + listed(sorted(syncs.items()), 1)
 
 
-def stacks(folder: Path, span: Span) -> Iterator[tuple[str, list[str], list[str]]]:
-    """Each sample's thread, and its functions in the kernel and outside, innermost first."""
+def profile(folder: Path, span: Span) -> Iterator[stacks.Sample]:
+    """Threads that are not the nodes' have their names in brackets."""
     boot = json.loads((folder / "clocks.json").read_text())["boot"]
-    times = f"--time={span[0] - boot:.3f},{span[1] - boot:.3f}"
-    command = ["perf", "script", "--no-inline", "-Fcomm,tid,ip,sym", times, f"-i{folder}/perf.data"]
     [during] = samples(folder, "host", span)
     names = {thread: it[1] for sample in during for thread, it in sample["seen"]["threads"].items()}
-    for sample in subprocess.run(command, capture_output=True, errors="replace", check=True).stdout.split("\n\n"):
-        head, *lines = sample.strip().split("\n")
-        name, _, thread = head.strip().rpartition(" ")
-        if lines and thread != "0":
-            frames = [line.strip().partition(" ") for line in lines]
-            kernel = [function for address, _, function in frames if int(address, 16) >> 63]
-            user = [function for address, _, function in frames if not int(address, 16) >> 63]
-            yield names.get(thread, f"({name.strip()})"), kernel, user
-
-
-def kind_of_work(kernel: list[str]) -> str:
-    kinds = (kind for kind, pattern in KERNEL_WORK.items() if any(map(pattern.search, kernel)))
-    return next(kinds, "other kernel") if kernel else "computing"
+    times = f"--time={span[0] - boot:.3f},{span[1] - boot:.3f}"
+    for thread, (name, kernel, user) in stacks.read(folder / "perf.data", times):
+        yield names.get(thread, f"({name})"), kernel, user
 
 
 def processors(folder: Path, span: Span) -> Iterator[str]:
     kinds: Counter[str] = Counter()
     functions: Counter[str] = Counter()
-    for thread, kernel, user in stacks(folder, span):
-        kinds["other threads, as the driver's" if thread.startswith("(") else kind_of_work(kernel)] += 1
+    for thread, kernel, user in profile(folder, span):
+        kinds["other threads, as the driver's" if thread.startswith("(") else stacks.kind_of_work(kernel)] += 1
         functions.update([] if thread.startswith("(") else (kernel + user)[:1])
     for title, counts in ("cores", kinds), ("by function", functions):
         yield f"{title}: " + listed((name, it / HERTZ / (span[1] - span[0])) for name, it in counts.most_common(8))
@@ -199,8 +199,9 @@ def processors(folder: Path, span: Span) -> Iterator[str]:
 
 def answers(folder: Path, span: Span) -> list[Record]:
     """The panels that the nodes remembered as finished, by their wait. Each look shows the seconds before it."""
-    seen = [row for node in samples(folder, "queries", (span[0] + 5, span[1])) for it in node for row in rows(it)]
-    panels = {it["id"]: it for it in seen if it["state"] == "finished" and it["class"] != "analyst"}
+    seen = [row for node in samples(folder, "queries", span) for it in node for row in rows(it)]
+    during = (it for it in seen if datetime.fromisoformat(it["started"]).timestamp() >= span[0])
+    panels = {it["id"]: it for it in during if it["state"] == "finished" and it["class"] != "analyst"}
     return sorted((it for it in panels.values() if "system." not in it["sql"]), key=lambda it: float(it["duration_ms"]))
 
 
@@ -216,6 +217,27 @@ def queries(folder: Path, span: Span) -> Iterator[str]:
     cheap = sum(float(it["replica_cpu_ms"] or 0) < 10 for it in slowest)
     new, last = sum(it["plan"] == "new" for it in slowest), Counter(it["slowest_node"] or "none" for it in slowest)
     yield f"of the slowest, {cheap} had under 10 ms of work and {new} a new plan; last node: {dict(last.most_common())}"
+
+
+def kinds_of_panel(folder: Path, span: Span) -> Iterator[str]:
+    """The replicas' work by kind of panel. A text that names no scope in its last WHERE counts as the fleet's."""
+    panels = answers(folder, span)
+    work = sum(float(it["replica_cpu_ms"] or 0) for it in panels) or 1
+    groups: dict[tuple[str, str], list[Record]] = defaultdict(list)
+    for it in panels:
+        source = it["sql"].partition("FROM readings")[2]
+        scope = next(name for name, pattern in SCOPES.items() if pattern.search(source))
+        state = next(name for name, pattern in STATES.items() if pattern.search(it["sql"]))
+        for kind in f"scope: {scope}", f"state: {state}":
+            groups[kind, it["plan"]].append(it)
+    for (kind, plan), group in sorted(groups.items()):
+        cpu = [float(it["replica_cpu_ms"] or 0) for it in group]
+        phases = ((name, sum(float(it[f"{name}_ms"] or 0) for it in group) / len(group)) for name in PHASES[2:6])
+        yield (
+            f"{kind}, {plan}: {len(group) / len(panels):.1%} of panels, {sum(cpu) / work:.1%} of the work, "
+            f"{sum(cpu) / len(cpu):.1f} ms each ({ranks(cpu, 0.5, 0.99)}); "
+            f"waits {ranks((float(it['duration_ms']) for it in group), 0.5, 0.99)}: {listed(phases, 1)}"
+        )
 
 
 def finishes(folder: Path, span: Span, is_loss: bool) -> Iterator[str]:
@@ -260,7 +282,7 @@ def report(folder: Path) -> None:
         name, live = stage["stage"], stage["live"]
         print(f"\n{name}: {live['seconds']:.0f} s, {live['rows_per_second'] / 1e6:.1f}M rows/s")
         parts = [host(folder, span), processors(folder, span)]
-        parts += [] if name == "loading" else [waits(stage), queries(folder, span)]
+        parts += [] if name == "loading" else [waits(stage), queries(folder, span), kinds_of_panel(folder, span)]
         parts += [finishes(folder, span, name == "loss")] if name in ("loading", "loss") else []
         print("\n".join(f"  {line}" for part in parts for line in part))
 
@@ -271,5 +293,8 @@ if __name__ == "__main__":
             sys.exit(record(Path(folder).resolve(), arguments))
         case ["report", folder]:
             report(Path(folder))
+        case ["fold", folder, name]:
+            span = next(span for stage, span in phases(Path(folder)) if stage["stage"] == name)
+            print("\n".join(stacks.fold(profile(Path(folder), span), HERTZ * (span[1] - span[0]))))
         case _:
             sys.exit(__doc__)
