@@ -101,6 +101,19 @@ def report(stacks: Stacks, most: int) -> Iterator[str]:
         yield from (f"{cores:7.2f}  {name.replace('trefoil_', '')[:150]}" for name, cores in ranked if cores >= 0.005)
 
 
+def tree(stacks: Stacks, least: float) -> Iterator[str]:
+    """The calls among our own functions, from each kind of thread down. A closure counts as its function."""
+    calls: Stacks = {}
+    for stack, cores in stacks.items():
+        names = (it.replace("trefoil_", "").replace("::{{closure}}", "") for it in stack[1:] if OURS.search(it))
+        path = (stack[0], *dict.fromkeys(names))
+        for depth in range(1, len(path) + 1):
+            calls[path[:depth]] = calls.get(path[:depth], 0) + cores
+    shown = (path for path, cores in calls.items() if cores >= least)
+    for path in sorted(shown, key=lambda it: [(-calls[it[: at + 1]], name) for at, name in enumerate(it)]):
+        yield f"{calls[path]:7.2f} {' ' * len(path)}{path[-1][:130]}"
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     commands = parser.add_subparsers(required=True, dest="command")
@@ -110,9 +123,12 @@ def main() -> None:
     reporter.add_argument("files", type=Path, nargs="+")
     reporter.add_argument("--under", default="", help="only the folded lines that match this")
     reporter.add_argument("--most", default=60, type=int, help="lines in a table")
+    reporter.add_argument("--tree", type=float, metavar="CORES", help="instead, the calls that take at least so much")
     options = parser.parse_args()
     if options.command == "fold":
         lines = fold((sample for _, sample in read(options.data)), options.samples_a_core)
+    elif options.tree:
+        lines = tree(load(options.files, options.under), options.tree)
     else:
         lines = report(load(options.files, options.under), options.most)
     print("\n".join(lines))
