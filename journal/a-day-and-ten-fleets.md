@@ -2,7 +2,7 @@
 
 ## The questions
 
-One host of 32 cores holds the targets only with [minutes of history](where-the-time-goes.md), and its disk cannot store a day. Ten fleets' panels need several times its cores. So it cannot answer these:
+One host of 32 cores holds the targets only with [minutes of history](where-the-time-went.md), and its disk cannot store a day. Ten fleets' panels need several times its cores. So it cannot answer these:
 
 - **A. Do the targets hold with a full day of the whole fleet, through a reboot and a lost node?**
 - **B. What is the p99 with ten fleets' 640 shards and 10,000 panels a second, on thin rows, and what is the next bottleneck?**
@@ -88,7 +88,7 @@ Each run began with a full stop or with the loading, and 90 to 100 s of warm-up.
 
 With 47a67726 and a grace of 30 s, four replicas of 19 GB were copied after 95, 116, 123 and 127 s. After 147 s one was sorted, and the others were 37 to 79% done.
 
-**A day costs what we had extrapolated:** 61 cores, for 55 to 75. A cached panel takes 13 ms of the replicas' CPU and a new one 106 to 139, against 8.7 and 64 with [forty minutes](where-the-time-goes.md).
+**A day costs what we had extrapolated:** 61 cores, for 55 to 75. A cached panel takes 13 ms of the replicas' CPU and a new one 106 to 139, against 8.7 and 64 with [forty minutes](where-the-time-went.md).
 The disks read only 7 MB/s each, and the caches of tiles were an eighth full. So neither disks nor memory were the limit. First sights are: the slowest 1% need 0.4 to 0.6 s of CPU on average.
 Cheap panels miss their target by waiting, on machines that are two thirds idle. A stamp alone takes about 60 to 80 ms at p99.
 

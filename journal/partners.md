@@ -69,7 +69,7 @@ These are for the whole fleet with six minutes of history, in which a lost node 
 | the most of a layout's 11 partitions on one stand-in | 3 | 3 or 4, in the model | up to a third |
 | copying | 1.6 s at five nodes' `copy_rate` of 128 MiB/s | not timed apart; on [a slice](cheap-panels-in-a-loss.md) the donors' flushes take 4 s first | at least 2.5 times |
 | sorting, ns a row | 3 if runs moved coded; 34 for a prototype's copy and sort | 31 to 82, and up to 67 for the donor's flush of its packed rows | 10 to 27 times the first, and up to 4 times the second |
-| from the end of the grace until rebuilt | 3 s at 34 ns a row, on the 12 cores that a loss leaves idle | [12 to 15 s](where-the-time-goes.md#the-table) | 4 to 5 times |
+| from the end of the grace until rebuilt | 3 s at 34 ns a row, on the 12 cores that a loss leaves idle | [12 to 15 s](where-the-time-went.md#the-table) | 4 to 5 times |
 
 Placement is at its limit. What is left is the writer of segments, which each recent row passes twice.
 
