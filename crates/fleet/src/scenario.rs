@@ -42,6 +42,8 @@ pub enum Scenario {
     Lag,
     /// One node runs for only a part of the time
     Slow,
+    /// One node loses most of its cores, and then gets them back
+    Starved,
     /// A node is lost for good, and its replicas are rebuilt
     Loss,
     /// All the nodes of one zone are lost
@@ -140,7 +142,13 @@ impl Scenario {
     pub(crate) fn needs_faults(self) -> bool {
         matches!(
             self,
-            Self::Lag | Self::Slow | Self::Loss | Self::Zone | Self::Restart | Self::Cold
+            Self::Lag
+                | Self::Slow
+                | Self::Starved
+                | Self::Loss
+                | Self::Zone
+                | Self::Restart
+                | Self::Cold
         )
     }
 
@@ -193,6 +201,9 @@ impl Scenario {
             }
             Self::Lag => beside_steady(&[during("lag", Event::Fault(Fault::Lag))]),
             Self::Slow => beside_steady(&[during("slow", Event::Fault(Fault::Slow))]),
+            Self::Starved => {
+                beside_steady(&[during("starved", Event::Fault(Fault::Starve)), after])
+            }
             Self::Loss => beside_steady(&[during("loss", Event::Fault(Fault::Lose))]),
             Self::Zone => beside_steady(&[during("zone", Event::Fault(Fault::LoseZone))]),
             Self::Restart => beside_steady(&[during("restart", Event::Fault(Fault::Restart))]),

@@ -24,6 +24,8 @@ pub enum Fault {
     Lag,
     /// It runs for only a part of the time.
     Slow,
+    /// It keeps only a few of its cores, and is not told.
+    Starve,
 }
 
 /// The user's command, with its two arguments.
@@ -46,6 +48,7 @@ pub async fn inflict(
         Fault::Restart => "restart",
         Fault::Lag => "lag",
         Fault::Slow => "slow",
+        Fault::Starve => "starve",
     };
     let mut shell = fault_command(command, fault, node);
     let child = shell.stdin(Stdio::piped()).stdout(Stdio::null()).spawn();

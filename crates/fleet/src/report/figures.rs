@@ -90,7 +90,7 @@ pub fn figures(
         Scenario::Burst => vec![slowdown(), recovery(named("after").0)],
         Scenario::Opening => [targets(main), vec![recovery(named("after").0)]].concat(),
         Scenario::Shift | Scenario::Hot => targets(main),
-        Scenario::Slow => vec![victim, slowdown()],
+        Scenario::Slow | Scenario::Starved => vec![victim, slowdown()],
         Scenario::Lag => {
             let behind = samples.map(|sample| sample.entries_behind as f64).reduce(f64::max);
             vec![victim, Figure::new("most entries behind", behind), slowdown().at_most(1.5)]
