@@ -102,6 +102,7 @@ impl Engine {
         );
         let scanner = Scanner::new(cluster.clone(), states.clone(), pools.clone(), cache);
         let dispatcher = Arc::new(Dispatcher::new(cluster.clone(), scanner, &options));
+        tokio::spawn(Dispatcher::keep_reviewing_toll(Arc::downgrade(&dispatcher)));
         let workers =
             Pool::new(cluster.node(), &options, worker, memory, dispatcher.clone(), &analysts)?;
         let relay = Relay::new(cluster.clone(), dispatcher.clone(), workers.clone(), analysts);

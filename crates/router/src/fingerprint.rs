@@ -16,6 +16,11 @@ impl ScanFingerprint {
         let since_first = |time: i64| magnitude(time.saturating_sub(window.first).max(0) as u64);
         Self(rest, [since_first(now), since_first(window.last.min(now))])
     }
+
+    /// A number from 0 to 1 that is spread evenly over scans.
+    pub(crate) fn fraction(self) -> f32 {
+        f32::from(self.0 as u16) / f32::from(u16::MAX)
+    }
 }
 
 /// Whether a scan of `window` is a dashboard's next refresh of one of `earlier`, which was `elapsed`

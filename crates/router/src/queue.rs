@@ -13,10 +13,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
-use serde::{Deserialize, Serialize};
 use trefoil_model::UserId;
 
-use crate::Class;
+use crate::{Backlog, Class};
 
 /// Requests up to this size go first, in the order of their arrival. Each further level is for those twice as large.
 pub const SMALL: Duration = Duration::from_millis(2);
@@ -67,38 +66,6 @@ pub struct Account {
     pub class: Class,
 }
 
-/// The work that a node has yet to do. The default is an idle node.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Load {
-    /// For a new request of each level, in units of 100 µs.
-    waits: [u32; LOW + 1],
-}
-
-impl Load {
-    const UNIT: Duration = Duration::from_micros(100);
-
-    /// How long a new request of this price would wait for the work that is ahead of it.
-    pub fn wait_for(&self, price: Duration) -> Duration {
-        if price <= SMALL { Duration::ZERO } else { self.wait_at(level_of(price)) }
-    }
-
-    /// Whether more work of this class would have to wait for a thread.
-    pub fn is_saturated(&self, class: Class) -> bool {
-        self.wait_at(if class == Class::Panel { LOW - 1 } else { LOW }) > SATURATED
-    }
-
-    fn wait_at(&self, level: usize) -> Duration {
-        Self::UNIT * self.waits[level.min(LOW)]
-    }
-
-    #[cfg(test)]
-    pub(crate) fn of_requests(count: usize, price: Duration, threads: usize) -> Self {
-        let mut queue = Queue::<()>::new(threads);
-        (0..count).for_each(|_| _ = queue.enter(Account::default(), price));
-        queue.load()
-    }
-}
-
 fn level_of(size: Duration) -> usize {
     (size.as_micros() / SMALL.as_micros()).checked_ilog2().map_or(0, |log| log as usize + 1)
 }
@@ -140,7 +107,12 @@ impl<Task> Request<Task> {
         level_of(size) + if self.account.class == Class::Analyst { ANALYSTS_BEHIND } else { 0 }
     }
 
-    /// The level at which it counts in the [`Load`].
+    /// Whether it counts in the [`Backlog`].
+    fn is_under_way(&self) -> bool {
+        self.load_level() < LOW && (self.running > 0 || !self.ready.is_empty())
+    }
+
+    /// The level at which it counts as work ahead of others.
     fn load_level(&self) -> usize {
         if self.account.class == Class::Analyst { LOW } else { self.level().min(LOW) }
     }
@@ -169,6 +141,17 @@ struct Index {
     ready: [usize; 3],
     /// For each level, with all the low ones in the last.
     work_left: [Duration; LOW + 1],
+    /// The requests that count in the [`Backlog`].
+    under_way: u32,
+}
+
+/// What the requests that count in the [`Backlog`] have had since it was last taken.
+#[derive(Default)]
+struct Usage {
+    /// The sum of the times for which each had a thread or wanted one.
+    under_way: Duration,
+    work: Duration,
+    counted_until: Option<Instant>,
 }
 
 impl Index {
@@ -179,6 +162,7 @@ impl Index {
         }
         self.ready[request.tier() as usize] += request.ready.len();
         self.work_left[request.load_level()] += request.work_left();
+        self.under_way += u32::from(request.is_under_way());
     }
 
     fn remove<Task>(&mut self, id: RequestId, request: &Request<Task>) {
@@ -188,6 +172,7 @@ impl Index {
         }
         self.ready[request.tier() as usize] -= request.ready.len();
         self.work_left[request.load_level()] -= request.work_left();
+        self.under_way -= u32::from(request.is_under_way());
     }
 }
 
@@ -197,6 +182,7 @@ pub struct Queue<Task> {
     last_id: u64,
     requests: BTreeMap<RequestId, Request<Task>>,
     index: Index,
+    usage: Usage,
     /// For each tier's threads: the turns since the last fair one, and the account that had that.
     rounds: [(u64, Account); 3],
     stalls_noted: Option<Instant>,
@@ -206,9 +192,9 @@ pub struct Queue<Task> {
 impl<Task> Queue<Task> {
     /// An empty queue, for a node that has so many cores.
     pub fn new(threads: usize) -> Self {
-        let (last_id, requests, index, rounds) = Default::default();
+        let (last_id, requests, index, usage, rounds) = Default::default();
         let (threads, stalls_noted, last_turn_ended) = (threads.max(1), None, None);
-        Self { threads, last_id, requests, index, rounds, stalls_noted, last_turn_ended }
+        Self { threads, last_id, requests, index, usage, rounds, stalls_noted, last_turn_ended }
     }
 
     /// Adds a request. Its `price` may be no more than a first guess.
@@ -234,7 +220,8 @@ impl<Task> Queue<Task> {
 
     /// Gives a request its price, and says whether it may go on, as it does unless there is far too much ahead of it.
     pub fn set_price(&mut self, id: RequestId, price: Duration, now: Instant) -> bool {
-        let is_hopeless = price > SMALL && self.load().wait_for(price) > PATIENCE;
+        self.note_stalls(now);
+        let is_hopeless = price > SMALL && self.wait_at(level_of(price)) > PATIENCE;
         let is_full = price > SMALL && self.requests.len() > MAX_REQUESTS_PER_THREAD * self.threads;
         let class = self.change(id, now, |request| {
             request.price = price;
@@ -246,6 +233,7 @@ impl<Task> Queue<Task> {
     /// Ends a request. Says for how long it has wanted a thread and had none, and in which tier, and gives
     /// back those of its tasks that were waiting.
     pub fn leave(&mut self, id: RequestId, now: Instant) -> Option<(Duration, Tier, Vec<Task>)> {
+        self.advance(now);
         let request = self.requests.remove(&id)?;
         self.index.remove(id, &request);
         Some((request.waited(now), request.tier(), request.ready))
@@ -290,10 +278,14 @@ impl<Task> Queue<Task> {
     /// A task has given up its thread, and its request has `done` so much by now.
     pub fn end_turn(&mut self, id: RequestId, done: Duration, now: Instant) {
         self.last_turn_ended = Some(now);
-        self.change(id, now, |request| {
+        let work = self.change(id, now, |request| {
+            let work = done.saturating_sub(request.done);
+            let counted = if request.is_under_way() { work } else { Duration::ZERO };
             request.running -= 1;
-            request.done = request.done.max(done);
+            request.done += work;
+            counted
         });
+        self.usage.work += work.unwrap_or_default();
     }
 
     /// Whether any work is being done. While a disk hangs, the queue can be full and the processors idle.
@@ -306,8 +298,30 @@ impl<Task> Queue<Task> {
         self.index.ready
     }
 
-    /// Leaves out of the [load](Self::load) the requests that are stalled, as an idle cursor's is, until they go on.
-    pub fn note_stalls(&mut self, now: Instant) {
+    /// Whether more work of this class would have to wait for a thread.
+    pub fn is_saturated(&mut self, class: Class, now: Instant) -> bool {
+        self.note_stalls(now);
+        self.wait_at(if class == Class::Panel { LOW - 1 } else { LOW }) > SATURATED
+    }
+
+    /// That of the `period` since it was last taken.
+    pub fn take_backlog(&mut self, period: Duration, now: Instant) -> Backlog {
+        self.advance(now);
+        let Usage { under_way, work, .. } = &mut self.usage;
+        let waited = std::mem::take(under_way).saturating_sub(std::mem::take(work));
+        Backlog(waited.div_duration_f32(period.max(SMALL)))
+    }
+
+    /// Must come before any change to the requests that are under way.
+    fn advance(&mut self, now: Instant) {
+        let counted = self.usage.counted_until.get_or_insert(now);
+        let elapsed = now.saturating_duration_since(*counted);
+        *counted += elapsed;
+        self.usage.under_way += elapsed * self.index.under_way;
+    }
+
+    /// Leaves out of the work ahead the requests that are stalled, as an idle cursor's is, until they go on.
+    fn note_stalls(&mut self, now: Instant) {
         if self.stalls_noted.is_some_and(|noted| now - noted < STALLED_AFTER / 4) {
             return;
         }
@@ -320,16 +334,10 @@ impl<Task> Queue<Task> {
         }
     }
 
-    /// What other nodes should know of it.
-    pub fn load(&self) -> Load {
-        let mut ahead = Duration::ZERO;
-        let waits = self.index.work_left.map(|work| {
-            ahead = ahead.saturating_add(work);
-            (ahead.as_micros() / Load::UNIT.as_micros() / self.threads as u128)
-                .try_into()
-                .unwrap_or(u32::MAX)
-        });
-        Load { waits }
+    /// How long a new request of this level would wait for the work that is ahead of it.
+    fn wait_at(&self, level: usize) -> Duration {
+        let ahead = self.index.work_left[..=level.min(LOW)].iter().copied();
+        ahead.fold(Duration::ZERO, Duration::saturating_add) / self.threads as u32
     }
 
     fn change<T>(
@@ -338,6 +346,7 @@ impl<Task> Queue<Task> {
         now: Instant,
         change: impl FnOnce(&mut Request<Task>) -> T,
     ) -> Option<T> {
+        self.advance(now);
         let request = self.requests.get_mut(&id)?;
         self.index.remove(id, request);
         let outcome = change(request);
@@ -382,14 +391,37 @@ mod tests {
         queue.end_turn(id, MS, now);
         let mut is_saturated_at = |ms, goes_on: bool| {
             goes_on.then(|| queue.push(id, (), now + MS * ms));
-            queue.note_stalls(now + MS * ms);
-            queue.load().is_saturated(Class::Analyst)
+            queue.is_saturated(Class::Analyst, now + MS * ms)
         };
         let steps = [(500, false), (1500, false), (2500, false), (3000, true), (9000, false)];
         let found = steps.map(|(ms, goes_on)| is_saturated_at(ms, goes_on));
         assert_eq!(found, [true, false, false, true, true]);
         queue.leave(id, now);
-        assert_eq!(queue.load(), Load::default());
+        assert_eq!(queue.wait_at(LOW), Duration::ZERO);
+    }
+
+    #[test]
+    fn the_backlog_is_the_panels_requests_under_way_less_the_cores_that_they_get() {
+        // Each request has four tasks, on four threads, which together do so much work in a second.
+        for (case, account, price, requests, work, expected) in [
+            ("one that has all cores", PANELS, 500, 1, 4_000, 0.0),
+            ("one that other programs leave half a core", PANELS, 500, 1, 500, 0.5),
+            ("ten on four cores", PANELS, 500, 10, 4_000, 6.0),
+            ("ten on one core", PANELS, 500, 10, 1_000, 9.0),
+            ("analysts", STUDIES, 500, 10, 1_000, 0.0),
+            ("scans of many seconds", PANELS, 9_000, 10, 1_000, 0.0),
+        ] {
+            let (now, mut queue) = (Instant::now(), Queue::new(4));
+            let _waiting_for_its_client = queue.enter(PANELS, MS);
+            let ids = Vec::from_iter((0..requests).map(|_| queue.enter(account, MS * price)));
+            ids.iter().flat_map(|&id| [id; 4]).for_each(|id| _ = queue.push(id, (), now));
+            let (turns, later) = ([(); 4].map(|()| queue.pop(ANY, now).unwrap()), now + MS * 1_000);
+            turns.iter().for_each(|turn| queue.end_turn(turn.request, MS * work, later));
+            let Backlog(found) = queue.take_backlog(MS * 1_000, later);
+            assert!((found - expected).abs() < 0.01, "{case}: {found}");
+            ids.into_iter().for_each(|id| _ = queue.leave(id, later));
+            assert_eq!(queue.take_backlog(MS * 1_000, later + MS * 1_000), Backlog(0.0), "{case}");
+        }
     }
 
     #[test]
@@ -412,7 +444,7 @@ mod tests {
         let order = std::iter::from_fn(|| queue.pop(ANY, now)).map(|turn| turn.task);
         assert_eq!(Vec::from_iter(order), ["older", "newer", "liar", "study", "dear"]);
         assert_eq!(
-            [1, 50, 1_000].map(|ms| queue.load().wait_for(MS * ms).as_millis()),
+            [1, 50, 1_000].map(|ms| queue.wait_at(level_of(MS * ms)).as_millis()),
             [0, 75, 1_172]
         );
     }
@@ -463,11 +495,9 @@ mod tests {
         queue.end_turn(panel, 3_000 * MS, now + 9 * MS);
         queue.push(panel, (), now + 9 * MS);
         assert_eq!(queue.ready(), [0, 0, 2]);
-        assert!(
-            !queue.load().is_saturated(Class::Panel) && queue.load().is_saturated(Class::Analyst)
-        );
+        assert!(!queue.is_saturated(Class::Panel, now) && queue.is_saturated(Class::Analyst, now));
         assert_eq!(queue.leave(panel, now + 10 * MS), Some((2 * MS, Tier::Huge, vec![()])));
         queue.leave(study, now);
-        assert_eq!((queue.load(), queue.push(panel, (), now)), (Load::default(), Some(())));
+        assert_eq!((queue.wait_at(LOW), queue.push(panel, (), now)), (Duration::ZERO, Some(())));
     }
 }

@@ -2,10 +2,10 @@
 //!
 //! A replica caches the tiles of the panels that it serves, so the same panel should go to the same
 //! replica from every node. No node knows what another has sent. Instead each scan has a *home* that
-//! all of them agree on, the replica with the lowest price, and leaves it only for a clear gain. The
+//! all of them agree on, the replica with the lowest price times its node's [`Toll`]. The
 //! price counts the tiles that a replica has, so a panel that has had to move stays where it is warm.
 //!
-//! A detour trades waiting for work. That is a gain only while the cluster has processors to spare: otherwise the work
+//! A *detour*, round a home that is late, trades waiting for work. That is a gain only while the cluster has processors to spare: otherwise the work
 //! makes others wait, who then leave their homes too, until nothing is warm. See journal/detours.md.
 
 use std::collections::BTreeMap;
@@ -14,7 +14,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use trefoil_model::NodeId;
 
-use crate::{Load, Quote};
+use crate::{Quote, Toll};
 
 /// Prices that differ by less than one part in so many are a tie, which the layouts' order breaks.
 const TIE: u32 = 32;
@@ -27,7 +27,10 @@ const LEAST_GAIN: (Duration, u32) = (Duration::from_millis(4), 4);
 /// A cache that takes no more than this to fill, on one node, is no reason to stay away from the best layout.
 const SMALL_FILL: Duration = Duration::from_micros(500);
 
-/// A panel that leaves home for being late or busy is expected back after so many runs at most.
+/// What a node spends on any partition of a scan, besides its price. A toll is on that too.
+const OVERHEAD: Duration = Duration::from_micros(100);
+
+/// A panel that leaves home for being late is expected back after so many runs at most.
 const DETOUR_RUNS: u32 = 4;
 /// In a busy cluster, work away from home counts so many times.
 const BUSY_WEIGHT: u32 = 8;
@@ -55,8 +58,8 @@ pub struct Candidate {
     pub layout: usize,
     /// What the scan would take there, unless it is in no state to say.
     pub quote: Option<Quote>,
-    /// What its node is busy with.
-    pub load: Load,
+    /// That of its node.
+    pub toll: Toll,
     /// How much later than the others it has been answering.
     pub lateness: Duration,
     /// Whether it, or its node, has lately failed to answer.
@@ -70,8 +73,18 @@ impl Candidate {
         (self.suspect, self.quote.is_none())
     }
 
+    /// Its quote, with the toll.
+    fn tolled(&self) -> Option<Quote> {
+        let quote = self.quote?;
+        if self.toll == Toll::NONE {
+            return Some(quote);
+        }
+        let cold = (quote.cold + OVERHEAD).mul_f32(self.toll.factor()).saturating_sub(OVERHEAD);
+        Some(Quote { cold, ..quote })
+    }
+
     fn price_over(&self, runs: u32) -> Duration {
-        self.quote.map_or(Duration::ZERO, |quote| quote.price_over(runs))
+        self.tolled().map_or(Duration::ZERO, |quote| quote.price_over(runs))
     }
 }
 
@@ -88,7 +101,7 @@ pub enum Reason {
     Failed,
     /// The cheapest has been answering late.
     Late,
-    /// The cheapest has a queue.
+    /// The cheapest has a higher toll.
     Busy,
     /// The connection's `trefoil.routing`.
     Policy,
@@ -107,10 +120,11 @@ impl Reason {
             () if policy != Policy::Adaptive => Self::Policy,
             () if first.node == cheapest.node => Self::Cheapest,
             () if cheapest.suspect => Self::Failed,
+            () if cheapest.toll > first.toll => Self::Busy,
             () if first.price_over(1) < cheapest.price_over(1) => Self::Warm,
             () if cheapest.lateness > first.lateness => Self::Late,
             () if cold(first) <= Some(least + least / 3) => Self::Tied,
-            () => Self::Busy,
+            () => Self::Warm,
         }
     }
 
@@ -177,15 +191,12 @@ fn rank_by_finish(
         };
         match is_busy {
             true => work + candidate.lateness.saturating_sub(BUSY_PATIENCE),
-            false => {
-                work + candidate.lateness
-                    + candidate.load.wait_for(candidate.price_over(1) * together)
-            }
+            false => work + candidate.lateness,
         }
     };
     candidates.sort_by_cached_key(finish);
     for one in candidates.iter_mut().filter(|one| !one.suspect && one.lateness.is_zero()) {
-        one.hedge_price = one.quote.map(|quote| quote.price() * weight);
+        one.hedge_price = one.tolled().map(|quote| quote.price() * weight);
     }
     let first = candidates.iter().find(|it| it.is_doubtful() == (false, false));
     first.filter(|first| Some(first.node) != home).map_or(Duration::ZERO, |it| it.price_over(1))
@@ -202,7 +213,7 @@ fn partitions_per_node(partitions: &[Vec<Candidate>]) -> u32 {
 fn home(candidates: &[Candidate], runs: u32, together: u32) -> Option<NodeId> {
     let price = |candidate: &Candidate| match candidate.quote {
         Some(quote) if quote.cold * together <= SMALL_FILL => {
-            Quote { cached: 1.0, ..quote }.price()
+            Candidate { quote: Some(Quote { cached: 1.0, ..quote }), ..*candidate }.price_over(1)
         }
         _ => candidate.price_over(runs),
     };
@@ -279,9 +290,8 @@ mod tests {
     fn each_policy_orders_the_replicas_as_documented() {
         type Change = fn(&mut Candidate);
         let idle: Change = |_| {};
-        let busy: Change = |best| best.load = Load::of_requests(8, MS * 5_000, 4);
-        let crowded: Change = |best| best.load = Load::of_requests(20, MS * 9, 4);
-        let swamped: Change = |best| best.load = Load::of_requests(50, MS * 9, 4);
+        let crowded: Change = |best| best.toll = Toll::of(3.0);
+        let swamped: Change = |best| best.toll = Toll::of(8.0);
         let lagging: Change = |best| best.lateness = Duration::from_secs(2);
         let dear_blocks: Change = |best| quote(best).cold = MS * 90;
         let nearly_tied: Change = |best| (quote(best).cold, quote(best).blocks) = (MS * 49, 40);
@@ -290,8 +300,7 @@ mod tests {
         let suspect: Change = |best| best.suspect = true;
         for (case, policy, turn, change, expected) in [
             ("idle", Adaptive, 0, idle, [2, 1, 0]),
-            ("dearer work gives way", Adaptive, 0, busy, [2, 1, 0]),
-            ("a small gain is not worth a cold cache", Adaptive, 0, crowded, [2, 1, 0]),
+            ("a toll under its advantage", Adaptive, 0, crowded, [2, 1, 0]),
             ("few blocks that are dear", Adaptive, 0, dear_blocks, [1, 2, 0]),
             ("nearly tied", Adaptive, 0, nearly_tied, [1, 2, 0]),
             ("a little dearer, with far fewer blocks", Adaptive, 0, lean, [2, 1, 0]),
@@ -299,7 +308,7 @@ mod tests {
             ("lagging", Adaptive, 0, lagging, [1, 0, 2]),
             ("silent", Adaptive, 0, silent, [1, 0, 2]),
             ("suspect", Adaptive, 0, suspect, [1, 0, 2]),
-            ("load is ignored", FewestBlocks, 0, swamped, [2, 1, 0]),
+            ("the toll is ignored", FewestBlocks, 0, swamped, [2, 1, 0]),
             ("the price is ignored", FewestBlocks, 0, dear_blocks, [2, 1, 0]),
             ("lateness is ignored", FewestBlocks, 0, lagging, [2, 1, 0]),
             ("suspect", FewestBlocks, 0, suspect, [1, 0, 2]),
@@ -333,20 +342,37 @@ mod tests {
 
     #[test]
     fn a_detour_must_repay_the_work_of_all_that_leave_and_far_more_in_a_busy_cluster() {
-        let (queue, late) = (Load::of_requests(400, MS * 9, 4), MS * 500);
-        for (case, count, other_ms, (load, lateness), is_busy, leaves) in [
-            ("one partition", 1, 200, (queue, Duration::ZERO), false, true),
-            ("many that would all be as dear", 64, 200, (queue, Duration::ZERO), false, false),
-            ("a queue, when all are busy", 1, 25, (queue, Duration::ZERO), true, false),
-            ("a little late, when all are busy", 1, 11, (queue, MS * 140), true, false),
-            ("a stuck replica, when all are busy", 1, 25, (Load::default(), late), true, true),
-            ("the same, and a far dearer one", 1, 200, (Load::default(), late), true, false),
+        for (case, count, other_ms, lateness, is_busy, leaves) in [
+            ("one partition", 1, 200, MS * 900, false, true),
+            ("many that would all be as dear", 64, 200, MS * 900, false, false),
+            ("a little late, when all are busy", 1, 11, MS * 140, true, false),
+            ("a stuck replica, when all are busy", 1, 25, MS * 500, true, true),
+            ("the same, and a far dearer one", 1, 200, MS * 500, true, false),
         ] {
             let mut partitions = vec![replicas([9_000, other_ms, 10]); count];
-            partitions.iter_mut().for_each(|it| (it[0].load, it[0].lateness) = (load, lateness));
+            partitions.iter_mut().for_each(|it| it[0].lateness = lateness);
             let detours = rank(Adaptive, 0, (1, is_busy), &mut partitions);
             assert_eq!(detours, if leaves { MS * other_ms } else { Duration::ZERO }, "{case}");
             assert_eq!(partitions[0][0].layout != 2, leaves, "{case}");
+        }
+    }
+
+    #[test]
+    fn a_toll_moves_first_sights_before_refreshes_also_when_all_are_busy_and_is_no_detour() {
+        for (case, toll, runs, cached, leaves) in [
+            ("a first sight", 6.0, 1, 0.0, false),
+            ("a first sight", 7.0, 1, 0.0, true),
+            ("a refresh", 9.0, 128, 1.0, false),
+            ("a refresh", 10.5, 128, 1.0, true),
+        ] {
+            for is_busy in [false, true] {
+                let mut partitions = vec![replicas([200, 50, 10]); 64];
+                for it in &mut partitions {
+                    (it[0].toll, quote(&mut it[0]).cached) = (Toll::of(toll), cached);
+                }
+                assert_eq!(rank(Adaptive, 0, (runs, is_busy), &mut partitions), Duration::ZERO);
+                assert_eq!(partitions[0][0].layout != 2, leaves, "{case} at a toll of {toll}");
+            }
         }
     }
 
@@ -365,7 +391,7 @@ mod tests {
             (|all| quote(&mut all[2]).cached = 1.0, Reason::Warm),
             (|all| all[0].suspect = true, Reason::Failed),
             (|all| all[0].lateness = MS * 900, Reason::Late),
-            (|all| all[0].load = Load::of_requests(50, MS * 9, 4), Reason::Busy),
+            (|all| all[0].toll = Toll::of(8.0), Reason::Busy),
         ];
         for (change, expected) in cases {
             let mut partitions = [replicas([200, 50, 10])];

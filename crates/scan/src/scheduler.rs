@@ -26,7 +26,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::runtime::Handle;
 use trefoil_model::{Error, ErrorKind, Result};
 use trefoil_resources::Priority;
-use trefoil_router::{Account, Class, Load, Queue, RequestId, SMALL, Starvation, Tier, Turn};
+use trefoil_router::{Account, Backlog, Class, Queue, RequestId, SMALL, Starvation, Tier, Turn};
 use trefoil_sql::failure::contain;
 
 use crate::meter::Meter;
@@ -169,15 +169,15 @@ impl Scheduler {
         self.tasks.load(Relaxed)
     }
 
-    pub fn load(&self) -> Load {
-        let queue = &mut self.state.lock().queue;
-        queue.note_stalls(Instant::now());
-        queue.load()
+    /// That of the `period` since it was last taken.
+    pub fn take_backlog(&self, period: Duration) -> Backlog {
+        self.state.lock().queue.take_backlog(period, Instant::now())
     }
 
     /// Whether work of this class would wait for a thread, or panels' threads are waiting for cores.
     pub fn is_saturated(&self, class: Class) -> bool {
-        self.load().is_saturated(class) || self.state.lock().starvation.holds(Instant::now())
+        let (mut state, now) = (self.state.lock(), Instant::now());
+        state.queue.is_saturated(class, now) || state.starvation.holds(now)
     }
 
     /// Whether panels have more work than processors, and that work is being done.

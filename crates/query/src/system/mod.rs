@@ -131,9 +131,12 @@ impl SystemTables for System {
             };
         }
         Some(match name {
-            "nodes" => guarded(replicas::node_columns, of_all, move || {
-                replicas::nodes(cluster.clone(), catalog.clone())
-            }),
+            "nodes" => {
+                let dispatcher = self.dispatcher.clone();
+                guarded(replicas::node_columns, of_all, move || {
+                    replicas::nodes(cluster.clone(), dispatcher.clone(), catalog.clone())
+                })
+            }
             "replicas" => {
                 let trash = if of_all().is_ok() { catalog.trash() } else { Vec::new() };
                 computed(replicas::replica_columns, move || {

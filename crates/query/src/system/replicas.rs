@@ -6,6 +6,8 @@ use std::sync::Arc;
 use trefoil_catalog::{Catalog, NodeEntry, Partition, Placement, REPLICAS, TableEntry, TrashItem};
 use trefoil_cluster::{Cluster, NodeReport};
 use trefoil_model::{LogIndex, NodeId, PartitionId, ReplicaReport, ReplicaState, Table, Task};
+use trefoil_router::Toll;
+use trefoil_scan::route::Dispatcher;
 
 use super::computed::Columns;
 
@@ -14,14 +16,21 @@ pub(super) struct NodeRow {
     report: Option<NodeReport>,
     is_drained: bool,
     max_replicas: u64,
+    toll: Option<Toll>,
 }
 
-pub(super) async fn nodes(cluster: Arc<dyn Cluster>, catalog: Arc<Catalog>) -> Vec<NodeRow> {
-    let mut reports: HashMap<_, _> = cluster.reports().await.into_iter().collect();
+pub(super) async fn nodes(
+    cluster: Arc<dyn Cluster>,
+    dispatcher: Arc<Dispatcher>,
+    catalog: Arc<Catalog>,
+) -> Vec<NodeRow> {
+    let (reports, tolls) = tokio::join!(cluster.reports(), dispatcher.tolls());
+    let mut reports = HashMap::<_, _>::from_iter(reports);
     let row = |(node, entry): (_, &Arc<NodeEntry>)| NodeRow {
         entry: entry.clone(),
         report: reports.remove(node).and_then(Result::ok),
         max_replicas: catalog.capacity_of(entry.member.node),
+        toll: tolls.get(node).copied(),
         is_drained: entry.draining && catalog.is_empty_handed(entry.member.node),
     };
     catalog.nodes.iter().filter(|(node, _)| !catalog.is_removed(**node)).map(row).collect()
@@ -63,6 +72,7 @@ pub(super) fn node_columns(columns: &mut Columns<'_, NodeRow>) {
     columns.time("certificate_expires", |row| certificate(row)?.expires.checked_mul(1_000_000));
     columns.text("signed_by", |row| Some(certificate(row)?.signed_by));
     columns.text("trusts", |row| Some(certificate(row)?.trusts.join(", ")));
+    columns.float("toll", |row| Some(f64::from(row.toll?.factor())));
 }
 
 pub(super) struct ReplicaRow {

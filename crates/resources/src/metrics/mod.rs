@@ -55,6 +55,10 @@ metrics! {
     LAYOUT_SCANS: Counter[table, layout] = "layout_scans", "Scans of which a layout answered all or part";
     HEDGES: Counter = "hedges", "Requests that were sent to a second replica because the first was slow";
 
+    // The scans that this node runs for any node's queries.
+    BACKLOG: Gauge = "scan_backlog", "How many panels' scans have been waiting for a processor, over about the last second";
+    TOLL: Gauge = "toll", "The factor by which routing multiplies the prices of this node's replicas. It is 1 unless the node is short of processors";
+
     // Writes that clients sent to this node.
     WRITES: Counter[outcome] = "writes", "Batches of rows that have ended: saved, refused or unknown";
     PREPARED_COMMITS: Counter[outcome] = "prepared_commits", "Large commits that a replica had prepared: adopted, or void and applied again";

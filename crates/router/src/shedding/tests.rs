@@ -56,7 +56,7 @@ fn run_with_stalls(
             }
         }
         let is_busy = queue.is_moving(now)
-            && (queue.load().is_saturated(Class::Panel) || queue.ready()[0] > 8 * THREADS);
+            && (queue.is_saturated(Class::Panel, now) || queue.ready()[0] > 8 * THREADS);
         let is_due = ms % 25 == 0 && shedder.needs_ticks();
         let refused = if is_due { shedder.tick(MS * 25, is_busy, now) } else { Vec::new() };
         for (at, request, _) in refused.iter().filter_map(|id| open.remove(id)) {

@@ -10,7 +10,7 @@ use futures::stream::BoxStream;
 use trefoil_catalog::{Partition, Placement, TableEntry};
 use trefoil_cluster::{Cluster, EngineOptions, Settings};
 use trefoil_model::{Error, ErrorKind, Filter, Grouping, NodeId, Result, Stamp, Table, TimeRange};
-use trefoil_router::{Candidate, Class, Quote, Reason, Wish, rank};
+use trefoil_router::{Candidate, Class, Quote, Reason, ScanFingerprint, Wish, rank};
 
 use super::buckets::Buckets;
 use super::calls;
@@ -195,13 +195,12 @@ impl Dispatcher {
             false => Vec::new(),
         };
 
-        self.health.note_loads(self.cluster.node(), self.scanner.load());
         let is_busy = !is_explained && self.is_busy();
         let runs = if is_refresh { REFRESHES_AHEAD } else { 1 };
         let mut late = BTreeMap::<NodeId, Vec<_>>::new();
         let mut candidates = Vec::with_capacity(partitions.len());
         for ((partition, known), &threshold) in partitions.iter().zip(&priced).zip(&thresholds) {
-            let all = self.candidates(partition, known, |node| {
+            let all = self.candidates(partition, (fingerprint, known), |node| {
                 late.entry(node).or_default().push((partition.id, threshold));
             });
             candidates.push(all);
@@ -322,7 +321,7 @@ impl Dispatcher {
     fn candidates(
         &self,
         partition: &Partition,
-        quotes: &Quotes,
+        (scan, quotes): (ScanFingerprint, &Quotes),
         mut probe: impl FnMut(NodeId),
     ) -> Vec<Candidate> {
         let now = Instant::now();
@@ -336,6 +335,7 @@ impl Dispatcher {
             Candidate {
                 layout: replica.layout,
                 quote,
+                toll: known.toll.for_scan(scan),
                 suspect: known.suspect || is_silent,
                 ..known
             }

@@ -129,7 +129,7 @@ impl Fetch {
         };
         let mut totals = Vec::new();
         for Reply { node, layouts, summary, mut held } in replies {
-            self.dispatcher.health.note_loads(node, summary.load);
+            self.dispatcher.health.note_load(node, summary.load);
             let Summary { blocks, work, reads, .. } = summary;
             self.stats.add(Reading { blocks, work, reads, layouts, ..Reading::default() });
             self.pass_on(&mut held).await;

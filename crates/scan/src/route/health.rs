@@ -1,6 +1,6 @@
 //! What replies have lately shown of nodes' load, and of replicas' waits and failures.
 //!
-//! Figures ride on replies, so a node that is being avoided sends none. Its load and its failures
+//! Figures ride on replies, so a node that is being avoided sends none. Its failures
 //! are therefore soon forgotten, which sends it a query again. Finding out that way whether a replica
 //! is still late would make that query late, so such a replica is *probed* instead, on the side.
 
@@ -11,10 +11,12 @@ use parking_lot::Mutex;
 use trefoil_cluster::EngineOptions;
 use trefoil_model::{NodeId, PartitionId};
 use trefoil_router::{
-    Allowance, BUSY_PATIENCE, Candidate, Class, Load, RecentWait, UsualWait, hedge_delay,
+    Allowance, BUSY_PATIENCE, Backlog, Candidate, Load, RecentWait, Toll, UsualWait, hedge_delay,
 };
 
-const LOAD_LIFE: Duration = Duration::from_millis(250);
+/// A load that matters is [asked for](super::tolls) once it is so old. Any is forgotten after the second time.
+const LOAD_RENEWAL: Duration = Duration::from_secs(1);
+const LOAD_LIFE: Duration = Duration::from_secs(3);
 /// Queues come and go within milliseconds, so a cluster counts as busy for a while after it was seen to be.
 const BUSY_LIFE: Duration = Duration::from_secs(2);
 /// A detour also fills a second cache, which pushes out others, and its panel comes back cold.
@@ -79,19 +81,37 @@ impl ReplicaHealth {
         }))
     }
 
-    pub fn note_loads(&self, node: NodeId, load: Load) {
+    pub fn note_load(&self, node: NodeId, load: Load) {
         self.0.lock().loads.insert(node, (load, Instant::now()));
     }
 
-    /// Whether this node, or half of those that have just been heard from, are saturated or have lately been.
-    pub fn is_busy(&self, is_saturated: bool) -> bool {
+    /// Forgets the loads that are old, and gives the usual backlog of the nodes other than this one.
+    pub fn review_peers(&self, own: NodeId) -> Option<Backlog> {
         let (State { loads, was_busy, .. }, now) = (&mut *self.0.lock(), Instant::now());
-        let heard = || loads.values().filter(|&&(_, noted)| now - noted < LOAD_LIFE);
-        let saturated = heard().filter(|(load, _)| load.is_saturated(Class::Panel)).count();
-        if is_saturated || saturated > 1 && 2 * saturated >= heard().count() {
+        loads.retain(|_, &mut (_, noted)| now - noted < LOAD_LIFE);
+        let peers = loads.iter().filter(|&(&node, _)| node != own);
+        let backlogs = Vec::from_iter(peers.filter_map(|(_, (load, _))| load.backlog));
+        let (count, usual) = (backlogs.len(), Backlog::usual(backlogs));
+        if count > 1 && usual.is_some_and(Backlog::is_short) {
             *was_busy = Some(now);
         }
-        was_busy.is_some_and(|at| now - at < BUSY_LIFE)
+        usual
+    }
+
+    /// Those of some `nodes`, and of all that have a toll, whose load is due to be asked for.
+    pub fn unheard(&self, mut nodes: Vec<NodeId>) -> Vec<NodeId> {
+        let loads = &self.0.lock().loads;
+        nodes.extend(loads.iter().filter(|(_, (it, _))| it.toll > Toll::NONE).map(|it| *it.0));
+        nodes.retain(|node| loads.get(node).is_none_or(|(_, at)| at.elapsed() > LOAD_RENEWAL));
+        nodes
+    }
+
+    /// Whether this node is saturated, or most of its peers are short of processors, or that has lately been so.
+    pub fn is_busy(&self, is_saturated: bool) -> bool {
+        if is_saturated {
+            self.0.lock().was_busy = Some(Instant::now());
+        }
+        self.was_lately_busy()
     }
 
     /// Notes the wait of one request to these replicas of a node.
@@ -132,12 +152,8 @@ impl ReplicaHealth {
         // A silence that has lasted so long will, on average, last as long again.
         let silence = node_probes.get(&node).map_or(Duration::ZERO, |&sent| now - sent);
         let lateness = silence.saturating_sub(usual.tolerated());
-        let mut candidate = Candidate { node, lateness, ..Candidate::default() };
-        if let Some(&(load, noted)) = loads.get(&node)
-            && now - noted < LOAD_LIFE
-        {
-            candidate.load = load;
-        }
+        let toll = loads.get(&node).map_or(Toll::NONE, |(load, _)| load.toll);
+        let mut candidate = Candidate { node, lateness, toll, ..Candidate::default() };
         let Some(record) = replicas.get_mut(&(node, partition)) else { return (candidate, false) };
         candidate.suspect = record.failed.is_some_and(|failed| now - failed < FAILURE_LIFE);
         let recent = record.wait.lateness(*usual);

@@ -49,7 +49,7 @@ impl Dispatcher {
             let (dispatcher, reply) = (self.clone(), ask(self.clone(), node, ids));
             async move {
                 let Ok(reply) = reply.await else { return (node, Vec::new()) };
-                dispatcher.health.note_loads(node, reply.load);
+                dispatcher.health.note_load(node, reply.load);
                 (node, positions.into_iter().zip(reply.replicas).collect())
             }
             .boxed()

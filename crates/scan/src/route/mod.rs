@@ -3,7 +3,7 @@
 //! The [`Dispatcher`] gives each scan a [`Route`]: for each partition that its `directory` of tags does not
 //! rule out a [`Target`], with its replicas in the order in which to ask them. That order goes by their
 //! `prices`, which this node works out from their `profiles` and from what it remembers of a scan's `repeats`, and by their `health`, which
-//! `probes` keep fresh. A scan of many days is priced from a `sample` of them. Replicas give `estimates` of their own only for large raw scans.
+//! `probes` keep fresh, and their nodes' `tolls`. A scan of many days is priced from a `sample` of them. Replicas give `estimates` of their own only for large raw scans.
 //!
 //! `fetch` sends one request to each chosen node (`calls`), and turns to the next replica if that
 //! fails. A request that is overdue gets a `hedge`. The gateway keeps a chart's finished [`Buckets`],
@@ -39,6 +39,7 @@ mod shortening;
 mod stats;
 mod steps;
 mod target;
+mod tolls;
 mod touched;
 mod warmth;
 

@@ -45,7 +45,7 @@ async fn work_that_outruns_its_price_becomes_large_and_ends_when_it_is_dropped()
     drop(endless);
     until(|| scheduler.tasks() == 0).await;
     assert!(liar.finish().1);
-    assert_eq!(scheduler.load(), Load::default());
+    assert_eq!(scheduler.state.lock().queue.ready(), [0; 3]);
     scheduler.stop();
 }
 

@@ -14,6 +14,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use futures::future::join_all;
 use futures::stream::{self, BoxStream, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use trefoil_cluster::Cluster;
 use trefoil_model::{ErrorKind, Grouping, PartitionId, Result, Threshold};
@@ -50,6 +51,8 @@ pub struct Scanner {
     cache: Cache,
     formulas: Formulas,
     loans: Arc<Loans>,
+    /// What its replies say of this node.
+    load: Mutex<Load>,
 }
 
 impl Scanner {
@@ -61,8 +64,8 @@ impl Scanner {
         cache: Cache,
     ) -> Self {
         pools.scheduler.start();
-        let (single_flight, formulas) = Default::default();
-        Self { cluster, states, pools, single_flight, cache, formulas, loans: Loans::new() }
+        let (single_flight, formulas, load) = Default::default();
+        Self { cluster, states, pools, single_flight, cache, formulas, loans: Loans::new(), load }
     }
 
     pub(crate) fn memory(&self) -> &Arc<dyn MemoryPool> {
@@ -84,7 +87,11 @@ impl Scanner {
     }
 
     pub(crate) fn load(&self) -> Load {
-        self.pools.scheduler.load()
+        *self.load.lock()
+    }
+
+    pub(crate) fn set_load(&self, load: Load) {
+        *self.load.lock() = load;
     }
 
     /// Whether scans are waiting for threads, or panels' threads for cores.
@@ -148,7 +155,6 @@ impl Scanner {
         end: Result<Result<Summary, Failure>>,
         began: Instant,
     ) -> Piece {
-        // This scan is over, and must not count in the load that its own reply reports.
         let ((queued, is_large), load) = (request.finish(), self.load());
         let (work, reads) = (request.meter.total(), request.meter.reads());
         // What has given way by design does not show that its replicas would keep others waiting.
