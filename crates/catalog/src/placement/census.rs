@@ -62,6 +62,8 @@ pub(crate) struct Account<'a> {
     pub cell: usize,
     pub duties: Duties,
     pub bytes: u64,
+    /// Those of them in partitions that have yet to be [weighed](Census::is_weighed).
+    pub growing: u64,
     /// The bytes that its replicas of the window being placed are expected to get.
     pub expected: f64,
     /// The bytes of the replicas that it is giving up, which take room until they are deleted.
@@ -156,6 +158,7 @@ impl<'a> Census<'a> {
 
     fn count(&mut self, partition: &Partition) {
         self.accounts[self.topology.position(leader_to_be(partition))].duties.add(Duty::Lead, 1);
+        let is_weighed = self.is_weighed(partition);
         for placement in partition.placements() {
             let Some(node) = self.holder(placement.member) else { continue };
             let bytes = self.bytes_on(node, partition);
@@ -163,6 +166,7 @@ impl<'a> Census<'a> {
             if replicas_to_be(partition).any(|it| it == *placement) {
                 account.duties.add_replica(placement.layout, 1);
                 account.bytes += bytes;
+                account.growing += if is_weighed { 0 } else { bytes };
             } else {
                 account.departing += bytes;
             }
@@ -194,6 +198,12 @@ impl<'a> Census<'a> {
     /// What a replica of so many bytes weighs.
     pub fn weight(&self, bytes: u64) -> f64 {
         bytes as f64 + self.empty_weight
+    }
+
+    /// Whether a partition's replicas may be moved to even out bytes. What it weighs is not known while it grows, and
+    /// moving it would disturb its writes.
+    pub fn is_weighed(&self, partition: &Partition) -> bool {
+        partition.seal().is_some() || self.weight(self.size(partition)) < 2.0 * self.weight(0)
     }
 
     /// What all of a node's replicas weigh.

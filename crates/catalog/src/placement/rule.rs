@@ -11,6 +11,8 @@ use crate::REPLICAS;
 
 /// A node's load may be off its share by this part, and a replica or two, before that matters.
 const TOLERANCE: f64 = 0.1;
+/// Flushes and merges change the bytes of a node's growing replicas by up to about this part.
+const SWING: f64 = 0.25;
 /// A quota that is this near to a whole number is that number. No two disks are quite equal.
 const NEARLY_WHOLE: f64 = 0.01;
 
@@ -137,14 +139,21 @@ impl Census<'_> {
     }
 
     /// Whether two nodes' loads are far enough apart to move a replica for, and would not change places.
+    ///
+    /// Growing replicas overtake each other with each flush and merge, so the loads must differ by more than their
+    /// [`SWING`]. And all that the giver can move must weigh more than that too, or moving it would mend nothing.
     pub fn should_hand_over(&self, from: usize, to: usize, bytes: u64) -> bool {
         // Half a percent of slack, so that replicas which weigh next to the same come out even.
         let weight = self.weight(bytes) * 0.995;
+        let growing = |node: usize| self.accounts[node].growing as f64;
+        let margin = growing(from).max(growing(to)) * SWING;
         let after = |node: usize, change| (self.load(node) + change) / self.accounts[node].share;
         let is_needed = self.is_overloaded(from, bytes)
             || self.is_underloaded(to) && self.load(to) + weight <= self.fair_load(to);
         is_needed
             && self.load(from) > self.fair_load(from)
+            && after(from, -margin) >= after(to, 0.0)
+            && self.load(from) - growing(from) >= margin
             && after(from, -weight) >= after(to, weight)
     }
 }

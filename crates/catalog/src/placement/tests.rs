@@ -290,6 +290,36 @@ fn a_new_node_takes_bytes_by_the_size_of_its_disk_even_from_windows_of_one_shard
 }
 
 #[test]
+fn nothing_moves_to_and_fro_while_the_replicas_of_a_growing_partition_overtake_each_other() {
+    for (others, bytes) in [(4, 1000), (40, GB / 10), (40, GB)] {
+        let mut story = Story::in_zones(&"- ".repeat(5)).with_disks(&[1000 * GB]);
+        story.fill(others, 1, |_| bytes);
+        story.seal();
+        story.fill(1, 1, |_| 50 * GB);
+        story.repair();
+        let growing = story.catalog.partitions().last().unwrap().clone();
+        let flush = |node: NodeId| {
+            story.report_disks();
+            let disk = Arc::make_mut(story.health.disks.get_mut(&node).unwrap());
+            *disk.replicas.get_mut(&growing.id).unwrap() += 3 * GB;
+            (disk.stored, disk.free) = (disk.stored + 3 * GB, disk.free - 3 * GB);
+            story.take_steps().unwrap_or(0)
+        };
+        let moves =
+            Vec::from_iter(Vec::from_iter(growing.nodes()).repeat(10).into_iter().map(flush));
+        assert_eq!(moves[10..].iter().sum::<usize>(), 0, "{others} of {bytes} bytes: {moves:?}");
+    }
+}
+
+#[test]
+fn replicas_that_could_not_even_out_two_nodes_stay_where_they_are() {
+    let mut story = Story::in_zones(&"- ".repeat(6)).with_disks(&[1000 * GB]);
+    story.fill(4, 1, |_| 1000);
+    story.fill(1, 1, |_| 50 * GB);
+    assert_eq!(story.repair(), 0);
+}
+
+#[test]
 fn a_lost_zone_is_rebuilt_only_while_the_others_are_under_half_full() {
     for (before, after, waiting) in [(20, 30, ""), (40, 50, "replicas"), (72, 72, "288 replicas")] {
         let mut story = filled(2, before);

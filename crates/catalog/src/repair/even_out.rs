@@ -165,9 +165,7 @@ impl Planner<'_> {
         let surplus = [Duty::Layout(layout), Duty::Replica]
             .map(|duty| census.surplus(window, duty, from, window.duties[from].of(duty)));
         let is_overfull = census.accounts[from].is_overfull();
-        // What a partition weighs is not known while it grows, and moving it would disturb its writes.
-        let is_weighed =
-            partition.seal().is_some() || census.weight(bytes) < 2.0 * census.weight(0);
+        let is_weighed = census.is_weighed(partition);
         let may_gain = is_overfull
             || home.is_some()
             || census.topology.crowding_within(holders) > prospects.crowding
