@@ -34,6 +34,7 @@ pub struct Log {
     control_packets: Budget,
     is_abdicating: AtomicBool,
     lapses: Lapses,
+    read_ahead_bytes: usize,
 }
 
 impl Log {
@@ -62,9 +63,15 @@ impl Log {
             control_packets: Budget::new(CONTROL_BYTES),
             is_abdicating: AtomicBool::new(false),
             lapses: options.lapses.clone().unwrap_or_default(),
+            read_ahead_bytes: options.read_ahead_bytes,
             threads,
             wal,
         }
+    }
+
+    /// See [`Options::read_ahead_bytes`].
+    pub fn read_ahead_bytes(&self) -> usize {
+        self.read_ahead_bytes
     }
 
     /// The driver's thread, on which to read packets and to propose. Nothing that takes long

@@ -33,6 +33,8 @@ pub struct Options {
     pub backlog_bytes: usize,
     /// Bytes of recent entries, of all groups, that stay in memory once they are on disk.
     pub cache_bytes: usize,
+    /// Bytes of entries that the state machines may keep, once they have read them from the disk.
+    pub read_ahead_bytes: usize,
     /// How many threads may read entries from the disk at once. Each holds two copies of a batch.
     pub readers: usize,
     /// The size at which old files of the write-ahead log are deleted, after moving what is still
@@ -63,6 +65,7 @@ impl Default for Options {
             uncommitted_bytes: 64 * MIB,
             backlog_bytes: 256 * MIB,
             cache_bytes: 64 * MIB,
+            read_ahead_bytes: 96 * MIB,
             readers: 16,
             wal_bytes: 512 * MIB,
             mark: None,
@@ -78,9 +81,11 @@ impl Options {
     /// Lowers the limits on memory to about so many bytes in all. An entry that waits in several places is in
     /// memory once.
     pub fn fit_memory(&mut self, bytes: usize) {
-        self.cache_bytes = self.cache_bytes.min(bytes / 3);
+        self.cache_bytes = self.cache_bytes.min(bytes / 6);
+        self.read_ahead_bytes = self.read_ahead_bytes.min(bytes / 6);
         self.readers = self.readers.min(bytes / BYTES_FOR_A_READER).max(1);
-        self.backlog_bytes = self.backlog_bytes.min(bytes - self.cache_bytes);
+        self.backlog_bytes =
+            self.backlog_bytes.min(bytes - self.cache_bytes - self.read_ahead_bytes);
         self.uncommitted_bytes = self.uncommitted_bytes.min(self.backlog_bytes / 2);
     }
 

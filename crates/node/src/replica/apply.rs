@@ -16,6 +16,7 @@ use trefoil_store::{Publish, Write};
 use super::backup::Installation;
 use super::delay::Delay;
 use super::local::ReplicaContext;
+use super::read_ahead;
 use super::retry::Backoff;
 use super::salvage::Salvager;
 use super::{Command, Replica};
@@ -24,7 +25,6 @@ use crate::runtime::account::Charge;
 use crate::runtime::executor::in_place;
 use crate::runtime::threads::blocking;
 
-const READ_BYTES: usize = 4 << 20;
 /// So many bytes of rows are applied before the memtable is looked at again. A larger write waits for
 /// its [turn](super::memtables::Memtables::turn).
 const APPLY_BYTES: usize = 4 << 20;
@@ -83,8 +83,11 @@ impl Replica {
             let holds_much = {
                 let mut unfinished = self.unfinished.lock();
                 unfinished.take_if(|entry| is_stopped || entry.position.index.0 != applied.0 + 1);
-                unfinished.as_ref().is_some_and(|entry| entry.data.len() > READ_BYTES)
+                unfinished.as_ref().is_some_and(|entry| entry.data.len() > read_ahead::MOST_BYTES)
             };
+            if is_stopped || now.stopped.is_some() || applied >= now.committed {
+                self.read_ahead.lock().forget();
+            }
             turn.take_if(|_| is_stopped || !(is_full || holds_much));
             let is_quarantined = self.is_quarantined();
             committed_when_quarantined.take_if(|_| !is_quarantined);
@@ -225,13 +228,28 @@ impl Replica {
         may_wake: bool,
         room: &mut Charge,
     ) -> Result<Option<Obstacle>> {
-        let (mut bytes, mut charged, grown) = (0, 0, self.growth());
         let next = LogIndex(self.store.applied().index.0 + 1);
         let begun = self.unfinished.lock().clone().filter(|entry| entry.position.index == next);
-        let entries = begun.map_or_else(|| self.group.read(next, READ_BYTES), |it| Ok(vec![it]))?;
-        for entry in entries.into_iter().take_while(|entry| entry.position.index <= last) {
+        let mut read_ahead = self.read_ahead.lock();
+        let read = |bytes| begun.map_or_else(|| self.group.read(next, bytes), |it| Ok(vec![it]));
+        let entries = read_ahead.take(next, read)?;
+        let due = entries.iter().take_while(|entry| entry.position.index <= last);
+        let obstacle = self.apply_entries(due, has_turn, may_wake, room)?;
+        read_ahead.keep(entries, self.store.applied().index);
+        Ok(obstacle)
+    }
+
+    fn apply_entries<'a>(
+        &self,
+        entries: impl Iterator<Item = &'a Entry>,
+        has_turn: bool,
+        may_wake: bool,
+        room: &mut Charge,
+    ) -> Result<Option<Obstacle>> {
+        let (mut bytes, mut charged, grown) = (0, 0, self.growth());
+        for entry in entries {
             let at_entry = |error: Error| error.context(format!("entry {}", entry.position.index));
-            let (position, command) = (entry.position, decode(&entry).map_err(at_entry)?);
+            let (position, command) = (entry.position, decode(entry).map_err(at_entry)?);
             if let Some(last) = self.store.view().unfinished_write()
                 && !matches!(command, Some(Command::Write { stamp, .. } | Command::Publish { stamp, .. }) if stamp == last)
             {
@@ -284,7 +302,7 @@ impl Replica {
             let written = match command {
                 Some(Command::Write { id, stamp, rows }) => {
                     if !self.apply_parts(position, id, stamp, &rows).map_err(at_entry)? {
-                        *self.unfinished.lock() = Some(entry);
+                        *self.unfinished.lock() = Some(entry.clone());
                         self.progress.send_modify(|_| {});
                         break;
                     }
@@ -295,7 +313,7 @@ impl Replica {
                     let is_done = self.publish_parts(position, publish, size).map_err(at_entry)?;
                     let reached = self.store.view().last_write();
                     if !is_done {
-                        *self.unfinished.lock() = Some(entry);
+                        *self.unfinished.lock() = Some(entry.clone());
                         self.progress.send_modify(|progress| progress.advances += 1);
                         break;
                     }

@@ -24,6 +24,7 @@ use super::eviction::Eviction;
 use super::lead::{self, Inbox};
 use super::memtables::Memtables;
 use super::pace::{Meter, Throttle};
+use super::read_ahead::ReadAhead;
 use super::relayout::{self, Relayout};
 use super::spares::Spares;
 use super::{
@@ -63,6 +64,7 @@ pub(crate) struct ReplicaContext {
     pub(super) claims: super::cardinality::Claims,
     pub(super) eviction: Arc<Eviction>,
     applying: Executor,
+    read_ahead: Arc<Semaphore>,
     pub(super) flushes: Pool,
     /// Those that no write is waiting for, at a lower priority.
     pub(super) unhurried_flushes: Pool,
@@ -106,6 +108,7 @@ impl ReplicaContext {
         // A job takes some 40 MB, or 250 MB if it sorts a copy. So each slot needs a GiB of the budget.
         let gibs = (trefoil_resources::Budget::current().total() >> 30) as usize;
         let slots = (cores / 4).min(gibs).clamp(1, 4);
+        let read_ahead = Semaphore::new(log.read_ahead_bytes()).into();
         Self {
             peers,
             disk,
@@ -115,6 +118,7 @@ impl ReplicaContext {
             claims: Default::default(),
             eviction: Arc::default(),
             applying: threads.applying.clone(),
+            read_ahead,
             // Writes wait for flushes, so these keep the normal priority.
             flushes: Pool::new(&threads.flushing, slots),
             unhurried_flushes: Pool::new(&threads.background, slots),
@@ -600,6 +604,7 @@ impl LocalReplicas {
             marked: Default::default(),
             applying: Default::default(),
             unfinished: Default::default(),
+            read_ahead: ReadAhead::new(self.context.read_ahead.clone()).into(),
             charge: self.context.memtables.account.open().into(),
             awaits_flush: Default::default(),
             overdue: Default::default(),

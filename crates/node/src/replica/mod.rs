@@ -59,6 +59,7 @@ mod priority_lock;
 pub(crate) mod publish;
 pub(crate) mod questions;
 mod quorum;
+mod read_ahead;
 mod relayout;
 mod retry;
 mod room;
@@ -173,6 +174,7 @@ pub(crate) struct Replica {
     applying: tokio::sync::Mutex<()>,
     /// The entry of a write that has parts left to apply, so that it is not read again for each.
     unfinished: Mutex<Option<trefoil_log::Entry>>,
+    read_ahead: Mutex<read_ahead::ReadAhead>,
     /// Its memtable's part of the node's account.
     charge: Mutex<crate::runtime::account::Charge>,
     /// Whether applying is waiting for a flush, be it its own or another replica's.
