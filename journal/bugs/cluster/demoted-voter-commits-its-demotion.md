@@ -18,9 +18,9 @@ Seed 23 of the ordinary storms met that moment on one build: the leader itself w
 
 **Test.** The simulation still fails for such a seed: its operator helps only a group whose surviving voter had saved the demotion before the disk was emptied.
 
-**It now shows in an ordinary run.** All of a storm's randomness is one stream, which shifted with format 20, probably because a new cluster now saves its `format` file. In seed 23 of the storms with wrong clocks,
-node 1 rightly proposes to demote the deaf node 4 at 13.329 s, and is emptied at 13.331 s. That seed runs by itself as `a_group_whose_leader_is_emptied_just_as_it_proposes_a_demotion_needs_no_operator`, which is expected to fail with just that assertion.
-The checker, the simulated operator and the other seeds are as they were. If the stream shifts again and that test passes, give the seed back to the others.
+**For a while it showed in an ordinary run.** All of a storm's randomness is one stream, which shifted with format 20, probably because a new cluster now saves its `format` file. In seed 23 of the storms with wrong clocks,
+node 1 rightly proposes to demote the deaf node 4 at 13.329 s, and is emptied at 13.331 s. That seed ran by itself, and was expected to fail with just that assertion.
+The stream has shifted again since, so the seed is back among the others. The issue is as it was.
 
 **Why the window stays.** However soon before the entry the other voter is asked, the leader can be lost after sending it. The survivor then cannot tell whether it was committed, so it must commit it before anything later, and is left with an emptied partner.
 Going on from there takes the demoted member's vote while it is no voter, which Raft's proof does not cover. A new leader might instead commit the demotion together with its reversal. That needs two changes of membership at once, which raft-rs refuses, and was not tried.

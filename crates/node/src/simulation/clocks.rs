@@ -244,28 +244,14 @@ fn seen_at(catalog: &Catalog, stamp: Stamp) -> (i64, Vec<i64>) {
     (catalog.time.at(stamp), entry.windows.keys().copied().collect())
 }
 
-/// The storm that meets a known issue, and has a test of its own.
-const SEED_OF_EMPTIED_LEADER: u64 = 23;
-
 fn with_wrong_clocks(command: &mut Command) {
     command.env(WANTED, "1");
 }
 
-/// A known issue: a leader's disk is emptied 2 ms after it has proposed a demotion, and its group waits for an operator.
-#[test]
-#[should_panic(
-    expected = "is stuck by a demotion that its other voter saved only after the disk was emptied"
-)]
-fn a_group_whose_leader_is_emptied_just_as_it_proposes_a_demotion_needs_no_operator() {
-    endure_all(SEED_OF_EMPTIED_LEADER..SEED_OF_EMPTIED_LEADER + 1, with_wrong_clocks);
-}
-
 #[test]
 fn nothing_is_lost_to_clocks_that_are_wrong_together() {
-    let (seeds, known) = (seeds_to_run(), SEED_OF_EMPTIED_LEADER);
-    let others = [seeds.start..seeds.end.min(known), seeds.start.max(known + 1)..seeds.end];
-    let outcomes =
-        Vec::from_iter(others.into_iter().flat_map(|it| endure_all(it, with_wrong_clocks)));
+    let seeds = seeds_to_run();
+    let outcomes = endure_all(seeds.clone(), with_wrong_clocks);
     let are_few = seeds.count() < 60;
     for what in COVERAGE {
         let times = times_of(what, &outcomes);
