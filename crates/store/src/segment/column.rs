@@ -21,10 +21,16 @@ use super::keys::Run;
 use super::runs::{Integers, Scaled, Stock};
 use crate::value_column::{ValueColumn, is_float, is_odd};
 
+/// While one run is put on its scale, the first so many rows of a later one are asked for.
+const AHEAD: usize = 6;
+const AHEAD_ROWS: usize = 64;
+
 /// Codes one column after another, in the same memory.
 #[derive(Default)]
 pub struct Encoder {
     packer: Packer,
+    /// Those of each run, unless its rows are loose.
+    scaled: Vec<Option<Scaled>>,
     scales: Vec<i64>,
     /// The integers of the run at hand, and of all the runs.
     integers: Vec<i64>,
@@ -40,6 +46,9 @@ impl Encoder {
         cells: &ValueColumn,
         out: &mut Vec<u8>,
     ) {
+        self.scaled.clear();
+        self.scaled.extend((0..runs.len()).map(scaled));
+        let scaled = |at: usize| self.scaled[at];
         let has_odd_floats =
             cells.bits.iter().fold(false, |any, &bits| any | is_odd(cells.ty, bits));
         let is_ordinary = |row: usize| !(cells.is_null(row) || is_odd(cells.ty, cells.bits[row]));
@@ -57,20 +66,23 @@ impl Encoder {
             return put_compressed(out, &text);
         }
 
-        let Self { packer, scales, integers, all } = self;
+        let Self { packer, scales, integers, all, .. } = self;
         let mut smoothed = Vec::new();
         scales.clear();
         all.clear();
         let mut loose = 0..0;
         for (at, run) in runs.iter().enumerate() {
+            if let Some((run, scaled)) =
+                runs.get(at + AHEAD).and_then(|it| Some((it, scaled(at + AHEAD)?)))
+            {
+                stock.prefetch(scaled.integers, (run.len as usize).min(AHEAD_ROWS));
+            }
             if let Some(scaled) = scaled(at) {
                 let Some(own) = stock.cells(scaled.integers, run.len as usize) else {
                     scales.push(scaled.scale.into());
                     continue;
                 };
-                smoothed.clear();
-                smoothed.extend(own);
-                scales.push(to_integers(cells.ty, &smoothed, integers) as i64);
+                scales.push(to_integers(cells.ty, own, integers) as i64);
                 all.extend_from_slice(integers);
                 continue;
             }

@@ -156,13 +156,20 @@ impl Plan {
         order: &Order,
     ) -> Vec<u32> {
         let periods = time.last.abs_diff(time.first) / order.grain as u64 + 1;
-        let mut ranks = Vec::from_iter(0..some.len() as u32);
-        if all.pieces.len() as u64 / periods > some.len() as u64 / 2 {
-            ranks.sort_by_cached_key(|&at| {
-                self.pieces[self.pieces_of(at as usize)].first().copied()
-            });
+        let ranks = 0..some.len() as u32;
+        if all.pieces.len() as u64 / periods <= some.len() as u64 / 2 {
+            return ranks.collect();
         }
-        ranks
+        const NONE: u32 = u32::MAX;
+        let (mut visits, mut by_first_piece) = (Vec::new(), vec![NONE; all.pieces.len()]);
+        for at in ranks {
+            match self.pieces[self.pieces_of(at as usize)].first() {
+                Some(&piece) => by_first_piece[piece as usize] = at,
+                None => visits.push(at),
+            }
+        }
+        visits.extend(by_first_piece.into_iter().filter(|&at| at != NONE));
+        visits
     }
 
     /// Where those of the rank at this position are in [`Self::pieces`].

@@ -9,6 +9,7 @@
 use std::ops::Range;
 
 use trefoil_kernels::bitset::BitSet;
+use trefoil_kernels::prefetch::prefetch;
 use trefoil_kernels::rice::{Packer, Shelf, Shelved};
 use trefoil_kernels::scale::{ladder, to_cells};
 use trefoil_model::{ColumnType, ErrorKind, Result, Stamp, TimeRange};
@@ -42,7 +43,7 @@ pub(super) enum Integers {
     Coded(Shelved),
     /// From this position of [`Stock::plain`] on.
     Plain(u32),
-    /// The same, but they are cells for which no scale has been sought. They have the ladder's last.
+    /// From this position of [`Stock::cells`] on. No scale has been sought for them, and they have the ladder's last.
     Cells(u32),
 }
 
@@ -51,6 +52,7 @@ pub(super) enum Integers {
 pub(super) struct Stock {
     pub shelf: Shelf,
     plain: Vec<i64>,
+    cells: Vec<u64>,
 }
 
 pub struct Runs {
@@ -81,6 +83,7 @@ impl Runs {
         self.columns.clear();
         self.stock.shelf.clear();
         self.stock.plain.clear();
+        self.stock.cells.clear();
         self.gaps.clear();
         self.restamped.clear();
         self.clocks.clear();
@@ -93,7 +96,8 @@ impl Runs {
         let keys = size_of_val(&*self.pieces)
             + size_of_val(&*self.gaps)
             + 16 * (self.times.len() + self.restamped.len());
-        let integers = self.stock.shelf.bytes() + size_of_val(&*self.stock.plain);
+        let integers =
+            self.stock.shelf.bytes() + 8 * (self.stock.plain.len() + self.stock.cells.len());
         self.rows.bytes() + keys + size_of_val(&*self.columns) + integers
     }
 
@@ -265,8 +269,13 @@ impl Stock {
             Integers::Coded(at) => self.shelf.read(at, out).ok_or_else(|| {
                 ErrorKind::Corrupt.error("a run passes its checksum but does not decode")
             }),
-            Integers::Plain(at) | Integers::Cells(at) => {
+            Integers::Plain(at) => {
                 out.copy_from_slice(&self.plain[at as usize..][..out.len()]);
+                Ok(())
+            }
+            Integers::Cells(at) => {
+                let cells = &self.cells[at as usize..][..out.len()];
+                out.iter_mut().zip(cells).for_each(|(integer, &cell)| *integer = cell as i64);
                 Ok(())
             }
         }
@@ -276,9 +285,8 @@ impl Stock {
     pub fn pack(&self, integers: Integers, len: usize, packer: &mut Packer) {
         match integers {
             Integers::Coded(at) => self.shelf.put(at, len, packer),
-            Integers::Plain(at) | Integers::Cells(at) => {
-                packer.push(&self.plain[at as usize..][..len]);
-            }
+            Integers::Plain(at) => packer.push(&self.plain[at as usize..][..len]),
+            Integers::Cells(_) => unreachable!("cells get their scale before they are packed"),
         }
     }
 
@@ -290,16 +298,26 @@ impl Stock {
 
     /// Keeps some cells, none of which is odd.
     pub fn add_cells(&mut self, ty: ColumnType, cells: &[u64]) -> Scaled {
-        let integers = Integers::Cells(self.plain.len() as u32);
-        self.plain.extend(cells.iter().map(|&cell| cell as i64));
+        let integers = Integers::Cells(self.cells.len() as u32);
+        self.cells.extend_from_slice(cells);
         Scaled { scale: ladder(ty).len() as u8 - 1, integers }
     }
 
     /// So many cells, if those are what it has kept.
     #[inline]
-    pub fn cells(&self, integers: Integers, len: usize) -> Option<impl Iterator<Item = u64>> {
+    pub fn cells(&self, integers: Integers, len: usize) -> Option<&[u64]> {
         let Integers::Cells(at) = integers else { return None };
-        Some(self.plain[at as usize..][..len].iter().map(|&cell| cell as u64))
+        Some(&self.cells[at as usize..][..len])
+    }
+
+    /// Begins to load so many integers into the processor's cache. A block's runs lie all over the stock.
+    #[inline]
+    pub fn prefetch(&self, integers: Integers, len: usize) {
+        match integers {
+            Integers::Coded(_) => {}
+            Integers::Plain(at) => prefetch(&self.plain[at as usize..][..len]),
+            Integers::Cells(at) => prefetch(&self.cells[at as usize..][..len]),
+        }
     }
 }
 

@@ -150,26 +150,34 @@ impl PageEncoder {
     fn fill<'a>(
         &mut self,
         (all, plan): (&Runs, &Plan),
-        lanes: impl Iterator<Item = &'a Planned>,
+        lanes: impl Iterator<Item = &'a Planned> + Clone,
         value: usize,
     ) -> Result<()> {
         let Self { places, present, rows, masks, integers, cells, .. } = self;
         let (column, mut places) = (&all.rows.values[value], places.iter());
         masks.clone_from(present);
+        let mut later = lanes.clone().skip(1);
         for (lane, run) in (0..LANES).zip(lanes) {
+            if let Some((run, scaled)) =
+                later.next().and_then(|it| Some((it, plan.scaled(it, value)?)))
+            {
+                all.stock.prefetch(scaled.integers, run.len as usize);
+            }
             let (len, loose) = (run.len as usize, plan.loose_rows(run));
             cells.clear();
-            match plan.scaled(run, value) {
-                Some(scaled) => match all.stock.cells(scaled.integers, len) {
-                    Some(own) => cells.extend(own),
-                    None => {
-                        integers.resize(len, 0);
-                        all.stock.read(scaled.integers, integers)?;
-                        to_cells(ladder(column.ty)[usize::from(scaled.scale)], integers, cells);
-                    }
-                },
-                None => cells.extend(loose.iter().map(|&row| column.bits[row as usize])),
-            }
+            let cells: &[u64] = match plan.scaled(run, value) {
+                Some(scaled) if let Some(own) = all.stock.cells(scaled.integers, len) => own,
+                Some(scaled) => {
+                    integers.resize(len, 0);
+                    all.stock.read(scaled.integers, integers)?;
+                    to_cells(ladder(column.ty)[usize::from(scaled.scale)], integers, cells);
+                    cells
+                }
+                None => {
+                    cells.extend(loose.iter().map(|&row| column.bits[row as usize]));
+                    cells
+                }
+            };
             let mut done = 0;
             while done < len {
                 let own = places.next().expect("each reading has a row").clone();
