@@ -1,12 +1,14 @@
 """A right that has been withdrawn is gone through every view, at every snapshot and on every node."""
 
+import time
+
 import psycopg
 import pytest
 
 from harness import eventually
 from harness.relays import Relays
 from harness.steps.office import PAY, Office
-from harness.steps.users import refused
+from harness.steps.users import new_user, refused
 
 
 @pytest.fixture
@@ -190,6 +192,29 @@ def test_an_aggregate_returns_without_its_table_only_to_an_owner_who_could_read_
         o.denies("ada", "TABLE hourly")
         o.admin("ALTER TABLE hourly DISABLE ROW LEVEL SECURITY")
     assert len(o.run("ada", "TABLE hourly")) == 1
+
+
+def test_nor_does_it_to_the_readers_of_an_owner_who_has_been_dropped(o, shared_secure_cluster):
+    owner = new_user(shared_secure_cluster).name
+    o.admin("""CREATE TABLE power (time timestamptz PRIMARY KEY, kw int);
+        CREATE MATERIALIZED VIEW hourly WITH (timescaledb.continuous) AS SELECT time_bucket('1 hour', time), sum(kw) FROM power GROUP BY 1""")  # fmt: skip
+    o.admin("GRANT SELECT ON hourly TO {bob}", f"ALTER TABLE hourly OWNER TO {owner}")
+    o.admin("INSERT INTO power VALUES (now() - interval '8 days', 1)", "CALL refresh_continuous_aggregate('hourly', NULL, NULL)")
+    o.denies("bob", "TABLE hourly")
+    o.admin("DROP MATERIALIZED VIEW hourly", f"DROP USER {owner}", "DROP TABLE power", "RESTORE TABLE hourly")
+    o.denies("bob", "TABLE hourly")
+    assert len(o.admin("TABLE hourly")) == 1
+
+
+def test_a_copy_that_is_under_way_ends_once_its_users_password_is_replaced(o):
+    o.run("ada", "CREATE TABLE log (n int)")
+    with refused("28000"), o.connections["ada"].cursor().copy("COPY log FROM STDIN") as copy:
+        copy.write("1\n" * 100_000)
+        o.admin("ALTER USER {ada} PASSWORD 'another'")
+        # A write goes by a snapshot that is up to a second old.
+        time.sleep(1.1)
+        copy.write("2\n")
+    assert o.admin("SELECT count(*) FROM log") == [(0,)]
 
 
 def test_discard_all_keeps_the_role_of_the_login(o):

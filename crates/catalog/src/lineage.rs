@@ -192,10 +192,11 @@ impl Catalog {
     fn parts_from_ungranted(&self, view: &TableEntry, table: TableId, stamp: Stamp) -> bool {
         let owner = view.table.continuous().and(view.table.declaration.rights.owner);
         let owner = owner.filter(|_| self.has(Fix::PARTED_AGGREGATES));
-        let owner = owner.and_then(|it| self.users.owner(it));
         owner.zip(self.tables.get(&table)).is_some_and(|(owner, table)| {
+            let may_read = |it| table.table.declaration.rights.allow(it, Privilege::Select);
+            // An owner can be dropped while the aggregate is in the trash, and may then read nothing.
             table.dropped.map_or(view.dropped.is_none(), |it| it == stamp)
-                && !table.table.declaration.rights.allow(owner, Privilege::Select)
+                && !self.users.owner(owner).is_some_and(may_read)
         })
     }
 }
