@@ -113,6 +113,17 @@ def test_one_transaction_drops_windows_and_thins_the_local_day_that_reaches_beyo
     assert rows(db) == refreshed(db) == before
 
 
+@pytest.mark.parametrize(("days", "to"), [(7, "+ interval '5 days'"), (2, "- interval '5 days'")], ids=["out of it", "into it"])
+def test_a_row_does_not_move_past_a_group_that_is_kept_meanwhile(db, node, days, to):
+    day = f"date_trunc('day', now()) - interval '{days} days' + interval '1 ms'"
+    run(db, READINGS, backfill("T2"), f"INSERT INTO r VALUES ({day}, 'T2', -1)", aggregate(DAYS), POLICY)
+    with node.connect() as mover:
+        run(mover, "BEGIN", f"UPDATE r SET time = time {to} WHERE kw = -1")
+        db.execute(f"{THIN} AND kw > 0")
+        assert_refused(mover, "COMMIT", "40001")
+    assert counts(db) == {"T2": 193}
+
+
 def test_a_healthy_row_is_not_lost_for_a_faulty_one_of_its_group_and_time(db):
     run(db, READINGS, LATE, "INSERT INTO r SELECT time, 'T2', 0 FROM r")
     run(db, aggregate("SELECT time_bucket('1 day', time) AS day, sum(1 / kw) FROM r GROUP BY 1"), POLICY)

@@ -18,7 +18,7 @@ use arrow::datatypes::{DataType, Int64Type};
 use datafusion::common::ScalarValue;
 use futures::TryStreamExt;
 use trefoil_catalog::TableEntry;
-use trefoil_cluster::{Counted, Phase, Settings, Snapshot};
+use trefoil_cluster::{Commit, Counted, Phase, Settings, Snapshot};
 use trefoil_model::{
     AggregatePart, Deletion, ErrorKind, Fit, Privilege, Result, Table, TableId, TableKind, Tag,
     stored_name,
@@ -179,7 +179,10 @@ impl Session {
             None => self.load_in_transaction(name, privilege).await,
         }?;
         let (query, columns) = new_rows(statement, load.table())?;
-        let load = load.of_stored_rows(&columns, statement.assignments.is_empty());
+        let deletes = statement.assignments.is_empty();
+        let load = load
+            .of_stored_rows(&columns, deletes)
+            .moving_if(deletes && !asked.assignments.is_empty());
         load.check_rights()?;
         let (table, read) = load.stored_rows_read();
         let settings = insert::at_snapshot_of(&load, settings);
@@ -228,15 +231,17 @@ impl Session {
                 && self.commits_by_rows()
                 && transaction.is_empty()
                 && !self.is_isolated();
+            // A list lacks the series that are new since, so a blind deletion would take only some of a later commit's rows.
+            let may_be_blind = is_alone && counted.rows.listed.is_empty();
             // The rows of an ordinary table wait for their locks, as an `UPDATE` of them would.
             let kind =
                 cluster.catalog().tables.get(&table).map(|it| it.table.declaration.kind.clone());
             let is_blind = delete.is_truncate || kind == Some(TableKind::Readings);
-            if is_alone && !is_blind && !can_list && !is_locked {
+            if may_be_blind && !is_blind && !can_list && !is_locked {
                 transaction.lock_table(table).await?;
                 is_locked = true;
                 continue;
-            } else if is_alone && (is_blind || !can_list) {
+            } else if may_be_blind && (is_blind || !can_list) {
                 let blindly =
                     cluster.delete(Counted { sender: Some(self.sender.clone()), ..counted });
                 return self.in_doubt_during(blindly).await.map(|()| Some(rows));
@@ -246,6 +251,12 @@ impl Session {
                 return Ok(None);
             } else if is_held {
                 return transaction.delete(table, counted).await.map(|()| Some(rows));
+            } else if is_alone {
+                // Most ranges are in the past, where nobody writes.
+                match self.in_doubt_during(commit_guarded(&*transaction, table, counted)).await {
+                    Err(error) if error.kind == ErrorKind::Conflict => {}
+                    outcome => return outcome.map(|()| Some(rows)),
+                }
             }
             // Any write in the range after the count would fail the commit, so it is counted again once writers wait.
             transaction.lock_table(table).await?;
@@ -345,6 +356,20 @@ impl Session {
         }
         Ok(())
     }
+}
+
+/// Commits a deletion by itself, unless its rows have been written since their count. The transaction is then left as it was.
+async fn commit_guarded(
+    transaction: &dyn trefoil_cluster::Transaction,
+    table: TableId,
+    counted: Counted,
+) -> Result<()> {
+    let before = transaction.savepoint();
+    let outcome = async {
+        transaction.delete(table, counted).await?;
+        transaction.commit(Commit::default()).await
+    };
+    outcome.await.inspect_err(|_| transaction.roll_back_to(before))
 }
 
 fn privilege_for(statement: &Modification) -> Privilege {

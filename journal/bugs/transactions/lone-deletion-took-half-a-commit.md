@@ -11,6 +11,6 @@ The coordinator then adds those others and sends it again. They had no rows at t
 
 Logging it in every partition that it could reach would wake all sealed ones, and still miss a new window. Guarding the other partitions would fail beside any plain write to them.
 
-A condition that must list its tags' values, such as one with a function, still covers only the series that existed at its count.
+A condition that must list its tags' values, such as one with a function, [needed another fix](listed-deletion-missed-new-series.md).
 
 **Test.** `test_a_lone_deletion_takes_all_rows_of_a_concurrent_insert_or_none`.

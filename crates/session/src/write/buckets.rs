@@ -29,9 +29,16 @@ impl Load {
         Self { watch, ..self }
     }
 
-    /// If its watch judges which rows may be in frozen groups, the stamp that it goes by.
+    /// The same, if the rows that it deletes may be moving to other keys.
+    pub fn moving_if(self, is_moving: bool) -> Self {
+        Self { is_moving, ..self }
+    }
+
+    /// If its watch judges which rows may be in frozen groups, the stamp that it goes by. A move of raw rows has no watch
+    /// if nothing was frozen when it read them.
     pub(super) fn judged(&self) -> Option<Stamp> {
-        self.watch.as_ref().filter(|it| it.follows_moved_rows()).map(|it| it.stamp)
+        let watched = self.watch.as_ref().filter(|it| it.follows_moved_rows()).map(|it| it.stamp);
+        watched.or(self.read_at().filter(|_| self.is_moving && self.table.continuous().is_none()))
     }
 
     fn finals(&self) -> &(Vec<Frozen>, TimeSet) {

@@ -125,7 +125,7 @@ pub(super) struct Load {
     snapshot_taken: Instant,
     /// Whether that snapshot is older than the statement, and is only [presumed](upload) to have its definitions.
     is_presumed: bool,
-    /// Whether its rows are the successors of stored ones, and so may be as old as any that the table still has.
+    /// Whether its rows move to other keys. Their successors may be as old as any row that the table still has.
     is_moving: bool,
     /// What its client's own numbering has given out, in a table with a time and no key.
     lanes: Option<lanes::Lanes>,

@@ -171,9 +171,8 @@ impl Coordinator {
         };
         self.changes.lock().begin_call(prepared.premise(), &self.writer.catalog.copy.get());
 
-        let (judged, skips_collisions) =
-            (self.check_groups(prepared, &all).await?, prepared.skips_collisions());
-        let add = |pieces| self.add_pieces(pieces, (held, fresh, judged), skips_collisions);
+        let judged = self.check_groups(prepared, &all).await?;
+        let add = |pieces| self.add_pieces(pieces, (held, fresh, judged), prepared);
         let adding = stream::iter(Vec::from_iter(all.into_iter().map(add)));
         let each: Vec<Saved> = adding.buffer_unordered(ASKED_AT_ONCE).try_collect().await?;
         if self.changes.lock().is_full() {
@@ -203,9 +202,10 @@ impl Coordinator {
         &self,
         (partition, traits, pieces): Pieces,
         (held, fresh, judged): (Option<Stamp>, Option<Stamp>, Stamp),
-        skips_collisions: bool,
+        prepared: &Prepared,
     ) -> Result<Saved> {
-        let catalog = self.writer.catalog.copy.get();
+        let (catalog, skips_collisions) =
+            (self.writer.catalog.copy.get(), prepared.skips_collisions());
         let finals = catalog.frozen_times(partition.table);
         let mut all = Saved::default();
         for piece in pieces {
@@ -232,7 +232,10 @@ impl Coordinator {
             if rows == 0 {
                 continue;
             }
-            let (read, deletes) = (piece.read(), matches!(piece.rule, OnConflict::DeleteAsRead(_)));
+            // A row that moves is not gone: a group that is kept meanwhile would count it a second time.
+            let deletes =
+                matches!(piece.rule, OnConflict::DeleteAsRead(_)) && prepared.judged.is_none();
+            let read = piece.read();
             let new = NewPart {
                 change: PartChange::Rows(piece.rows),
                 guard,
