@@ -12,7 +12,7 @@ from .waiting import eventually, wait_until
 
 LARGE = 1400
 STAMPS_CALL = re.compile(rb"petition|on-trust")
-SAVE_CALL = re.compile(rb"\x04save|\x07save-if")
+SAVE_CALL = re.compile(rb"\x04save|\x07save-if|\x08save-for")
 
 
 def host_of(node):

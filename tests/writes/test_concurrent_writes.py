@@ -12,7 +12,6 @@ import pytest
 from psycopg import errors
 
 from harness import eventually, wait_until
-from harness.known_issues import StillBroken, known_issue
 from harness.relays import Relays
 from harness.steps.concurrent_writes import leader_and_sender
 from harness.steps.http import post
@@ -350,23 +349,42 @@ def test_repeatable_read_takes_no_change_of_its_own_for_anothers(one, other, ste
             one.execute("COMMIT")
 
 
-@known_issue("a client that has gone cannot be made to wait for its write's deadline")
-def test_a_write_whose_client_has_hung_up_undoes_no_correction(unstarted):
+SET_V = "INSERT INTO t VALUES ('2026-03-01', '{}')".format
+#: What a client sends first, the statement that gets stuck, and some bytes of its call.
+LATE_WRITES = {
+    "write": ("", SET_V("stuck"), b"stuck"),
+    "deletion": ("", "DELETE FROM t", b"\x0adelete-for"),
+    "commit": (f"BEGIN; {SET_V('late')}; COMMENT ON TABLE t IS 'stuck'", "COMMIT", b"stuck"),
+}
+
+
+@pytest.mark.parametrize("kind", LATE_WRITES)
+def test_a_write_whose_client_has_hung_up_undoes_no_correction(unstarted, kind):
     cluster = unstarted()
-    insert = "INSERT INTO t VALUES ('2026-03-01', '{}')".format
+    first, late, mark = LATE_WRITES[kind]
     with Relays(cluster) as relays:
-        # On a busy host the correction may outlast the deadline.
-        for attempt in range(10):
-            until_whole(cluster)
-            leader, sender = leader_and_sender(cluster)
-            stuck = f"stuck {attempt}"
-            relays.has_held, relays.goes_on, relays.held_from = threading.Event(), threading.Event(), stuck.encode()
-            with Wire(sender) as wire:
-                wire.send(query(insert(stuck)))
-                assert relays.has_held.wait(PATIENCE)
-            eventually(lambda: leader.sql(insert("corrected")))
-            relays.goes_on.set()
-            with contextlib.suppress(TimeoutError):
-                wait_until(lambda: leader.value("SELECT v FROM t") == stuck, "it has landed", 5)
-                raise StillBroken("the correction is undone")
-            eventually(lambda: leader.sql("DROP TABLE IF EXISTS t"))
+        until_whole(cluster)
+        leader, sender = leader_and_sender(cluster)
+        with Wire(sender) as wire:
+            wire.send(query(first))
+            assert b"E" not in wire.tags()
+            relays.held_from = mark
+            wire.send(query(late))
+            assert relays.has_held.wait(PATIENCE)
+        eventually(lambda: leader.sql(SET_V("corrected")))
+        relays.goes_on.set()
+        with pytest.raises(TimeoutError):
+            wait_until(lambda: eventually(lambda: leader.sql("SELECT v FROM t")) != [("corrected",)], "it has landed", 2)
+
+
+def test_writes_that_overtake_one_another_are_all_saved_while_their_clients_wait(one, shared_cluster):
+    one.execute("CREATE TABLE r (time timestamptz PRIMARY KEY, v int) WITH (shards = 1, time_window = '1 day')")
+
+    def write(client):
+        rows = "('2026-03-01', {0})" + ", ('2026-03-05', {0})" * (client % 2)
+        with shared_cluster.node(1 + client % 3).connect() as own:
+            return [own.execute(f"INSERT INTO r VALUES {rows.format(it)}").rowcount for it in range(40)]
+
+    with ThreadPoolExecutor(6) as pool:
+        assert list(pool.map(write, range(6))) == [[1] * 40, [2] * 40] * 3
+    assert one.execute("SELECT v FROM r").fetchall() == [(39,)] * 2

@@ -56,6 +56,9 @@ impl Fix {
         format: 20,
         gain: "an aggregate whose owner has lost its table stays closed once that is dropped",
     };
+    /// Writes and commits say when their clients were last there, by new calls.
+    pub const OVERTAKEN_WRITES: Self =
+        Self { format: 20, gain: "a late write whose client has hung up undoes no correction" };
 
     const ALL: &[Self] = &[
         Self::NEW_SERIES_REFUSED_ALONE,
@@ -67,6 +70,7 @@ impl Fix {
         Self::WHOLE_BUCKETS,
         Self::WHOLE_DELETIONS,
         Self::PARTED_AGGREGATES,
+        Self::OVERTAKEN_WRITES,
     ];
 }
 

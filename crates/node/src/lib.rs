@@ -404,6 +404,7 @@ async fn start_services(
     let recovery = Recovery::serve(parts, suspension, &mut handlers);
     let turnstile = coordinator::turnstile::serve(&mut handlers);
     let undated = coordinator::undated::serve(&mut handlers);
+    let in_flight = coordinator::write::InFlightWrites::serve(&mut handlers);
     upgrade::serve(&disk, &mut handlers);
     supervisor.spawn("the format", upgrade::follow(copy.watch(), disk.clone()));
     rejoin::serve(&log, &mut handlers);
@@ -471,7 +472,7 @@ async fn start_services(
         former::look_after(disk.clone(), copy, peers.clone(), reporter.notices.clone()),
     );
 
-    let writer = Writer::new(catalog.clone(), leaders.clone());
+    let writer = Writer::new(catalog.clone(), leaders.clone(), in_flight);
     let locks = locks::RowLocks::start(catalog.copy.clone(), leaders.clone());
     let transactions = coordinator::transaction::Transactions::new(writer.clone(), locks);
     let horizons = delete::keep_moving_horizons(local.clone(), catalog.clone(), writer.clone());

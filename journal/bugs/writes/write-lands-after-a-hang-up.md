@@ -1,11 +1,11 @@
-# A write can land after its client has hung up
+# A write landed after its client had hung up
 
-**Found by** an independent test of faults. It is what [the deadline](late-write.md) and [the wait for it](write-lands-after-40003.md) have left open.
+**Found by** an independent test of faults. It is what [the deadline](late-write.md) and [the wait for it](write-lands-after-40003.md) had left open.
 
-**How it shows.** A write is stuck on a link. Its client hangs up, and corrects the row through another node. The write then arrives before its deadline, and undoes the correction.
+**How it showed.** A write was stuck on a link. Its client hung up, and corrected the row through another node. The write then arrived before its deadline, and undid the correction. So did a deletion and a commit.
 
-**Cause.** Its leader stamps it on arrival, and has not heard of the hang-up.
+**Cause.** Its leader stamped it on arrival, and had not heard of the hang-up.
 
-**Why it stays.** A client that has gone cannot be made to wait, and the news of it may be stuck on the same link. Take two runs in which the write is equally late. In one its client still waits, and another client has written the row meanwhile. In the other its client has hung up, and made that second write itself. The partition's leader gets the same two messages at the same times in both. It must save the late write in the first, or refuse every write that overlaps with another. So it saves it in the second too. Asking the coordinator first only moves the gap to the answer's way back. A bound on the lateness is all that is left, and the deadline is that. PostgreSQL's commit can land after a hang-up too, without any bound.
+**Fix.** A write that another may have overtaken is saved only if its client still waits. [The design](../../overtaken-writes.md) has the options, the cost and what is left.
 
-**Test.** `test_a_write_whose_client_has_hung_up_undoes_no_correction` is expected to fail. A relay holds the write until the correction is saved.
+**Tests.** `test_a_write_whose_client_has_hung_up_undoes_no_correction`, for all three kinds, and `test_writes_that_overtake_one_another_are_all_saved_while_their_clients_wait`.

@@ -8,19 +8,23 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use trefoil_catalog::{
-    Attempt, Change, CommitRecord, Guards, Outcome, attempt_has_ended, request_is_too_old,
+    Attempt, Change, CommitRecord, Fix, Guards, Outcome, attempt_has_ended, request_is_too_old,
 };
 use trefoil_model::{Error, ErrorKind, PartitionId, Result, Stamp, TransactionId};
 
 use super::client::CatalogClient;
 use super::oracle::CatalogOp;
 use crate::net::leaders::Unconfirmed;
+use crate::replica::premise::overtaking::was_overtaken;
 
 /// How long after the last stamp that its coordinator knew an attempt may still commit. That is about as long as the
 /// coordinator tries, so a client that is told of an unknown outcome can soon read which it was.
 const DEADLINE: Duration = Duration::from_secs(10);
 /// Only the first attempt can have a deadline that is reckoned from an old stamp.
 const MOST_ATTEMPTS: usize = 3;
+/// For how long after each attempt is sent, others may write to its partitions without [overtaking](TransactionOp::CommitUnlessOvertaken) it.
+/// The catalog's leader knows no keys of plain writes, so steady writers would otherwise hold a commit up for ever.
+const GRACES_MS: [u64; 5] = [0, 5, 25, 125, 625];
 /// The least time between a node's reports of what it has published, each of which may cost a change of the catalog.
 const REPORT_EVERY: Duration = Duration::from_millis(250);
 
@@ -44,6 +48,9 @@ pub(super) enum TransactionOp {
     Renew(TransactionId),
     /// It is granted before the catalog has changed, and may be forgotten.
     Published(BTreeMap<PartitionId, Stamp>),
+    /// A commit that is refused if a write above this stamp may have one of its keys. That may be the correction of a client
+    /// that has hung up.
+    CommitUnlessOvertaken(Box<CommitRequest>, Stamp),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -59,6 +66,13 @@ pub(super) struct CommitRequest {
 impl CommitRequest {
     pub fn attempt(&self) -> Attempt {
         Attempt { transaction: self.record.transaction, deadline: self.deadline }
+    }
+
+    /// What must hold for it not to have been overtaken. Its own guards are stricter for the partitions that have any.
+    pub fn guards_since(&self, sent: Stamp) -> Guards {
+        let all = self.record.shares.iter().map(|it| it.partition.id());
+        let partitions = all.filter(|it| !self.guards.partitions.contains(it)).collect();
+        Guards { checked: sent, partitions, tables: Vec::new(), keys: self.guards.keys.clone() }
     }
 }
 
@@ -79,11 +93,14 @@ impl CatalogClient {
     ///
     /// After `OutcomeUnknown` the parts must not be discarded. After any other error, and after `CheckAgain`, the
     /// transaction has not committed, and no request that is still on its way can commit it.
+    ///
+    /// If it is a client's, `check_waits` says before each attempt whether that is still there.
     pub async fn commit(
         &self,
         record: Arc<CommitRecord>,
         change: Option<Change>,
         guards: Guards,
+        check_waits: Option<impl Fn() -> Result<()>>,
     ) -> Result<CommitAnswer> {
         let before = self.copy.get();
         let sent = match &change {
@@ -94,11 +111,16 @@ impl CatalogClient {
             }
             None => None,
         };
-        let known = guards.checked.max(record.transaction.began).max(before.changed);
+        let mut known = guards.checked.max(record.transaction.began).max(before.changed);
         let mut request =
             CommitRequest { record, change: sent, guards, deadline: known.plus(DEADLINE) };
-        for _ in 0..MOST_ATTEMPTS {
-            match self.attempt(&request).await {
+        let may_be_overtaken = check_waits.is_some() && before.has(Fix::OVERTAKEN_WRITES);
+        let (mut graces, mut ended) = (GRACES_MS.into_iter().filter(|_| may_be_overtaken), 0);
+        while ended < MOST_ATTEMPTS {
+            let now = self.recent_stamp().map_or(known, |it| it.max(known));
+            let sent = graces.next().map(|it| now.plus(Duration::from_millis(it)));
+            check_waits.iter().try_for_each(|check| check())?;
+            match self.attempt(&request, sent).await {
                 Ok(stamp) => {
                     if let Some(change) = &change {
                         self.secure_columns(&before).await;
@@ -111,8 +133,10 @@ impl CatalogClient {
                     // The caller asks anew if its client still waits, and a stamp brings the copy up to date for that.
                     return self.write_stamps(None, 1).await.map(|_| CommitAnswer::CheckAgain);
                 }
-                Err(error) if error == attempt_has_ended() => {
-                    request.deadline = self.write_stamps(None, 1).await?.plus(DEADLINE);
+                Err(error) if error == attempt_has_ended() || error == was_overtaken() => {
+                    ended += usize::from(error == attempt_has_ended());
+                    known = self.write_stamps(None, 1).await?;
+                    request.deadline = known.plus(DEADLINE);
                 }
                 Err(error) => return Err(error),
             }
@@ -121,9 +145,12 @@ impl CatalogClient {
     }
 
     /// Returns the commit's stamp. It reports a refusal only once no other copy of the request can commit.
-    async fn attempt(&self, request: &CommitRequest) -> Result<Stamp> {
-        let unconfirmed = match self.ask_about(TransactionOp::Commit(request.clone().into())).await
-        {
+    async fn attempt(&self, request: &CommitRequest, sent: Option<Stamp>) -> Result<Stamp> {
+        let op = match sent {
+            Some(sent) => TransactionOp::CommitUnlessOvertaken(request.clone().into(), sent),
+            None => TransactionOp::Commit(request.clone().into()),
+        };
+        let unconfirmed = match self.ask_about(op).await {
             Ok(stamp) => return Ok(stamp),
             Err(Unconfirmed { maybe_done: false, error }) => return Err(error),
             Err(unconfirmed) => unconfirmed,

@@ -3,21 +3,22 @@
 //! The rows are split into one write for each partition. Unless they are [plain](Prepared::is_plain), those go to a
 //! [transaction](super::transaction). Plain writes are all sent at once, as far as the memory allows. A write is sent
 //! again until a leader confirms it, always under the same [`WriteId`], so that a late copy can never
-//! undo a correction that came after it. One whose statement has given up is bounded by the deadline of its [`Premise`].
+//! undo a correction that came after it. One whose statement has given up is bounded by its [`Premise`]: it has a deadline,
+//! and is dropped if it is [overtaken](crate::replica::premise::overtaking).
 
 mod deadlines;
+mod in_flight;
 mod stored_keys;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
-use trefoil_catalog::{Partition, TableEntry, TablePremise};
+use trefoil_catalog::{Fix, Partition, TableEntry, TablePremise};
 use trefoil_model::{
     Attempt, EncodedRows, Error, ErrorKind, Expectation, Gathered, LogIndex, MAX_ENCODED_BYTES,
     MAX_KEPT_TEXT_BYTES, OnConflict, PART_BYTES, Parts, Result, Rows, Saved, Sender, Stamp,
@@ -27,6 +28,7 @@ use trefoil_resources::{Share, metrics};
 use trefoil_store::Verdict;
 
 use self::deadlines::Deadlines;
+pub(crate) use self::in_flight::InFlightWrites;
 use super::windows::Opener;
 use crate::catalog::client::CatalogClient;
 use crate::net::leaders::{GroupMembers, Leaders, Unconfirmed, log_is_overloaded};
@@ -35,6 +37,7 @@ use crate::replica::deduplication::may_be_duplicates;
 use crate::replica::delete::LogDelete;
 use crate::replica::lead::{AwaitApplying, LARGE_WRITE, Logged, Save, into_message};
 use crate::replica::premise::Premise;
+use crate::replica::premise::overtaking::{ForWaiter, Waiter};
 use crate::replica::verdict::{GetVerdict, attempt_is_stale};
 use crate::runtime::threads::blocking;
 
@@ -58,15 +61,17 @@ pub(crate) struct Writer {
     pub(super) leaders: Arc<Leaders>,
     /// The bytes of staged parts that may be on their way at a time.
     staging: Semaphore,
-    in_flight: Mutex<InFlightWrites>,
+    in_flight: Arc<InFlightWrites>,
     opener: Arc<Opener>,
     pub(super) occupied: super::emptied::Occupied,
 }
 
 impl Writer {
-    pub fn new(catalog: Arc<CatalogClient>, leaders: Arc<Leaders>) -> Arc<Self> {
-        let in_flight =
-            Mutex::new(InFlightWrites { writer: rand::random(), ..InFlightWrites::default() });
+    pub fn new(
+        catalog: Arc<CatalogClient>,
+        leaders: Arc<Leaders>,
+        in_flight: Arc<InFlightWrites>,
+    ) -> Arc<Self> {
         let opener = Opener::new(catalog.clone(), leaders.peers.clone());
         let staging = Semaphore::new(most_in_flight());
         Arc::new(Self {
@@ -206,11 +211,11 @@ impl Writer {
     ) -> Result<(Saved, Stamp), Unconfirmed> {
         let (partition, group_members) = (write.partition.id, self.members(&write.partition));
         let (saved, recovered) = loop {
-            let own = self.in_flight.lock().begin();
+            let own = self.in_flight.begin(origin.sender.clone());
             // Replicas then ignore it if it comes after this node's next write.
             let giving_up = async {
                 abandoned.cancelled().await;
-                self.in_flight.lock().settle(own);
+                self.in_flight.settle(own);
                 std::future::pending().await
             };
             let outcome = tokio::select! {
@@ -218,7 +223,7 @@ impl Writer {
                 never = giving_up => never,
                 outcome = self.save_as(own, &mut write, origin, &group_members, abandoned) => outcome,
             };
-            self.in_flight.lock().settle(own);
+            self.in_flight.settle(own);
             match outcome? {
                 (Verdict::Applied { added }, recovered) => {
                     let rows = if write.counts_new_rows { added as usize } else { write.count };
@@ -263,7 +268,7 @@ impl Writer {
         let id =
             attempt.map_or(own, |it| it.write_id(own.writer.wrapping_add(own.sequence) as u32));
         let wants_verdict = write.wants_verdict(origin);
-        let logged = self.send(group_members, (id, write), origin, abandoned).await?;
+        let logged = self.send(group_members, ([id, own], write), origin, abandoned).await?;
         let recovered = self.last_recovery();
         if let Some(verdict) = logged.verdict {
             return Ok((verdict, recovered));
@@ -284,7 +289,7 @@ impl Writer {
     async fn send(
         &self,
         group_members: &GroupMembers,
-        (id, write): (WriteId, &mut Write),
+        (ids, write): ([WriteId; 2], &mut Write),
         origin: &Origin,
         abandoned: &CancellationToken,
     ) -> Result<Logged, Unconfirmed> {
@@ -292,7 +297,7 @@ impl Writer {
             (Resending::of(write.rows.size()), &mut Deadlines::default());
         loop {
             let outcome =
-                self.send_once(group_members, (id, write), origin, deadlines, abandoned).await;
+                self.send_once(group_members, (ids, write), origin, deadlines, abandoned).await;
             let Err(failure) = outcome else { return outcome };
             if !deadlines.extend_after(&failure) && !resending.is_due_after(&failure.error).await {
                 return Err(Box::pin(deadlines.give_up(failure)).await);
@@ -300,16 +305,17 @@ impl Writer {
         }
     }
 
+    /// The write is logged under `id`. This node knows it as its `own`.
     async fn send_once(
         &self,
         group_members: &GroupMembers,
-        (id, write): (WriteId, &mut Write),
+        ([id, own], write): ([WriteId; 2], &mut Write),
         origin: &Origin,
         deadlines: &mut Deadlines,
         abandoned: &CancellationToken,
     ) -> Result<Logged, Unconfirmed> {
         let size = write.rows.size();
-        let premise = self.premise_now(origin, size, deadlines).await?;
+        let premise = self.premise_now(origin, (own, size), deadlines).await?;
         let mut save = Save {
             premise,
             partition: write.partition.id,
@@ -320,16 +326,22 @@ impl Writer {
             message: None,
             rows: std::mem::take(&mut write.rows),
         };
-        save.message = (size >= LARGE_WRITE).then(|| into_message(&mut save));
-        write.rows = save.rows.clone();
-        self.leaders.ask_unless(Some(abandoned), group_members, &save).await
+        let Some(waiter) = save.premise.waiter else {
+            save.message = (size >= LARGE_WRITE).then(|| into_message(&mut save));
+            write.rows = save.rows.clone();
+            return Box::pin(self.leaders.ask_unless(Some(abandoned), group_members, &save)).await;
+        };
+        let mut call = ForWaiter(waiter, save);
+        call.1.message = (size >= LARGE_WRITE).then(|| into_message(&mut call));
+        write.rows = call.1.rows.clone();
+        self.leaders.ask_unless(Some(abandoned), group_members, &call).await
     }
 
     /// The premise of a write of so many bytes that is sent now.
     async fn premise_now(
         &self,
         origin: &Origin,
-        bytes: usize,
+        (write, bytes): (WriteId, usize),
         deadlines: &mut Deadlines,
     ) -> Result<Premise, Unconfirmed> {
         let now = match origin.seen_at.is_some_and(|it| it.elapsed() < STAMP_LASTS) {
@@ -337,12 +349,23 @@ impl Writer {
             false => self.catalog.write_stamps(None, 1).await,
         };
         let now = now.map_err(|error| Unconfirmed { maybe_done: false, error })?;
-        // After the stamp, so that a write which a freeze has delayed either fails here or misses its deadline.
+        let since = self.catalog.recent_stamp().map_or(now, |it| it.max(now));
+        // After the stamps, so that a write which a freeze has delayed either fails here or misses its deadline.
         check_is_there(origin.sender.as_ref())
             .map_err(|error| Unconfirmed { maybe_done: false, error })?;
         let deadline = deadlines.next(now, bytes);
         origin.sender.iter().for_each(|it| deadlines.tell(it));
-        Ok(Premise { table: origin.premise.clone(), deadline, is_presumed: origin.is_presumed })
+        let names_waiter = origin.sender.is_some()
+            && deadlines.names_waiter()
+            && self.catalog.copy.get().has(Fix::OVERTAKEN_WRITES);
+        let waiter =
+            names_waiter.then(|| Waiter { node: self.leaders.peers.me.node, write, since });
+        Ok(Premise {
+            table: origin.premise.clone(),
+            deadline,
+            is_presumed: origin.is_presumed,
+            waiter,
+        })
     }
 
     /// Has a partition log a deletion, given the content that its rows had at a stamp.
@@ -356,13 +379,20 @@ impl Writer {
     ) -> Result<(), Unconfirmed> {
         let origin = &Origin::of(partition.table, counted.0, sender);
         let (members, mut deadlines) = (&self.members(partition), Deadlines::default());
-        let id = self.in_flight.lock().begin();
+        let id = self.in_flight.begin(origin.sender.clone());
         let outcome = loop {
             let delete = trefoil_store::Delete { id, rows: rows.clone(), counted };
-            let outcome = match self.premise_now(origin, 0, &mut deadlines).await {
+            let outcome = match self.premise_now(origin, (id, 0), &mut deadlines).await {
                 Ok(premise) => {
                     let call = LogDelete { premise, partition: partition.id, delete };
-                    self.leaders.ask_unless(abandoned, members, &call).await
+                    match call.premise.waiter {
+                        Some(waiter) => {
+                            self.leaders
+                                .ask_unless(abandoned, members, &ForWaiter(waiter, call))
+                                .await
+                        }
+                        None => self.leaders.ask_unless(abandoned, members, &call).await,
+                    }
                 }
                 Err(failure) => Err(failure),
             };
@@ -371,7 +401,7 @@ impl Writer {
                 break Err(deadlines.give_up(failure).await);
             }
         };
-        self.in_flight.lock().settle(id);
+        self.in_flight.settle(id);
         outcome
     }
 
@@ -702,28 +732,6 @@ pub fn outcome_of_statement(
     }
 }
 
-/// Numbers this node's writes, and knows which of them it is still waiting for.
-#[derive(Default)]
-struct InFlightWrites {
-    writer: u64,
-    next: u64,
-    waiting: BTreeSet<u64>,
-}
-
-impl InFlightWrites {
-    fn begin(&mut self) -> WriteId {
-        let sequence = self.next;
-        self.next += 1;
-        self.waiting.insert(sequence);
-        let settled_below = *self.waiting.first().expect("one was just added");
-        WriteId { writer: self.writer, sequence, settled_below }
-    }
-
-    fn settle(&mut self, id: WriteId) {
-        self.waiting.remove(&id.sequence);
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use tokio::runtime::Handle;
@@ -768,7 +776,7 @@ mod tests {
             );
             crate::catalog::oracle::serve_stamps(&mut handlers);
             peers.serve(handlers);
-            (leader, Writer::new(catalog, leaders))
+            (leader, Writer::new(catalog, leaders, Arc::default()))
         }
 
         async fn answer(self: Arc<Self>) -> Result<(), LeaderError> {
@@ -887,7 +895,7 @@ mod tests {
         let outcomes = tokio::time::timeout(Duration::from_secs(60), saving).await;
         let outcome = outcome_of_writes(outcomes.expect("a turn was kept"), 3);
         assert_eq!((outcome.unwrap_err().kind, *leader.calls.borrow()), (ErrorKind::DiskFull, 3));
-        assert!(writer.in_flight.lock().waiting.is_empty());
+        assert_eq!(writer.in_flight.count(), 0);
     }
 
     #[tokio::test]
@@ -919,7 +927,7 @@ mod tests {
             leader.replies.add_permits(1);
             let recover = async {
                 leader.has_had(2).await;
-                while writer.in_flight.lock().waiting.len() > 1 {
+                while writer.in_flight.count() > 1 {
                     tokio::task::yield_now().await;
                 }
                 let changes = vec![(Stamp(1), Change::Recover); recoveries];
@@ -952,16 +960,5 @@ mod tests {
                 expected
             );
         }
-    }
-
-    #[test]
-    fn a_write_that_is_still_waited_for_is_never_declared_settled() {
-        let mut in_flight = InFlightWrites::default();
-        let (slow, quick) = (in_flight.begin(), in_flight.begin());
-        in_flight.settle(quick);
-        let next = in_flight.begin();
-        assert_eq!(next.settled_below, slow.sequence);
-        in_flight.settle(slow);
-        assert_eq!(in_flight.begin().settled_below, next.sequence);
     }
 }

@@ -12,6 +12,7 @@ use trefoil_store::Delete;
 use super::lead::Payload;
 use super::local::LocalReplicas;
 use super::premise::Premise;
+use super::premise::overtaking::ForWaiter;
 use crate::net::call::{Call, Handlers};
 use crate::net::connection::TrafficClass;
 use crate::net::leaders::{LeaderError, Leaders, leading_term};
@@ -65,6 +66,13 @@ impl Call for LogDelete {
     const TIMEOUT: Duration = Duration::from_secs(30);
 }
 
+impl Call for ForWaiter<LogDelete> {
+    type Reply = <LogDelete as Call>::Reply;
+    const NAME: &'static str = "delete-for";
+    const TRAFFIC_CLASS: TrafficClass = LogDelete::TRAFFIC_CLASS;
+    const TIMEOUT: Duration = LogDelete::TIMEOUT;
+}
+
 pub(crate) fn serve(local: &Arc<LocalReplicas>, leaders: &Arc<Leaders>, handlers: &mut Handlers) {
     let both = Arc::new((local.clone(), leaders.clone()));
     handlers.serve(&both, |both, Count { partition, rows, stamp, threshold }| async move {
@@ -86,6 +94,10 @@ pub(crate) fn serve(local: &Arc<LocalReplicas>, leaders: &Arc<Leaders>, handlers
         local.context.counts.run(move || view.may_lose(&filter, stamps)).await
     });
     handlers.serve(local, log);
+    handlers.serve(local, |local, ForWaiter(waiter, mut call): ForWaiter<LogDelete>| {
+        call.premise.waiter = Some(waiter);
+        log(local, call)
+    });
 }
 
 async fn log(

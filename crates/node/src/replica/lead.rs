@@ -14,6 +14,7 @@
 //! - Likewise for the [buckets](trefoil_model::Holdings) that it falls in, if its table has continuous aggregates.
 //! - A request for stamps says whether its writes may bring a [new value of a tag](trefoil_catalog::Coverage).
 //! - Before a write, every commit of a transaction below its stamp is [published](super::publish), and none above it.
+//! - A write that may have been [overtaken](super::premise::overtaking) is appended only if its client waits once it has its stamp.
 //! - Before a fence, every commit up to the stamp that it is for is published.
 
 use std::iter::zip;
@@ -41,6 +42,7 @@ use super::cardinality::{Claim, StagedSeries};
 use super::hold::{self, Holds, Turn};
 use super::local::{LocalReplicas, ReplicaContext};
 use super::premise::Premise;
+use super::premise::overtaking::{Extent, ForWaiter, RecentWrites, was_overtaken};
 use super::publish::{self, Publisher};
 use super::stage::{self, transaction_has_lapsed};
 use super::{Command, Replica, verdict};
@@ -125,6 +127,20 @@ impl Call for Save {
     }
 }
 
+impl Call for ForWaiter<Save> {
+    type Reply = <Save as Call>::Reply;
+    const NAME: &'static str = "save-for";
+    const TIMEOUT: Duration = Save::TIMEOUT;
+
+    fn traffic_class(&self) -> TrafficClass {
+        self.1.traffic_class()
+    }
+
+    fn encoded(&self) -> Bytes {
+        self.1.message.clone().unwrap_or_else(|| encode(self))
+    }
+}
+
 /// Waits a while until the leader has applied all that is saved, and a majority is not far behind. Says whether
 /// they are still at work on that.
 #[derive(Serialize, Deserialize)]
@@ -197,6 +213,10 @@ pub(super) fn serve(local: &Arc<LocalReplicas>, handlers: &mut Handlers) {
         join_all(partitions.into_iter().map(fence))
     });
     handlers.serve(local, save);
+    handlers.serve(local, |local, ForWaiter(waiter, mut call): ForWaiter<Save>| {
+        call.premise.waiter = Some(waiter);
+        save(local, call)
+    });
     handlers.serve(local, |local, AwaitApplying(partition)| async move {
         let replica = local.member_of(partition)?;
         let fence = replica.committed_fence().await?;
@@ -254,6 +274,8 @@ pub(super) struct PendingWrite {
     payload: Payload,
     premise: Option<Box<Premise>>,
     may_add_tags: bool,
+    /// `None` if it changes no row, and once the leader has noted it.
+    keys: Option<Box<Extent>>,
     ticket: Ticket<(LogIndex, Stamp)>,
     _turn: Turn,
 }
@@ -456,10 +478,22 @@ impl Replica {
             Payload::Install(_) => true,
             Payload::Delete(_) | Payload::Stage(..) => false,
         };
+        let keys = match &payload {
+            Payload::Rows(_, parts) => Some(Extent::of(parts).into()),
+            Payload::Install(_) | Payload::Delete(_) => Some(Box::default()),
+            Payload::Stage(..) => None,
+        };
         let (arrived, turn) = (Instant::now(), self.inbox.holds.turn().await);
         let premise = premise.map(|it| Box::new(it.held_for(arrived.elapsed())));
         self.request(|ticket| {
-            Request::Write(PendingWrite { payload, premise, may_add_tags, ticket, _turn: turn })
+            Request::Write(PendingWrite {
+                payload,
+                premise,
+                may_add_tags,
+                keys,
+                ticket,
+                _turn: turn,
+            })
         })
         .await
     }
@@ -568,6 +602,7 @@ impl Replica {
         peers: &Arc<Peers>,
     ) {
         let (mut batch, mut publisher) = (Vec::new(), Publisher::new(self, catalog));
+        let mut recent = RecentWrites::default();
         while waiting.recv_many(&mut batch, QUEUE).await > 0 {
             let term = leading_term(&self.group);
             let (mut writes, mut discards) = (Vec::new(), Vec::new());
@@ -582,7 +617,8 @@ impl Replica {
                 }
             }
             if !writes.is_empty() {
-                self.log_writes(term.clone(), writes, &mut publisher, catalog, peers).await;
+                let logged = (&mut publisher, &mut recent);
+                self.log_writes(term.clone(), writes, logged, catalog, peers).await;
             }
             // Last, since the batch may have parts of their transactions.
             for (transaction, ticket) in discards {
@@ -594,8 +630,8 @@ impl Replica {
     async fn log_writes(
         &self,
         term: Result<Term, LeaderError>,
-        writes: Vec<PendingWrite>,
-        publisher: &mut Publisher<'_>,
+        mut writes: Vec<PendingWrite>,
+        (publisher, recent): (&mut Publisher<'_>, &mut RecentWrites),
         catalog: &CatalogClient,
         peers: &Arc<Peers>,
     ) {
@@ -613,12 +649,22 @@ impl Replica {
         let times = footprints.iter().flat_map(|it| it.times.iter()).collect();
         let stamped =
             async { self.stamp_while_open(term?, wanted, &times, catalog, peers).await }.await;
+        let mut abandoned = Vec::new();
+        if let Ok((term, first)) = stamped {
+            publisher.publish_below(term, first);
+            recent.begin(term, first, publisher.last_commit);
+            abandoned = abandoned_among(&mut writes, first, recent, peers).await;
+        }
         let stamped =
             stamped.map(|(term, first)| (term, first, publisher.publish_below(term, first)));
         let mut taken = 0;
-        for (PendingWrite { payload, premise, ticket, .. }, footprint) in zip(writes, footprints) {
+        for (at, (write, footprint)) in zip(writes, footprints).enumerate() {
+            let PendingWrite { payload, premise, ticket, .. } = write;
             taken += i64::from(payload.stamps());
             let allowed = stamped.clone().and_then(|(term, first, commits)| {
+                if abandoned.contains(&at) {
+                    return Err(LeaderError::Refused(was_overtaken()));
+                }
                 payload.check(catalog, first)?;
                 let now = catalog.copy.get();
                 let takes_it = |it: &Arc<_>| !now.is_in_trash(it) || payload.only_deletes();
@@ -701,4 +747,23 @@ impl Replica {
             self.unavailable("was sealed again before it could take the write"),
         ))
     }
+}
+
+/// Notes a batch whose stamps start at `first`. Returns the positions of the overtaken writes whose clients may have gone.
+async fn abandoned_among(
+    writes: &mut [PendingWrite],
+    first: Stamp,
+    recent: &mut RecentWrites,
+    peers: &Arc<Peers>,
+) -> Vec<usize> {
+    let (mut stamp, mut asking) = (Stamp(first.0 - 1), Vec::new());
+    for (at, write) in writes.iter_mut().enumerate() {
+        let Some(keys) = write.keys.take() else { continue };
+        let waiter = write.premise.as_ref().and_then(|it| it.waiter);
+        let overtaken = waiter.filter(|it| recent.may_have_overtaken(&keys, it.since));
+        asking.extend(overtaken.map(|it| async move { (!it.is_there(peers).await).then_some(at) }));
+        stamp.0 += i64::from(write.payload.stamps());
+        recent.note(stamp, *keys);
+    }
+    join_all(asking).await.into_iter().flatten().collect()
 }

@@ -1,10 +1,14 @@
 //! What a write takes for granted, which its leader checks once the write has its stamp.
 
+pub(crate) mod overtaking;
+
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use trefoil_catalog::{Catalog, TablePremise};
 use trefoil_model::{ErrorKind, Result, Stamp};
+
+use self::overtaking::Waiter;
 
 /// The most that a leader adds to a deadline for the time that it has held the write back.
 const LONGEST_HOLD: Duration = Duration::from_secs(20);
@@ -16,6 +20,9 @@ pub(crate) struct Premise {
     pub deadline: Stamp,
     /// Whether the snapshot in which it found its table is older than its statement.
     pub is_presumed: bool,
+    /// It travels [beside](overtaking::ForWaiter) the call.
+    #[serde(skip)]
+    pub waiter: Option<Waiter>,
 }
 
 pub(crate) fn missed_its_deadline() -> trefoil_model::Error {
@@ -75,7 +82,7 @@ mod tests {
             catalog.apply(Stamp(2), change).unwrap();
             let table =
                 TablePremise { table, seen, columns: Vec::new(), bucket: None, by_name: true };
-            let premise = Premise { table, deadline: Stamp(3), is_presumed };
+            let premise = Premise { table, deadline: Stamp(3), is_presumed, waiter: None };
             assert_eq!(premise.check(&catalog, Stamp(3)).is_ok(), holds, "{change:?} {premise:?}");
         }
     }
@@ -91,7 +98,9 @@ mod tests {
             catalog.apply(seen, &Change::Feed(table, feeds.into())).unwrap();
             let (columns, bucket) = (Vec::new(), Some((buckets[0], 0)));
             let table = TablePremise { table, seen, columns, bucket, by_name: true };
-            Premise { table, deadline: seen, is_presumed: false }.check(&catalog, seen).is_ok()
+            Premise { table, deadline: seen, is_presumed: false, waiter: None }
+                .check(&catalog, seen)
+                .is_ok()
         });
         assert_eq!(holds, [true, false]);
     }

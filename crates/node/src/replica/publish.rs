@@ -46,6 +46,8 @@ pub(super) struct Publisher<'a> {
     catalog: &'a Arc<CatalogClient>,
     /// The term of the proposals, and the stamp of the last.
     proposed: (Term, Stamp),
+    /// The stamp of the last that it has proposed in any term.
+    pub last_commit: Stamp,
     prerequisites: Prerequisites,
     /// Resolves once the last proposal is committed, and with it all the others.
     last: Option<Shared<BoxFuture<'static, Result<LogIndex, Failure>>>>,
@@ -53,8 +55,8 @@ pub(super) struct Publisher<'a> {
 
 impl<'a> Publisher<'a> {
     pub fn new(replica: &'a Replica, catalog: &'a Arc<CatalogClient>) -> Self {
-        let (proposed, prerequisites, last) = Default::default();
-        Self { replica, catalog, proposed, prerequisites, last }
+        let (proposed, last_commit, prerequisites, last) = Default::default();
+        Self { replica, catalog, proposed, last_commit, prerequisites, last }
     }
 
     /// Proposes every commit that the copy of the catalog has. No write may be waiting with a stamp.
@@ -82,6 +84,7 @@ impl<'a> Publisher<'a> {
             let entry = for_the_reserve(&entry.encode());
             last = Some(replica.group.propose_prerequisite(term, entry, &self.prerequisites));
             self.proposed.1 = commit.stamp;
+            self.last_commit = self.last_commit.max(commit.stamp);
             new_series.extend(replica.inbox.staged_series.take(transaction));
             replica.inbox.note_activity();
         }

@@ -19,6 +19,7 @@ use super::{CatalogOp, CatalogResponse, LeaderTerm, QUEUE, Reply, Request};
 use crate::catalog::commits::{CommitRequest, TransactionOp, must_check_again};
 use crate::catalog::voter::Command;
 use crate::net::leaders::LeaderError;
+use crate::replica::premise::overtaking::was_overtaken;
 
 /// The stamps that are set aside reach this far ahead of the clock, and so does the commit's. That gives 500 of them.
 const SET_ASIDE: Duration = Duration::from_micros(500);
@@ -49,8 +50,12 @@ impl LeaderTerm {
                     }
                     let _ = reply.send(Ok(CatalogResponse::default()));
                 }
-                TransactionOp::Commit(request) if request.change.is_some() => {
-                    let outcome = self.commit_with_definitions(*request, time).await;
+                TransactionOp::Commit(ref request)
+                | TransactionOp::CommitUnlessOvertaken(ref request, _)
+                    if request.change.is_some() =>
+                {
+                    let outcome =
+                        self.commit_with_definitions(request.change.clone(), op, time).await;
                     self.recent.clear_pending();
                     let _ = reply.send(outcome.map(response));
                 }
@@ -107,7 +112,10 @@ impl LeaderTerm {
     ) -> Result<Stamp, LeaderError> {
         let step = match op {
             TransactionOp::Commit(request) => {
-                return self.try_commit(*request, time, trial, steps).await;
+                return self.try_commit(*request, None, time, trial, steps).await;
+            }
+            TransactionOp::CommitUnlessOvertaken(request, sent) => {
+                return self.try_commit(*request, Some(sent), time, trial, steps).await;
             }
             TransactionOp::Withdraw(attempt) => TransactionStep::Withdraw(attempt),
             TransactionOp::Renew(transaction) => TransactionStep::Renew(transaction),
@@ -123,6 +131,7 @@ impl LeaderTerm {
     async fn try_commit(
         &mut self,
         request: CommitRequest,
+        sent: Option<Stamp>,
         time: Stamp,
         trial: &mut Catalog,
         steps: &mut Vec<(Stamp, TransactionStep)>,
@@ -130,10 +139,14 @@ impl LeaderTerm {
         if let Some(Outcome::Committed(stamp)) = trial.outcome(request.attempt()) {
             return Ok(stamp);
         }
-        let CommitRequest { record, change, guards, deadline } = request;
-        if !self.recent.allow(&guards, trial, &self.watermarks) {
+        if !self.recent.allow(&request.guards, trial, &self.watermarks) {
             return Err(LeaderError::Refused(must_check_again()));
+        } else if sent.is_some_and(|it| {
+            !self.recent.allow(&request.guards_since(it), trial, &self.watermarks)
+        }) {
+            return Err(LeaderError::Refused(was_overtaken()));
         }
+        let CommitRequest { record, change, guards, deadline } = request;
         let count = record.stamps();
         let stamp = Stamp(self.issue(count, time).await?.0 + i64::from(count) - 1);
         trial.check_premises(&record, stamp).map_err(LeaderError::Refused)?;
@@ -150,12 +163,12 @@ impl LeaderTerm {
 
     async fn commit_with_definitions(
         &mut self,
-        request: CommitRequest,
+        definitions: Option<Change>,
+        commit: TransactionOp,
         time: Stamp,
     ) -> Result<Stamp, LeaderError> {
-        let (definitions, mut steps) = (request.change.clone(), Vec::new());
-        let mut trial = Catalog::clone(&self.catalog());
-        let stamp = self.try_commit(request, time, &mut trial, &mut steps).await?;
+        let (mut trial, mut steps) = (Catalog::clone(&self.catalog()), Vec::new());
+        let stamp = self.try_step(commit, time, &mut trial, &mut steps).await?;
         if !steps.is_empty() {
             let changes = [Change::Transactions(steps.clone())].into_iter().chain(definitions);
             self.change_at(stamp, Change::Together(changes.collect())).await?;

@@ -145,10 +145,11 @@ impl Coordinator {
         let turn = self.turn.lock().await;
         self.check_is_open()?;
         let _on_its_way = self.sender.as_ref().map(|it| it.note_on_its_way(LONGEST_COMMIT));
-        if abandoned.is_cancelled() {
-            return Err(statement_has_ended());
-        }
-        check_is_there(self.sender.as_ref())?;
+        let check_waits = || match abandoned.is_cancelled() {
+            true => Err(statement_has_ended()),
+            false => check_is_there(self.sender.as_ref()),
+        };
+        check_waits()?;
         let (mut record, partitions, mends) = {
             let changes = self.changes.lock();
             let keys = changes
@@ -168,7 +169,9 @@ impl Coordinator {
         };
         commit.change.iter().for_each(|change| record.pass_buckets_kept_by(change));
         let oldest = record.premises.iter().map(|it| it.seen).fold(transaction.began, Stamp::min);
-        let answer = self.writer.catalog.commit(record.into(), commit.change.clone(), guards).await;
+        let (change, check_waits) =
+            (commit.change.clone(), self.sender.as_ref().map(|_| check_waits));
+        let answer = self.writer.catalog.commit(record.into(), change, guards, check_waits).await;
         if let Ok(CommitAnswer::CheckAgain) = answer {
             return Ok(false);
         }

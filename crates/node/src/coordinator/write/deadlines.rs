@@ -8,6 +8,7 @@ use trefoil_model::Stamp;
 
 use crate::net::leaders::Unconfirmed;
 use crate::replica::premise::missed_its_deadline;
+use crate::replica::premise::overtaking::was_overtaken;
 
 /// Less than the [`PATIENCE`](crate::net::leaders::PATIENCE) in seeking a leader, so that a failure is seldom delayed.
 const FIRST_LIFETIME: Duration = Duration::from_secs(4);
@@ -17,12 +18,15 @@ const SECOND_LIFETIME: Duration = Duration::from_secs(10);
 const SLOWEST_BYTES_A_SECOND: usize = 4 << 20;
 /// Stamps run no slower than this while they slew.
 const SLOWEST_STAMPS: f64 = 0.9;
+/// A leader that has so often got no word of a write's client cannot reach this node. The deadline alone then bounds the write.
+const MOST_OVERTAKINGS: usize = 3;
 
 #[derive(Default)]
 pub(super) struct Deadlines {
-    /// When the last copy was first sent, and whether it has missed a deadline since.
+    /// When the last copy was first sent, and whether it has missed a deadline or been overtaken since.
     sent: Option<(Stamp, Instant)>,
     has_missed_one: bool,
+    overtakings: usize,
     /// When the last deadline will have passed, and the last of a copy whose fate is unknown.
     last: Option<Instant>,
     in_doubt: Option<Instant>,
@@ -41,13 +45,23 @@ impl Deadlines {
         stamp.plus(lifetime)
     }
 
-    /// Takes note of the last copy's failure. Says whether another should get more time.
+    /// Takes note of the last copy's failure. Says whether another should be sent.
     pub fn extend_after(&mut self, failure: &Unconfirmed) -> bool {
         if failure.maybe_done {
             (self.maybe_done, self.in_doubt) = (true, self.last);
         }
+        if failure.error == was_overtaken() {
+            // The next copy's time counts from this one's too.
+            (self.overtakings, self.has_missed_one) = (self.overtakings + 1, true);
+            return true;
+        }
         self.has_missed_one = !self.has_missed_one && failure.error == missed_its_deadline();
         self.has_missed_one
+    }
+
+    /// Whether the leader should ask after the client of the next copy, if that is overtaken.
+    pub fn names_waiter(&self) -> bool {
+        self.overtakings < MOST_OVERTAKINGS
     }
 
     /// Has a client that cancels the write wait for the last copy's deadline too, unless the write ends first.
