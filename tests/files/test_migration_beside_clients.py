@@ -7,7 +7,6 @@ import threading
 import pytest
 
 from harness import trefoil
-from harness.known_issues import expect, known_issue
 from harness.steps.migrate import migrate
 
 TABLE = "CREATE TABLE t (time timestamptz, k int, v int, note text, PRIMARY KEY (time, k)) WITH (on_duplicate = 'replace')"
@@ -63,10 +62,10 @@ def test_a_value_that_a_client_writes_during_a_run_is_kept(up, is_second_run, ma
     assert target.sql("TABLE t ORDER BY k") == source.sql("TABLE t ORDER BY k")
 
 
-@known_issue("a key that was absent goes by 'match', which fills a null")
 def test_a_null_that_a_client_writes_during_a_run_is_kept(up):
     source, target = up(1), up(1)
     source.sql(f"{TABLE}; {ROWS.format(1)}")
     with relayed(target, b"FROM STDIN", lambda: target.sql("INSERT INTO t VALUES ('2026-01-01', 7, NULL, NULL)")) as url:
-        trefoil("migrate", "--from", source.url, "--url", url, check=False)
-    expect((value := target.value("SELECT v FROM t WHERE k = 7")) is None, value)
+        done = trefoil("migrate", "--from", source.url, "--url", url, check=False)
+    assert done.returncode != 0 and "were kept" in done.stdout + done.stderr
+    assert target.sql("SELECT k FROM t WHERE v IS NULL") == [(7,)] and target.value("SELECT count(*) FROM t") == 9000

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use futures::SinkExt;
 use tokio_postgres::types::Type;
 use trefoil_auth::Login;
-use trefoil_model::{Attempt, OnDuplicate};
+use trefoil_model::Attempt;
 
 use crate::client::{Client, explain, quoted_list};
 use crate::file_format::{COPY_HEADER, COPY_TRAILER};
@@ -41,8 +41,8 @@ pub struct Shape<'a> {
     pub table: &'a str,
     pub columns: &'a [String],
     pub types: &'a [Type],
-    /// What they do to stored readings, unless that is as the table says.
-    pub on_duplicate: Option<OnDuplicate>,
+    /// What they do to stored readings, as `COPY` names it, unless that is as the table says.
+    pub on_duplicate: Option<&'a str>,
 }
 
 /// How one `COPY` has failed.
@@ -102,7 +102,7 @@ impl Loader {
         Ok(Self { client, second: None, login, attempt, key: Vec::new() })
     }
 
-    /// Saves some rows of binary `COPY`, and returns their number.
+    /// Saves some rows of binary `COPY`, and returns how many were not passed over.
     pub async fn send(&mut self, shape: &Shape<'_>, rows: &Bytes) -> Result<u64> {
         let mut first_failure = None;
         loop {
@@ -169,8 +169,7 @@ async fn copy(
         None => second.insert(client.another().await.map_err(unreached)?),
     };
     let columns = quoted_list(columns);
-    let rule =
-        shape.on_duplicate.map_or(String::new(), |it| format!(", ON_DUPLICATE '{}'", it.name()));
+    let rule = shape.on_duplicate.map_or(String::new(), |it| format!(", ON_DUPLICATE '{it}'"));
     let statement =
         format!("COPY {table} ({columns}) FROM STDIN (FORMAT binary, ATTEMPT '{attempt}'{rule})");
     let mut sink =

@@ -8,7 +8,7 @@
 
 **Fix.** The target now checks each write against what was read.
 
-- A key that was absent goes by `'match'`, so the replica refuses to change a value. A null is still filled, as that rule says.
+- A key that was absent goes by `'match'`, so the replica refuses to change a value. That [still filled a null](migrate-filled-a-clients-null.md).
 - A row that an earlier run has copied, and the source has changed, is replaced in a `REPEATABLE READ` transaction. It updates the rows to what they are, which makes any later write of them fail the commit, compares them with those that were read, and then writes.
 
 Reading the target again before each batch was rejected, since it only narrows the gap. So was `COPY` in that transaction, since an ordinary table refuses a key that exists there.

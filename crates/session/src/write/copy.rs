@@ -120,12 +120,15 @@ impl CopyIn {
         mut load: Load,
         names: &[String],
         format: &CopyFormat,
-        CopyOptions { attempt, on_duplicate }: CopyOptions,
+        CopyOptions { attempt, on_duplicate, keeps_stored }: CopyOptions,
     ) -> Result<Self> {
         load.follow_rule(on_duplicate);
         let columns = copied_columns(&load.table, names)?;
         load.attempt = attempt.map(|it| load.own_attempt(it));
         load.assign(&columns);
+        if keeps_stored && !load.table.has_no_key() {
+            load.on_conflict = trefoil_model::OnConflict::Nothing;
+        }
         let builder = load.builder(&columns);
         let decoder = Decoder::new(format, builder)?;
         load.numbering = decoder.numbering;

@@ -33,6 +33,8 @@ pub struct CopyOptions {
     pub attempt: Option<Attempt>,
     /// From `ON_DUPLICATE`, which takes the place of the table's option.
     pub on_duplicate: Option<OnDuplicate>,
+    /// From `ON_DUPLICATE 'keep'`, which is as `ON CONFLICT DO NOTHING`.
+    pub keeps_stored: bool,
 }
 
 /// The options of the two formats that have a line for each row.
@@ -85,7 +87,8 @@ pub(super) fn parse(lexer: &mut Lexer, allowance: &mut Allowance) -> Result<Comm
         Attempt::parse(&text).ok_or_else(wrong)
     });
     let on_duplicate = from.then(|| one(&mut options, "on_duplicate")).flatten();
-    let on_duplicate = on_duplicate.map(|it| it.parse()).transpose()?;
+    let keeps_stored = on_duplicate.as_deref() == Some("keep");
+    let on_duplicate = on_duplicate.filter(|_| !keeps_stored).map(|it| it.parse()).transpose()?;
     if !from && options.keys().any(|name| matches!(&**name, "force_null" | "force_not_null")) {
         return Err(invalid("FORCE_NULL and FORCE_NOT_NULL are only for COPY FROM".into()));
     }
@@ -104,7 +107,7 @@ pub(super) fn parse(lexer: &mut Lexer, allowance: &mut Allowance) -> Result<Comm
         let mut lexer = start;
         let target = target(table_name(&mut lexer)?, &mut lexer)?;
         lexer.expect_keywords("from")?;
-        let options = CopyOptions { attempt: attempt.transpose()?, on_duplicate };
+        let options = CopyOptions { attempt: attempt.transpose()?, on_duplicate, keeps_stored };
         return Ok(Command::CopyIn(target, format, options));
     }
     let query = match subject.split_once('(') {

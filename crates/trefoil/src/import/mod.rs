@@ -169,8 +169,12 @@ pub async fn run(options: Options) -> Result<()> {
                 advice = "A default fills the key, so importing them again may duplicate them.";
             }
             let (columns, types) = (&batch.columns, &encoded_for.sql_types_of(&batch.columns));
-            let shape =
-                Shape { table: &into, columns, types, on_duplicate: key.rule(&batch.lacking) };
+            let shape = Shape {
+                table: &into,
+                columns,
+                types,
+                on_duplicate: key.rule(&batch.lacking).map(OnDuplicate::name),
+            };
             let sent = loader.send(&shape, &batch.rows).await;
             saved +=
                 sent.map_err(|error| key.explain(locate(error, &batch), &batch, &encoded_for))?;

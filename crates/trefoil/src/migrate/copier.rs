@@ -13,7 +13,6 @@ use chrono::{Datelike, TimeDelta};
 use futures::TryStreamExt;
 use tokio_postgres::types::Type;
 use trefoil_auth::Login;
-use trefoil_model::OnDuplicate;
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 
 use super::receipts::Receipt;
@@ -207,8 +206,10 @@ impl Copier {
         let changed = earlier.iter().filter(|it| !self.overwrite && !receipt(it.1).exists());
         present.protected = changed.map(|it| *it.0).collect();
         let of_source = transfer.select(&transfer.selected, slice);
-        let (sent, spared) = self.send_all(transfer, &of_source, present, &mut outcome).await?;
+        let (sent, spared, passed_over) =
+            self.send_all(transfer, &of_source, present, &mut outcome).await?;
         let there = Digest::of(&self.target.client, transfer, &of_target).await?;
+        let spared = spared + if there == sent { 0 } else { passed_over };
         if spared > 0 {
             outcome.failures.push(format!(
                 "{} rows have other values in the target, which were kept, since clients may have \
@@ -260,7 +261,8 @@ impl Copier {
         Ok(soon.checked_sub_signed(TimeDelta::from_std(retention)?).filter(|it| it.year() >= 1))
     }
 
-    /// Returns the digest of the rows that were saved or `present`, and how many were kept from overwriting others.
+    /// Returns the digest of the rows that were sent or `present`, how many were kept from overwriting others, and how many of
+    /// the sent ones the target has passed over.
     /// The outcome gets the count of those that were present, and the refusals.
     async fn send_all(
         &mut self,
@@ -268,9 +270,10 @@ impl Copier {
         query: &str,
         mut present: Present,
         Outcome { already_there, failures: refusals, .. }: &mut Outcome,
-    ) -> Result<(Digest, u64)> {
+    ) -> Result<(Digest, u64, u64)> {
         let mut answer = pin!(rows_of(&self.source, query).await?);
         let (mut sent, mut spared, mut has_ended) = (Digest::default(), 0, false);
+        let mut passed_over = 0;
         while !has_ended {
             let (mut batch, mut bytes) = (Vec::new(), 0);
             while bytes < BATCH_BYTES && !has_ended {
@@ -302,35 +305,33 @@ impl Copier {
                     Err(error) => return Err(error),
                 }
             }
-            spared += self.send(transfer, &mut batch, refusals).await?;
+            passed_over += self.send(transfer, &mut batch, refusals).await?;
             sent.add(transfer, &batch);
         }
-        Ok((sent, spared as u64))
+        Ok((sent, spared as u64, passed_over))
     }
 
-    /// Leaves the rows that were saved in the `batch`, and returns how many were kept from overwriting others.
-    /// The target lacked their keys when it was read, but a client may have written those since.
+    /// Leaves the rows that were not refused in the `batch`, and returns how many of those were passed over.
+    /// The target lacked their keys when it was read, but a client, or a try that got no answer, may have written those since.
     async fn send(
         &mut self,
         Transfer { table, columns, types, .. }: &Transfer,
         batch: &mut Vec<Bytes>,
         refusals: &mut Vec<String>,
-    ) -> Result<usize> {
-        let rule = if self.overwrite { OnDuplicate::Replace } else { OnDuplicate::Match };
-        let (shape, mut spared) = (Shape { table, columns, types, on_duplicate: Some(rule) }, 0);
-        while !batch.is_empty()
-            && let Err(error) = self.target.send(&shape, &batch.concat().into()).await
-        {
+    ) -> Result<u64> {
+        let rule = if self.overwrite { "replace" } else { "keep" };
+        let shape = Shape { table, columns, types, on_duplicate: Some(rule) };
+        while !batch.is_empty() {
+            let error = match self.target.send(&shape, &batch.concat().into()).await {
+                Ok(saved) => return Ok(batch.len() as u64 - saved),
+                Err(error) => error,
+            };
             let bad = BadRow::of(&error).filter(|it| it.row < batch.len());
-            let bad = bad.filter(|_| refusals.len() + spared < MAX_REFUSED_ROWS).ok_or(error)?;
-            match (bad.fault.contains("(SQLSTATE 23505)"), bad.fault.contains("key: line ")) {
-                (true, true) => refusals.push("two of the source's rows have the same key".into()),
-                (true, false) => spared += 1,
-                (false, _) => refusals.push(format!("a row was refused{}", bad.fault)),
-            }
+            let bad = bad.filter(|_| refusals.len() < MAX_REFUSED_ROWS).ok_or(error)?;
+            refusals.push(format!("a row was refused{}", bad.fault));
             batch.remove(bad.row);
         }
-        Ok(spared)
+        Ok(0)
     }
 }
 
