@@ -9,7 +9,6 @@ import pyarrow.parquet as pq
 import pytest
 
 from harness import trefoil
-from harness.known_issues import expect, known_issue
 
 numbers = itertools.count()
 PARIS = ("--time-zone", "Europe/Paris")
@@ -212,11 +211,21 @@ def test_the_end_of_a_period_is_not_taken_for_a_zone(table, periods):
     assert "line 2" in said and "period" in said and table.rows() == []
 
 
-@known_issue("with a T, or with unequal lengths, periods look just like times with offsets")
 @pytest.mark.parametrize("periods", [["T08:00-09:00", "T09:00-10:00"], [" 00:00-06:00", " 06:00-08:00", " 08:00-12:00"]])
 def test_nor_is_the_end_of_a_period_of_whole_hours_that_is_written_otherwise(table, periods):
-    table.load(csv(*(f"2026-03-01{it}" for it in periods)))
-    expect(table.rows() == [], table.rows())
+    assert "period" in table.load(csv(*(f"2026-03-01{it}" for it in periods))) and table.rows() == []
+
+
+def test_a_duplicated_line_begins_no_second_pass(table):
+    said = table.load(csv(*(f"2025-10-26 02:{it}" for it in ["00", "20", "20", "40"])), *PARIS, "--repeated-hour", "in-order")
+    assert "1 replaced" in said and [time[11:] for time, _ in table.rows()] == ["00:00", "00:20", "00:40"]
+
+
+def test_a_mark_for_null_needs_no_seconds_in_parquet(table):
+    table.cluster.sql(f"ALTER TABLE {table.name} ADD due timestamptz")
+    rows = clocks("2026-03-01", "2026-03-02") | {"due": clocks("1900-01-01", "2026-03-03")["time"]}
+    table.load(rows, "--null", "1900-01-01 00:00")
+    assert table.rows("due IS NULL") == [(True,), (False,)]
 
 
 def test_an_offset_west_of_greenwich_is_no_period(table):

@@ -1,10 +1,12 @@
 //! What stands for no value in a file of any format.
 
 use anyhow::Result;
-use arrow::array::{ArrayRef, AsArray, BooleanArray, StringArray};
+use arrow::array::{ArrayRef, AsArray, BooleanArray};
 use arrow::compute::{cast, nullif};
 use arrow::datatypes::{DataType, TimeUnit, TimestampMicrosecondType};
 use trefoil_model::ColumnType;
+use trefoil_scalar::time::{DateOrder, Moment};
+use trefoil_scalar::{Type, Zone};
 
 use super::numbers::NumberOptions;
 use super::values::plain;
@@ -37,6 +39,13 @@ impl Number {
     }
 }
 
+/// What a mark means as a time, in UTC unless it names a zone.
+fn time_of(mark: &str) -> Option<i64> {
+    let moment = Moment::parse_in(mark.trim(), Type::Timestamptz, DateOrder::Ymd).ok()?;
+    matches!(moment, Moment::At(..) | Moment::Infinite(_)).then_some(())?;
+    moment.value(Type::Timestamptz, Zone::UTC).ok()
+}
+
 impl Nulls {
     pub fn new(marks: Vec<String>, spelling: NumberOptions) -> Self {
         let read = |it: &String| Number::of(it, spelling).or(Number::of(it, NumberOptions::PLAIN));
@@ -65,11 +74,11 @@ impl Nulls {
             _ if self.is_empty() => return Ok(values.clone()),
             DataType::Timestamp(..) | DataType::Date32 | DataType::Date64 => {
                 let micros = DataType::Timestamp(TimeUnit::Microsecond, None);
-                let marks = cast(&StringArray::from_iter_values(&self.marks), &micros)?;
+                let marks = Vec::from_iter(self.marks.iter().filter_map(|it| time_of(it)));
                 let times = cast(values, &micros)?;
-                let [marks, times] =
-                    [&marks, &times].map(|it| it.as_primitive::<TimestampMicrosecondType>());
-                BooleanArray::from_unary(times, |time| marks.iter().any(|it| it == Some(time)))
+                BooleanArray::from_unary(times.as_primitive::<TimestampMicrosecondType>(), |time| {
+                    marks.contains(&time)
+                })
             }
             own => {
                 // What has no text is refused later, with its place.

@@ -26,21 +26,28 @@ pub fn is_no_zone(text: &str, offset: i32, local: i64) -> bool {
     offset < 0 && !is_used && local >= YEAR_1980 || text.rsplit_once('-').is_some_and(stands_apart)
 }
 
-/// The first row of some texts, if all are periods of one length. A zone's offset would not move with the clock.
+/// The first row of some texts, if all are periods. A zone's offset would neither move with the clock, nor be the next row's clock.
 pub fn first_of_periods(texts: &StringViewArray) -> Option<usize> {
-    let mut all = texts.iter().enumerate().filter_map(|(row, text)| Some((row, period(text?))));
-    let (row, first) = all.next()?;
-    let (start, length) = first.filter(|it| it.1 > 0)?;
-    let mut has_moved = false;
-    for (_, other) in all {
-        has_moved |= other.filter(|it| it.1 == length)?.0 != start;
+    let (row, text) = texts.iter().enumerate().find_map(|(row, text)| Some((row, text?)))?;
+    let first = period(text)?;
+    let (mut above, mut has_moved, mut adjoins) = (first, false, false);
+    let (mut have_one_length, mut end_in_their_day) = (true, true);
+    for text in texts.iter().flatten() {
+        let (start, length) = period(text).filter(|it| it.1 > 0)?;
+        has_moved |= start != first.0;
+        adjoins |= start == (above.0 + above.1) % MINUTES_OF_DAY;
+        have_one_length &= length == first.1;
+        end_in_their_day &= start + length <= MINUTES_OF_DAY;
+        above = (start, length);
     }
-    (has_moved || length <= 60).then_some(row)
+    // After a T, one clock with an offset is far likelier than one period.
+    let is_short = first.1 <= 60 && !text.contains('T');
+    (have_one_length && (has_moved || is_short) || adjoins && end_in_their_day).then_some(row)
 }
 
 /// Its start and its length in minutes, if a text ends with two clocks that are written alike.
 fn period(text: &str) -> Option<(i32, i32)> {
-    let (start, end) = text.trim_end().rsplit_once(' ')?.1.split_once('-')?;
+    let (start, end) = text.trim_end().rsplit_once([' ', 'T'])?.1.split_once('-')?;
     let minutes = |clock: &str| {
         let mut parts = clock.split(':').map(|it| it.parse::<u8>().ok().map(i32::from));
         Some(parts.next()?? * 60 + parts.next()??)
@@ -60,6 +67,8 @@ mod tests {
             ("08:00:00-09:00:00 09:00:00-10:00:00", true),
             ("00:00-12:00 12:00-00:00", true),
             ("23:00-00:00", true),
+            ("00:00-06:00 06:00-08:00 08:00-12:00", true),
+            ("00:00-05:00 05:00-06:00 12:00-05:00", false),
             ("00:00-05:00 00:00-05:00", false),
             ("04:00-05:00 05:00-05:00", false),
             ("00:00-04:00 01:00-05:00 03:00-05:00", false),
