@@ -1,10 +1,9 @@
 """No way in or out changes a value, or a table, without saying so."""
 
 import contextlib
-from decimal import Decimal
 
-import adbc_driver_manager
 import pyarrow.parquet
+import pytest
 from psycopg import errors
 
 from harness import flight
@@ -13,12 +12,19 @@ from harness.steps.collectors import send
 from harness.steps.import_export import run
 
 
-@known_issue("the second line looks like a correction once its tag has been converted")
-def test_lines_whose_tags_differ_only_in_spelling_do_not_replace_each_other(node):
-    node.sql("CREATE TABLE r (time timestamptz, unit int, kw float8, PRIMARY KEY (time, unit)) WITH (on_duplicate = 'replace')")
-    assert send(node.node(1), "r,unit=7 kw=1 60")[0] == 204
-    send(node.node(1), "r,unit=07 kw=2 60")
-    expect((1,) in (rows := node.sql("SELECT kw FROM r")), rows)
+@pytest.mark.parametrize(
+    ("ty", "usual", "other"),
+    [("int", "7", "07"), ("int", "7", "+7"), ("date", "2026-03-01", "2026-03-01T10:00"), ("boolean", "true", "yes")],
+)
+def test_lines_whose_tags_differ_only_in_spelling_do_not_replace_each_other(node, ty, usual, other):
+    def lines(*tags, at):
+        return send(node.node(1), *(f"r,site={at},unit={unit} kw={kw} 60" for unit, kw in tags))[0]
+
+    node.sql(f"CREATE TABLE r (time timestamptz, site text, unit {ty}, kw float8, PRIMARY KEY (time, site, unit)) WITH (shards = 1)")
+    assert [lines((usual, 0), at="a"), lines((usual, 1), at="a"), lines((other, 2), at="a")] == [204, 204, 400]
+    assert [lines((other, 1), at="b"), lines((other, 1), at="b"), lines((usual, 2), at="b")] == [204, 204, 400]
+    assert lines((usual, 1), (other, 2), at="c") == 422
+    assert node.sql("SELECT kw FROM r") == [(1,)] * 3
 
 
 @known_issue("the column is added before the stored row is seen")
@@ -38,18 +44,19 @@ def test_update_rounds_no_fraction_that_insert_refuses(db):
     expect((rows := db.execute("SELECT n FROM t").fetchall()) == [(7,)], rows)
 
 
-@known_issue("a column with any quotient counts as one")
 def test_flight_rounds_no_exact_numeric_in_a_column_that_has_a_quotient(node):
-    exact = Decimal("9876543210.123456789012")
-    node.sql(f"CREATE TABLE t (amount numeric); INSERT INTO t VALUES ({exact})")
+    union = "SELECT amount FROM t UNION ALL SELECT amount / 7 FROM t"
+    node.sql("CREATE TABLE t (amount numeric, n int); INSERT INTO t VALUES (9876543210.123456789012, 0), (1, 3)")
+    node.sql(f"CREATE MATERIALIZED VIEW stored AS {union}")
+    mixed = [union, "TABLE stored", "SELECT CASE WHEN n > 0 THEN amount / n ELSE amount END FROM t"]
+    mixed += ["SELECT -coalesce(amount / nullif(n, 0), amount) FROM t"]
+    rounded = ["SELECT coalesce(avg(amount), 0) FROM t", "SELECT count(*) FROM t UNION ALL SELECT avg(n) FROM t"]
+    rounded += ["SELECT amount + amount / 7 FROM t", "SELECT CASE WHEN n > 0 THEN amount / n ELSE 0 END FROM t"]
     with flight.connect(node.node(1)) as connection, connection.cursor() as cursor:
-        try:
-            cursor.execute("SELECT amount FROM t UNION ALL SELECT amount / 7 FROM t")
-            rows = cursor.fetchall()
-        except adbc_driver_manager.Error as error:
-            assert "22003" in str(error)
-        else:
-            expect((exact,) in rows, rows)
+        for query in mixed + rounded:
+            cursor.execute(query)
+            expected = [it if query in mixed else float(it) for (it,) in node.sql(query)]
+            assert sorted(it for (it,) in cursor.fetchall()) == sorted(expected), query
 
 
 @known_issue("a column of Parquet has one scale")

@@ -16,6 +16,7 @@ use crate::table::UserTable;
 pub(crate) const CHANGED: &str = "#changed";
 const MODIFIERS: &str = "trefoil.modifiers";
 const ROUNDED: &str = "trefoil.rounded";
+const MIXED: &str = "trefoil.mixed";
 const OF_THE_CLOCK: &str = "trefoil.of_the_clock";
 const ORIGIN: &str = "trefoil.origin";
 
@@ -48,6 +49,8 @@ pub enum Digits {
     Long,
     /// It comes of a quotient, a mean or the like.
     Rounded,
+    /// Some of its values are rounded, and others long.
+    Mixed,
 }
 
 /// The digits of materialized views' columns, by their tables and positions. Only the views' queries tell them.
@@ -61,6 +64,7 @@ pub(crate) fn digits_of<'a>(
 ) -> Vec<Digits> {
     let definitions = Definitions::of(plan, stored);
     let digits = |expr| match () {
+        () if definitions.is_mixed(expr) => Digits::Mixed,
         () if definitions.is_rounded(expr) => Digits::Rounded,
         () if definitions.is_long(expr) => Digits::Long,
         () => Digits::Short,
@@ -77,6 +81,11 @@ pub fn modifiers(field: &Field) -> Vec<i32> {
 /// Whether a [described] column of numerics comes of a quotient, a mean or the like.
 pub fn is_rounded(field: &Field) -> bool {
     field.metadata().contains_key(ROUNDED)
+}
+
+/// Whether only some of its values do, and others may have more digits than a double, all of which count.
+pub fn is_mixed(field: &Field) -> bool {
+    field.metadata().contains_key(MIXED)
 }
 
 /// Whether a [described] column of times is computed from `now()` or the like.
@@ -104,7 +113,8 @@ pub fn described(schema: &Schema, plan: &LogicalPlan, stored: &StoredDigits) -> 
         }
         let ty = Type::of(field.data_type()).map(|it| it.element().unwrap_or(it));
         if ty == Some(Type::Numeric) && definitions.is_rounded(&column) {
-            metadata.insert(ROUNDED.into(), String::new());
+            let mark = if definitions.is_mixed(&column) { MIXED } else { ROUNDED };
+            metadata.insert(mark.into(), String::new());
         }
         let is_clock = |it: &Expr| matches!(called(it), Some(("now" | "statement_timestamp", _)));
         if field.data_type().is_temporal() && definitions.comes_of(&column, is_clock) {
@@ -113,6 +123,15 @@ pub fn described(schema: &Schema, plan: &LogicalPlan, stored: &StoredDigits) -> 
         Field::clone(field).with_metadata(metadata)
     });
     Schema::new(Vec::from_iter(fields))
+}
+
+/// That of the function which an expression calls, if any.
+fn name_of(expr: &Expr) -> &str {
+    match expr {
+        Expr::AggregateFunction(call) => call.func.name(),
+        Expr::WindowFunction(call) => call.fun.name(),
+        _ => called(expr).map_or("", |it| it.0),
+    }
 }
 
 /// The table that a bound plan stands for, with or without changes that have yet to be saved.
@@ -140,6 +159,8 @@ struct Definitions {
     long: HashSet<Column>,
     /// The stored columns that may hold quotients.
     derived: HashSet<Column>,
+    /// Those of them that may hold long numbers too.
+    mixed: HashSet<Column>,
     /// The casts of floats to numerics, which round them.
     of_floats: HashSet<Expr>,
     /// The divisions of integers, which have no digits to choose.
@@ -191,6 +212,10 @@ impl Definitions {
                 match stored.get(&(source.entry.id, at)).unwrap_or(&own) {
                     Digits::Rounded => self.derived.extend([column.clone()]),
                     Digits::Long => self.long.extend([column.clone()]),
+                    Digits::Mixed => {
+                        self.derived.insert(column.clone());
+                        self.mixed.insert(column.clone());
+                    }
                     Digits::Short => {}
                 }
             }
@@ -311,16 +336,39 @@ impl Definitions {
 
     fn is_rounded(&self, expr: &Expr) -> bool {
         self.is_product_of_short_numbers(expr)
-            || self.takes_value_of(expr, |part| {
-                part.try_as_col().is_some_and(|it| self.derived.contains(it))
-                    || self.of_floats.contains(part)
-                    || !self.whole.contains(part)
-                        && INEXACT.contains(&match part {
-                            Expr::AggregateFunction(call) => call.func.name(),
-                            Expr::WindowFunction(call) => call.fun.name(),
-                            _ => called(part).map_or("", |it| it.0),
-                        })
-            })
+            || self.takes_value_of(expr, |part| self.rounds(part))
+    }
+
+    /// Whether its outermost step chooses its digits.
+    fn rounds(&self, expr: &Expr) -> bool {
+        expr.try_as_col().is_some_and(|it| self.derived.contains(it))
+            || self.of_floats.contains(expr)
+            || !self.whole.contains(expr) && INEXACT.contains(&name_of(expr))
+    }
+
+    /// Whether it is rounded, but a long number can also reach it past all that rounds.
+    fn is_mixed(&self, expr: &Expr) -> bool {
+        let (mut left, mut seen) = (vec![expr], HashSet::new());
+        let mut has_long = false;
+        while let Some(part) = left.pop().filter(|_| !has_long) {
+            has_long = part.try_as_col().is_some_and(|it| self.mixed.contains(it));
+            // No count has more digits than a double.
+            if self.rounds(part) || name_of(part) == "count" {
+                continue;
+            }
+            let mut sources = self.sources(part, &mut seen);
+            let chooses = matches!(part, Expr::Case(_) | Expr::Column(_) | Expr::WindowFunction(_))
+                || ["first_present", "greatest", "least"].contains(&name_of(part));
+            if !chooses {
+                sources.retain(|it| it.as_literal().is_none());
+            }
+            match sources.len() {
+                1 => left.extend(sources),
+                2.. if chooses => left.extend(sources),
+                _ => has_long |= !self.is_rounded(part) && self.is_long(part),
+            }
+        }
+        has_long && self.is_rounded(expr)
     }
 
     /// Whether any part that gives an expression its value passes a test. Conditions and keys only choose among values.
@@ -330,24 +378,30 @@ impl Definitions {
             if test(expr) {
                 return true;
             }
-            left.extend(self.behind(expr, &mut seen).unwrap_or_default());
-            match expr {
-                Expr::Case(it) => {
-                    left.extend(it.when_then_expr.iter().map(|it| &*it.1));
-                    left.extend(it.else_expr.as_deref());
-                }
-                Expr::AggregateFunction(it) => left.extend(it.params.args.first()),
-                // The third is the default of `lag` and `lead`.
-                Expr::WindowFunction(it) => left.extend(it.params.args.iter().step_by(2)),
-                _ => {
-                    let _ = expr.apply_children(|child| {
-                        left.push(child);
-                        Ok(TreeNodeRecursion::Continue)
-                    });
-                }
-            }
+            left.extend(self.sources(expr, &mut seen));
         }
         false
+    }
+
+    /// The parts that give an expression its value directly.
+    fn sources<'a>(&'a self, expr: &'a Expr, seen: &mut HashSet<Column>) -> Vec<&'a Expr> {
+        let mut all = Vec::from_iter(self.behind(expr, seen).unwrap_or_default());
+        match expr {
+            Expr::Case(it) => {
+                all.extend(it.when_then_expr.iter().map(|it| &*it.1));
+                all.extend(it.else_expr.as_deref());
+            }
+            Expr::AggregateFunction(it) => all.extend(it.params.args.first()),
+            // The third is the default of `lag` and `lead`.
+            Expr::WindowFunction(it) => all.extend(it.params.args.iter().step_by(2)),
+            _ => {
+                let _ = expr.apply_children(|child| {
+                    all.push(child);
+                    Ok(TreeNodeRecursion::Continue)
+                });
+            }
+        }
+        all
     }
 
     /// Whether any part of what an expression is computed from passes a test.

@@ -2,6 +2,7 @@
 //!
 //! A column that is declared with more digits than a double has goes as decimals. Any other goes as doubles, and a
 //! value that this would change is refused, unless it is a quotient or the like, and so was rounded already.
+//! Nothing tells such a value from a long exact one, so a column that may have both goes as the widest decimals.
 
 use arrow::array::ArrayRef;
 use arrow::compute::{CastOptions, cast_with_options};
@@ -11,6 +12,9 @@ use trefoil_model::{DateOrder, Error, ErrorKind, Result};
 use trefoil_plan::provenance;
 use trefoil_scalar::text::excerpt;
 use trefoil_scalar::{Type, Value, convert, numerics_as_doubles};
+
+/// The precision and the scale of a [mixed](provenance::is_mixed) column.
+const WIDEST: [i32; 2] = [76, 38];
 
 /// What was known of a column when its statement was described.
 #[derive(Clone, Message)]
@@ -42,7 +46,10 @@ pub(super) fn decimals(modifiers: &[i32]) -> Option<DataType> {
 
 impl Form {
     pub fn of(column: usize, field: &Field) -> Option<Self> {
-        let [precision, scale] = provenance::modifiers(field).try_into().unwrap_or_default();
+        let is_mixed =
+            provenance::is_mixed(field) && Type::of(field.data_type()) == Some(Type::Numeric);
+        let declared = provenance::modifiers(field).try_into().ok();
+        let [precision, scale] = declared.or(is_mixed.then_some(WIDEST)).unwrap_or_default();
         let (column, is_rounded) = (column as u32, provenance::is_rounded(field));
         holds_numerics(field).then_some(Self { column, precision, scale, is_rounded })
     }
@@ -53,6 +60,9 @@ impl Form {
 
     pub fn sent(&self, numerics: &ArrayRef) -> Result<ArrayRef> {
         if let Some(ty) = self.decimals() {
+            if [self.precision, self.scale] == WIDEST {
+                Value::all_of(numerics)?.iter().try_for_each(check_fits_the_widest)?;
+            }
             let texts = convert(numerics, &DataType::Utf8, &"UTC".into(), DateOrder::default())?;
             let options = CastOptions { safe: false, ..Default::default() };
             return cast_with_options(&texts, &ty, &options).map_err(|_| unfit("NaN", "decimal"));
@@ -67,6 +77,16 @@ fn check_is_a_double(value: &Value) -> Result<()> {
     match value {
         Value::Array(items) => items.iter().try_for_each(check_is_a_double),
         Value::Numeric(it) if !it.is_a_double() => Err(unfit(&excerpt(&it.to_string()), "double")),
+        _ => Ok(()),
+    }
+}
+
+fn check_fits_the_widest(value: &Value) -> Result<()> {
+    let scale = i64::from(WIDEST[1]);
+    match value {
+        Value::Numeric(it) if it.scale() > Some(scale) && it.trimmed().scale() > Some(scale) => {
+            Err(unfit(&excerpt(&it.to_string()), "decimal"))
+        }
         _ => Ok(()),
     }
 }

@@ -227,6 +227,26 @@ impl Rules {
             && self.table.tags.contains(&column)
     }
 
+    /// Whether a text is the one usual spelling of what a column that [converts](Self::converts) stores for it.
+    pub fn is_usual_spelling(&self, column: usize, text: &str) -> bool {
+        let Some((ty, modifiers)) = &self.columns[column].ty else { return true };
+        let Ok(value) =
+            trefoil_scalar::assign(&text.into(), Type::Text, (*ty, modifiers), self.style)
+        else {
+            return false;
+        };
+        let shown = text::shown(&value, *ty, Zone::UTC);
+        match ty {
+            Type::Bool => ["true", "false"].contains(&text),
+            // Any zone names the same instant.
+            Type::Timestamptz if modifiers.is_empty() => {
+                super::nanoseconds_in(text.as_bytes()).unwrap_or(0) == 0
+            }
+            Type::Timestamp => shown == text.replace('T', " "),
+            _ => shown == text,
+        }
+    }
+
     fn stored(&self, column: usize, value: &Value, from: Type) -> Result<Value<'static>> {
         let (Some((ty, modifiers)), false) = (&self.columns[column].ty, value.is_null()) else {
             return Ok(Value::Null);

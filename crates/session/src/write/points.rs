@@ -81,6 +81,8 @@ struct Target {
     names: BTreeMap<ShardKey, ShardKey>,
     /// Whether some line has had loose tags.
     has_loose_series: bool,
+    /// Whether a line may have some just by the values of its tags.
+    respells_tags: bool,
     /// The series that the feeds have not noted as loose, each with its lines that have loose tags.
     new_loose_series: BTreeMap<ShardKey, Vec<u32>>,
     /// The columns of integers for which a line has one that a double would round.
@@ -282,6 +284,11 @@ impl Target {
             measurement: measurement.into(),
             rows: load.builder(&all),
             scopes: load.scopes()?,
+            respells_tags: load
+                .table
+                .tags
+                .iter()
+                .any(|&it| !load.table.hides(it) && loose::respells(&load.table, it)),
             has_loose_series: loose::are_noted_in(&feeds),
             load,
             feeds,
@@ -327,8 +334,9 @@ impl Target {
         if let Some(names) = names.filter(|_| !is_refused) {
             self.names.extend(names);
         }
-        let is_like_a_plain_one =
-            above.is_some_and(|it| it.loose_tags == 0) && !self.has_loose_series;
+        let is_like_a_plain_one = above.is_some_and(|it| it.loose_tags == 0)
+            && !self.has_loose_series
+            && !self.respells_tags;
         let has_none = is_refused || self.is_ordinary() || is_like_a_plain_one;
         let loose_tags = if has_none { 0 } else { self.number_loose_tags(point, line) };
         let names = point.pairs.iter().map(|it| &*it.0).zip(self.columns.iter().copied());
@@ -517,9 +525,9 @@ fn takes_any_text(table: &Table, column: usize) -> bool {
 fn would_replace(other: &str) -> Error {
     ErrorKind::BadData
         .error(format!(
-            "it would replace {other}, since a tag is not in the table's key, or a field is"
+            "it would replace {other}, since a tag is not in the table's key, or a field is, or a tag is stored with another spelling"
         ))
-        .with_hint("Send the columns of the key as tags, and the others as fields.")
+        .with_hint("Send the columns of the key as tags, and the others as fields. To keep 7 and 07 apart, make their tag a text. Correct such rows with SQL.")
 }
 
 pub(super) fn would_round(column: &str) -> Error {

@@ -1,7 +1,7 @@
 //! Keeps apart the lines that share a key, although to their senders they are of different series.
 //!
-//! A line's tags are *loose* if they are not just its key: a tag names a value column, or a field names a column of the
-//! key. Such a line may change no stored value. Nor may any later line of its series, which the table's feeds note
+//! A line's tags are *loose* if they are not just its key: a tag names a value column, a field names a column of the
+//! key, or a tag is stored with another spelling, as `07` is for an integer. Such a line may change no stored value. Nor may any later line of its series, which the table's feeds note
 //! once the line is saved, and before it is confirmed.
 
 use std::collections::BTreeMap;
@@ -9,7 +9,7 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use trefoil_catalog::Feeds;
-use trefoil_model::{Result, ShardKey, Tag};
+use trefoil_model::{ColumnType, Result, ShardKey, Table, Tag};
 
 use super::Target;
 use super::feed::hash;
@@ -28,7 +28,30 @@ pub(super) fn are_noted_in(feeds: &Feeds) -> bool {
     !feeds.names.is_empty() && feeds.names.contains_key(&any_series())
 }
 
+/// Whether several texts may be stored as one value of a column.
+pub(super) fn respells(table: &Table, column: usize) -> bool {
+    table.columns[column].ty != ColumnType::Text || table.converted(column).is_some()
+}
+
+/// Whether the text of an integer is as it would be printed.
+fn is_usual_integer(text: &str) -> bool {
+    let digits = text.strip_prefix('-').unwrap_or(text);
+    text == "0" || !digits.starts_with('0') && digits.bytes().all(|it| it.is_ascii_digit())
+}
+
 impl Load {
+    /// Whether a tag of the key is stored as another text would be too.
+    fn is_respelt(&self, column: usize, text: &str) -> bool {
+        match self.rules.as_ref().filter(|it| it.converts(column)) {
+            Some(rules) => !rules.is_usual_spelling(column, text),
+            None => {
+                column != self.table.time
+                    && respells(&self.table, column)
+                    && !is_usual_integer(text)
+            }
+        }
+    }
+
     /// Adds to the table's `feeds` each of these series that has one of its loose lines among the `saved`.
     pub(super) async fn note_loose_series(
         &mut self,
@@ -57,6 +80,9 @@ impl Target {
         let hashes = pairs.enumerate().filter_map(|(at, ((_, value), &column))| {
             match (at < point.tags, self.rows.is_key(column), value) {
                 (true, false, Value::Text(text)) => Some(hasher.hash_one((column, text))),
+                (true, true, Value::Text(text)) if self.load.is_respelt(column, text) => {
+                    Some(hasher.hash_one((column, text)))
+                }
                 (false, true, _) => Some(hasher.hash_one(column)),
                 _ => None,
             }
