@@ -7,7 +7,7 @@ import psycopg
 import pytest
 
 from harness import trefoil, wait_until
-from harness.known_issues import StillBroken, known_issue
+from harness.known_issues import StillBroken, known_under_load
 from harness.steps.final_buckets import (
     DAYS,
     LATE,
@@ -118,13 +118,25 @@ def test_a_drop_first_stores_all_buckets_even_the_present_one(db, drop):
     assert rows(db) == before and len(before) == 2
 
 
-@known_issue("a backup stores no buckets")
 def test_an_aggregate_that_is_restored_alone_from_a_backup_has_the_present_bucket(db, tool):
     run(db, READINGS, DAILY, FRESH)
     tool("backup")
     tool("restore", "--table", "daily", "--as", "earlier")
-    if rows(db, "TABLE earlier") != rows(db):
-        raise StillBroken("it lacks the bucket")
+    assert rows(db, "TABLE earlier") == rows(db) != []
+
+
+@known_under_load("no writer waits for a backup, so the bucket is open again by its snapshot")
+def test_so_does_one_whose_table_is_written_throughout_the_backup(db, tool):
+    run(db, READINGS, DAILY, FRESH)
+    with ThreadPoolExecutor(1) as pool:
+        backup = pool.submit(tool, "backup")
+        while not backup.done():
+            db.execute(FRESH)
+    backup.result()
+    tool("restore", "--table", "daily", "--as", "earlier")
+    tool("restore", "--table", "r", "--as", "raw")
+    if rows(db, "TABLE earlier") != rows(db, DAYS.replace("FROM r", "FROM raw")):
+        raise StillBroken("it lacks rows")
 
 
 def test_an_aggregate_stays_in_the_trash_for_as_long_as_its_table(db):

@@ -19,7 +19,10 @@ impl Session {
         };
         match request.action {
             Action::Restore { .. } => self.define(work).await?,
-            Action::Backup { .. } => work.await.map_err(recency::for_unpinned)?,
+            Action::Backup { .. } => {
+                Box::pin(self.store_before_backup()).await;
+                work.await.map_err(recency::for_unpinned)?
+            }
             Action::Verify { .. } => work.await?,
         }
         Ok(report(&done))

@@ -6,6 +6,6 @@
 
 **Cause.** Without its table an aggregate has only what it has stored.
 
-**Fix.** A drop of a table or a column first stores all buckets, ended or not. It gives up after 20 s or an error, since a drop must work on a full disk. An aggregate that is restored alone from a backup still lacks them.
+**Fix.** A drop of a table or a column first stores all buckets, ended or not. It gives up after 20 s or an error, since a drop must work on a full disk. [A backup](../backups/aggregate-restored-alone.md) does the same.
 
 **Test.** `test_a_drop_first_stores_all_buckets_even_the_present_one`.

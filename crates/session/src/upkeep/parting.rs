@@ -1,4 +1,5 @@
-//! Stores an aggregate's buckets before a drop parts it from its table, since it then has no others.
+//! Stores an aggregate's buckets before a drop parts it from its table, since it then has no others. So would a restore of
+//! it alone, and so they are stored before a backup too.
 
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use trefoil_model::{ColumnEdit, Edit, Error, Result, TableId, TimeRange};
 use super::keeping::is_of_the_query;
 use crate::Session;
 
-/// A drop must work whatever keeps buckets from being stored, a full disk above all. The rows stay in the trash.
+/// A drop or a backup must work whatever keeps buckets from being stored, a full disk above all. The rows stay in the trash, or in the backup.
 const PATIENCE: Duration = Duration::from_secs(20);
 
 impl Session {
@@ -34,6 +35,25 @@ impl Session {
                     }
                 }
             }
+        }
+    }
+
+    /// For all aggregates. No writer waits for a backup, so a bucket that keeps getting rows is not stored.
+    pub(crate) async fn store_before_backup(&self) {
+        let catalog = self.engine.cluster().catalog();
+        let all = catalog.tables_at(catalog.changed).filter(|it| it.table.continuous().is_some());
+        let storing = async {
+            for view in Vec::from_iter(all) {
+                if let Err(error) | Ok(Some(error)) = self.store_what_it_can(view.id).await {
+                    tracing::warn!(
+                        "\"{}\" has not stored all its buckets before a backup: {error}",
+                        view.table.name
+                    );
+                }
+            }
+        };
+        if self.check_writable().is_ok() {
+            let _ = tokio::time::timeout(PATIENCE, storing).await;
         }
     }
 
