@@ -19,9 +19,7 @@ In `test_large_overwrites_are_held_back_while_most_replicas_are_far_behind` no w
 
 On a busy host, a node that had lost its leads to elections over lossy links once had none back 90 s after the links were mended. It usually takes up to 50 s. That is untraced.
 
-These were read in the code of format 20's fixes, and not reproduced:
+This was read in the code of format 20's fixes, and not reproduced: in `REPEATABLE READ`, a transaction that only truncates an *empty* table has nothing to commit. So it gets no `40001` if its later snapshot shows another's new row there. That row rightly stays.
 
-- The catalog [locks an aggregate](bugs/security/stored-rows-outlasted-the-check-of-their-sources.md) that loses a table which its owner may not read. It passes over one whose owner has been dropped.
-- A `COPY` that is under way goes on after its user's password is replaced.
-- An `UPDATE` that moves a row in time may race with the keeping of the group that it moves to.
-- In `REPEATABLE READ`, a transaction that only truncates an *empty* table has nothing to commit. So it gets no `40001` if its later snapshot shows another's new row there. That row rightly stays.
+Three other leads from that reading have been followed. [Two](bugs/security/aggregate-of-a-dropped-owner.md) were [bugs](bugs/statistics/moved-row-counted-twice.md).
+A `COPY` does not go on after its user's password is replaced: it checks its user with each snapshot, and so within a second (`test_a_copy_that_is_under_way_ends_once_its_users_password_is_replaced`).
