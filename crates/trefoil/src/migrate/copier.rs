@@ -210,7 +210,13 @@ impl Copier {
             self.send_all(transfer, &of_source, present, &mut outcome).await?;
         let there = Digest::of(&self.target.client, transfer, &of_target).await?;
         let spared = spared + if there == sent { 0 } else { passed_over };
-        if spared > 0 {
+        if spared == passed_over && passed_over > 0 && there.rows < sent.rows {
+            outcome.failures.push(format!(
+                "{} rows were sent, but the {} that are there are fewer: some of the source's have the same key",
+                count(sent.rows),
+                count(there.rows)
+            ));
+        } else if spared > 0 {
             outcome.failures.push(format!(
                 "{} rows have other values in the target, which were kept, since clients may have \
                  written them, unless the source has several rows with the same key. If the source's \
