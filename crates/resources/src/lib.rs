@@ -1,6 +1,7 @@
 //! What a process has only one of: its memory, and the metrics that describe it.
 //!
 //! - [`Budget`] cuts the one `--memory` setting into a [`Share`] for each thing that holds memory.
+//! - An [`Account`] bounds memory that is taken before it is allocated, by a [`Charge`] that lives as long as it does.
 //! - [`Governor`] keeps the whole within the budget, including what no share counts.
 //! - [`Cache`] is the one type of cache. Each has a name, is bounded by its bytes, and counts its hits.
 //! - [`metrics`] lists everything that is counted or timed, and writes it out for Prometheus.
@@ -8,6 +9,8 @@
 //! The budget and the metrics are process-wide, since a node is a process and the kernel limits its memory
 //! as one. Nothing here starts a thread or knows what a row is.
 
+mod account;
+pub mod accounts;
 mod budget;
 mod cache;
 #[cfg(target_os = "linux")]
@@ -19,6 +22,7 @@ mod priority;
 mod spare_time;
 mod usage;
 
+pub use account::{Account, Charge};
 pub use budget::{Budget, Share};
 pub use cache::{Cache, CacheReport, cache_reports};
 #[cfg(target_os = "linux")]

@@ -23,9 +23,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 use trefoil_model::PartitionId;
-use trefoil_resources::{Budget, Share, is_short};
-
-use crate::runtime::account::{Account, Charge};
+use trefoil_resources::{Account, Budget, Charge, Share, is_short};
 
 /// While the node is short of memory, the memtables make do with this fraction of their share.
 const WHEN_SHORT: usize = 4;

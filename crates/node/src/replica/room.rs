@@ -10,10 +10,10 @@ use std::time::Duration;
 
 use tokio::time::timeout;
 use trefoil_model::LogIndex;
+use trefoil_resources::Charge;
 
 use super::Replica;
 use super::memtables::Memtables;
-use crate::runtime::account::Charge;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// Once no flush has ended for this long, a replica that a query waits for may overdraw the account.

@@ -11,7 +11,8 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-pub(crate) struct Account {
+/// Some memory that many share.
+pub struct Account {
     limit: usize,
     state: Mutex<State>,
 }
@@ -26,7 +27,7 @@ struct State {
 }
 
 /// Some bytes of an account.
-pub(crate) struct Charge {
+pub struct Charge {
     account: Arc<Account>,
     bytes: usize,
 }
@@ -60,8 +61,24 @@ impl State {
 }
 
 impl Account {
+    /// An account of so many bytes.
     pub fn new(limit: usize) -> Arc<Self> {
         Arc::new(Self { limit, state: Mutex::default() })
+    }
+
+    /// The bytes that it has for all its charges together.
+    pub fn limit(&self) -> usize {
+        self.limit
+    }
+
+    /// The bytes that they hold.
+    pub fn used(&self) -> usize {
+        self.state.lock().used
+    }
+
+    /// The part of the limit that each charge would have if all had the same. It takes no lock.
+    pub fn equal_part(self: &Arc<Self>) -> usize {
+        self.limit / Arc::strong_count(self).saturating_sub(1).max(1)
     }
 
     /// A charge of no bytes.
@@ -114,6 +131,11 @@ impl Account {
 }
 
 impl Charge {
+    /// What it holds.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     /// Makes it at least so many bytes, unless that means waiting. Says whether it has them.
     pub fn try_raise_to(&mut self, bytes: usize) -> bool {
         let (account, more) = (&self.account, bytes.saturating_sub(self.bytes));
