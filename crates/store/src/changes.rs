@@ -7,6 +7,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::RwLock;
 use trefoil_model::{ColumnType, Result, Stamp, Table, Tag, TimeRange};
+use trefoil_resources::accounts::TOUCHES;
+use trefoil_resources::{Account, Charge};
 
 use crate::View;
 use crate::memtable::Chunk;
@@ -15,6 +17,8 @@ use crate::series::Selection;
 
 /// The touches that are remembered: some minutes of a busy partition.
 const REMEMBERED: usize = 8192;
+/// So many bytes of them are part of what every replica keeps. More are charged to [`TOUCHES`], in steps of this size.
+const UNCHARGED_BYTES: usize = 16 << 10;
 /// A write is described by at most so many touches.
 const TOUCHES_PER_WRITE: usize = 32;
 /// One to an ordinary table may be described by so many, each of series that are so near one another.
@@ -69,6 +73,14 @@ impl Edit {
 impl Touch {
     fn around(time: TimeRange, series: [u32; 2]) -> Self {
         Self { stamp: Stamp::default(), time, series, edit: None, new_rows: None }
+    }
+
+    /// About its memory.
+    fn bytes(&self) -> usize {
+        let of_edit = |it: &Arc<Edit>| {
+            2 * size_of::<Edit>() + size_of_val(&*it.new) + it.old.as_deref().map_or(0, size_of_val)
+        };
+        size_of::<Self>() + self.edit.as_ref().map_or(0, of_edit)
     }
 
     /// Whether the two boxes may have a key in common.
@@ -168,6 +180,36 @@ struct Recent {
     /// Every write stamped after this is here. None until there has been one.
     since: Option<Stamp>,
     touches: VecDeque<Touch>,
+    /// The memory of those.
+    bytes: usize,
+    charge: Option<Charge>,
+}
+
+impl Recent {
+    fn forget_oldest(&mut self) {
+        if let Some(oldest) = self.touches.pop_front() {
+            (self.since, self.bytes) = (Some(oldest.stamp), self.bytes - oldest.bytes());
+        }
+    }
+
+    /// Takes room for its touches, up to an equal part of an account, and forgets those that have none.
+    fn fit_into(&mut self, account: &Arc<Account>) {
+        let charge = self.charge.get_or_insert_with(|| account.open());
+        let most = account.equal_part() / UNCHARGED_BYTES * UNCHARGED_BYTES;
+        match charge.bytes() > most {
+            true => charge.set(most),
+            false => {
+                _ = charge.try_raise_to(most.min(self.bytes / UNCHARGED_BYTES * UNCHARGED_BYTES))
+            }
+        }
+        let room = UNCHARGED_BYTES + charge.bytes();
+        while self.bytes > room {
+            self.forget_oldest();
+        }
+        if self.touches.capacity() > 4 * self.touches.len() {
+            self.touches.shrink_to(2 * self.touches.len());
+        }
+    }
 }
 
 impl Default for Changes {
@@ -181,12 +223,16 @@ impl Changes {
     /// Notes the write that follows the one stamped `previous`, before any view has it.
     pub fn record(&self, previous: Stamp, stamp: Stamp, touches: Touches) {
         let recent = &mut *self.recent.write();
-        let since = recent.since.get_or_insert(previous);
+        recent.since.get_or_insert(previous);
         for touch in touches.0 {
             if recent.touches.len() == REMEMBERED {
-                *since = recent.touches.pop_front().map_or(*since, |forgotten| forgotten.stamp);
+                recent.forget_oldest();
             }
+            recent.bytes += touch.bytes();
             recent.touches.push_back(Touch { stamp, ..touch });
+        }
+        if recent.bytes > UNCHARGED_BYTES {
+            recent.fit_into(&TOUCHES);
         }
     }
 
@@ -194,7 +240,7 @@ impl Changes {
     pub fn forget(&self) {
         let recent = &mut *self.recent.write();
         recent.since = recent.touches.back().map(|it| it.stamp).or(recent.since);
-        recent.touches = VecDeque::new();
+        (recent.touches, recent.bytes, recent.charge) = Default::default();
     }
 
     /// Boxes outside which these series have the same rows in `time` at both stamps, if that is known. Neither
@@ -261,5 +307,32 @@ impl View {
         keys.sort_unstable();
         keys.dedup();
         Ok(Some(keys.into_iter().cloned().collect()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn replicas_remember_equal_parts_of_one_account_and_say_what_they_have_forgotten() {
+        let (account, mut all) = (Account::new(1 << 20), Vec::<Recent>::new());
+        let edit = Arc::new(Edit { old: None, new: vec![None; 8].into() });
+        for stamp in (1..20_000).map(Stamp) {
+            all.resize_with(1 + stamp.0 as usize / 4000, Recent::default);
+            for recent in &mut all {
+                let around = Touch::around(TimeRange::default(), [0, 0]);
+                let touch = Touch { stamp, edit: Some(edit.clone()), ..around };
+                recent.bytes += touch.bytes();
+                recent.touches.push_back(touch);
+                recent.fit_into(&account);
+            }
+            let held: usize = all.iter().map(|it| it.bytes.saturating_sub(UNCHARGED_BYTES)).sum();
+            assert!(held <= account.used() && account.used() <= account.limit());
+        }
+        for recent in &all {
+            assert!(recent.bytes > account.limit() / all.len() * 9 / 10);
+            assert_eq!(recent.since, Some(Stamp(recent.touches[0].stamp.0 - 1)));
+        }
     }
 }
