@@ -100,6 +100,8 @@ pub struct Version {
     /// A write finds the rows that are live at this stamp. It is [`Visibility::NEVER`], except in a
     /// [branch](crate::transaction::branch).
     pub present: Stamp,
+    /// Covers the memory that a branch does not share with its replica, for as long as any view has it.
+    pub charge: Option<Arc<parking_lot::Mutex<trefoil_resources::Charge>>>,
     pub changes: Arc<Changes>,
     pub repeats: Arc<Repeats>,
     pub alarm: Arc<Alarm>,
@@ -130,6 +132,7 @@ impl Version {
             transactions: Arc::default(),
             flushed_transactions: Arc::default(),
             present: Visibility::NEVER,
+            charge: None,
             changes: Arc::default(),
             repeats: Arc::default(),
             alarm: Arc::default(),

@@ -3,17 +3,26 @@
 //!
 //! A branch can always be made again from the staged parts. Recent ones are cached, so that a transaction's next
 //! statement applies only the parts that it has added.
+//!
+//! A branch that finds no room in the account [`BRANCHES`] has the idle ones dropped, and waits. A scan holds its branches of
+//! many partitions at once, so several could wait for each other for ever. Therefore the transaction that has been making
+//! branches for the longest may overdraw the account, and so may any small branch.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
-use trefoil_model::{Content, PartitionId, Parts, Result, Staged, Stamp, Threshold, TransactionId};
-use trefoil_resources::Budget;
+use trefoil_model::{
+    Content, ErrorKind, PartNumbers, PartitionId, Parts, Result, Staged, Stamp, Threshold,
+    TransactionId,
+};
+use trefoil_resources::Charge;
+use trefoil_resources::accounts::BRANCHES;
 use trefoil_store::{Judgement, TransactionBranch, View};
 
 use super::Replica;
@@ -27,8 +36,15 @@ use crate::runtime::threads::blocking;
 const CATCH_UP_PATIENCE: Duration = Duration::from_secs(5);
 /// Work on fewer decoded bytes than this does not queue behind larger work.
 const SMALL_BYTES: usize = 1 << 20;
-/// The cached branches may take this share of the node's budget.
-const BUDGET_SHARE: u64 = 16;
+/// The cached branches may take this share of the account.
+const CACHED_SHARE: usize = 2;
+/// One transaction may overdraw the account by so many times its limit, which is enough for all the series that it may add.
+const OVERDRAFT_TIMES: usize = 2;
+/// A branch that lacks no more than this may overdraw it, by that many times the limit and once more.
+const SMALL_LACK: usize = 256 << 10;
+/// How often one that waits for room looks for other ways, and how long it waits while nobody gets any.
+const LOOK_EVERY: Duration = Duration::from_millis(20);
+const REFUSE_AFTER: Duration = Duration::from_secs(10);
 const MOST_CACHED: usize = 1024;
 /// A branch keeps its replica's old files and chunks, so an unused one is dropped after this long.
 const KEPT_FOR: Duration = Duration::from_secs(10);
@@ -204,31 +220,27 @@ impl LocalReplicas {
         staged: &Staged,
         purpose: Purpose,
     ) -> Result<View> {
-        let (Staged { transaction, parts, .. }, cache) =
-            (staged.clone(), self.context.branches.clone());
+        let Staged { transaction, parts, .. } = staged.clone();
         let (key, bytes) = ((replica.id, transaction), view.staged_bytes(transaction, &parts));
+        let cache = &self.context.branches;
         // A statement's scans of one partition come together, and only the first makes the branch.
-        let mut slot = cache.slot(key).lock_owned().await;
-        let make = move || {
-            let serves = |it: &TransactionBranch| match &purpose {
-                _ if it.is_based_on(&view, snapshot) => Ok(true),
-                Purpose::Query => Ok(false),
-                Purpose::Verdict(rows) => {
-                    view.has_any_key_changed(rows, it.snapshot()).map(|it| !it)
+        let (mut slot, mut room) = (cache.slot(key).lock_owned().await, None);
+        let maker = cache.maker(transaction);
+        let order = Arc::new(Order { replica, view, snapshot, transaction, parts, purpose });
+        loop {
+            let order = order.clone();
+            let make = move || (order.advance(&mut slot, room), slot);
+            let (lack, back) = self.work_on(bytes, make).await;
+            slot = back;
+            let lack = lack?;
+            match (lack, slot.as_ref().expect("it is kept unless it has failed")) {
+                (Some(lack), _) => room = Some(maker.room(lack).await?),
+                (None, branch) => {
+                    cache.note_use(key, branch.bytes());
+                    return Ok(branch.view());
                 }
-            };
-            let mut branch = match slot.take().filter(|it| it.leads_to(&view, &parts)) {
-                Some(it) if serves(&it)? => it,
-                _ => view.branch(transaction, snapshot)?,
-            };
-            branch.extend(&replica.store, &view, &parts)?;
-            if let Purpose::Query = purpose {
-                branch.check_guards(&view)?;
             }
-            cache.note_use(key, branch.bytes());
-            Ok(slot.insert(branch).view())
-        };
-        self.work_on(bytes, make).await
+        }
     }
 
     async fn work_on<T: Send + 'static>(
@@ -240,6 +252,43 @@ impl LocalReplicas {
             true => blocking(job).await,
             false => self.context.branching.run(job).await,
         }
+    }
+}
+
+/// The branch that is wanted.
+struct Order {
+    replica: Arc<Replica>,
+    view: View,
+    snapshot: Stamp,
+    transaction: TransactionId,
+    parts: PartNumbers,
+    purpose: Purpose,
+}
+
+impl Order {
+    /// Makes it in a `slot`, from what is there if that serves. Gives the bytes that it lacks, if it needs more `room` to go on.
+    fn advance(
+        &self,
+        slot: &mut Option<TransactionBranch>,
+        room: Option<Charge>,
+    ) -> Result<Option<usize>> {
+        let Self { replica, view, snapshot, transaction, parts, purpose } = self;
+        let serves = |it: &TransactionBranch| match purpose {
+            _ if it.is_based_on(view, *snapshot) => Ok(true),
+            Purpose::Query => Ok(false),
+            Purpose::Verdict(rows) => view.has_any_key_changed(rows, it.snapshot()).map(|it| !it),
+        };
+        let mut branch = match slot.take().filter(|it| it.leads_to(view, parts)) {
+            Some(it) if serves(&it)? => it,
+            _ => view.branch(*transaction, *snapshot)?,
+        };
+        room.into_iter().for_each(|room| branch.give_room(room));
+        let lack = branch.extend(&replica.store, view, parts)?;
+        if let (None, Purpose::Query) = (lack, purpose) {
+            branch.check_guards(view)?;
+        }
+        *slot = Some(branch);
+        Ok(lack)
     }
 }
 
@@ -256,7 +305,63 @@ type Slot = Arc<tokio::sync::Mutex<Option<TransactionBranch>>>;
 
 /// A node's recent branches.
 #[derive(Default)]
-pub(super) struct Branches(Mutex<HashMap<Key, Cached>>);
+pub(super) struct Branches {
+    cached: Mutex<HashMap<Key, Cached>>,
+    makers: Mutex<Makers>,
+}
+
+/// The branches that are being made.
+#[derive(Default)]
+struct Makers {
+    /// The transaction of each, in the order in which they began.
+    in_order: BTreeMap<u64, TransactionId>,
+    /// When one that had to wait last got its room.
+    last_served: Option<Instant>,
+}
+
+/// One branch's place among those, until it is dropped.
+struct Maker<'a>(&'a Branches, u64, TransactionId);
+
+impl Drop for Maker<'_> {
+    fn drop(&mut self) {
+        self.0.makers.lock().in_order.remove(&self.1);
+    }
+}
+
+impl Maker<'_> {
+    /// Waits for so much room. Fails once no branch has had any for a while, as when idle cursors hold it.
+    async fn room(&self, bytes: usize) -> Result<Charge> {
+        let (&Self(all, _, transaction), limit, began) = (self, BRANCHES.limit(), Instant::now());
+        let mut in_turn = pin!(async {
+            if bytes > limit { std::future::pending().await } else { BRANCHES.take(bytes).await }
+        });
+        let room = loop {
+            let idle = all.take_idle();
+            blocking(move || drop(idle)).await;
+            let (is_first, since) = {
+                let Makers { in_order, last_served } = &*all.makers.lock();
+                let since = last_served.map_or(began, |it| it.max(began));
+                (in_order.values().next() == Some(&transaction), since)
+            };
+            let times = if bytes <= SMALL_LACK {
+                Some(OVERDRAFT_TIMES + 1)
+            } else {
+                is_first.then_some(OVERDRAFT_TIMES)
+            };
+            if let Some(room) = times.and_then(|times| BRANCHES.overdraw(bytes, times * limit)) {
+                break room;
+            } else if let Ok(room) = timeout(LOOK_EVERY, &mut in_turn).await {
+                break room;
+            } else if since.elapsed() > REFUSE_AFTER {
+                return Err(ErrorKind::OutOfMemory
+                    .error("a node has no memory left for reading the rows that transactions have changed")
+                    .with_hint("Commit before reading the table, close idle cursors, or give the nodes more --memory."));
+            }
+        };
+        all.makers.lock().last_served = Some(Instant::now());
+        Ok(room)
+    }
+}
 
 struct Cached {
     slot: Slot,
@@ -265,21 +370,33 @@ struct Cached {
 }
 
 impl Branches {
+    fn maker(&self, transaction: TransactionId) -> Maker<'_> {
+        let in_order = &mut self.makers.lock().in_order;
+        let place = in_order.last_key_value().map_or(0, |(last, _)| last + 1);
+        in_order.insert(place, transaction);
+        Maker(self, place, transaction)
+    }
+
+    /// Takes out those that nobody is extending.
+    fn take_idle(&self) -> Vec<(Key, Cached)> {
+        self.cached.lock().extract_if(|_, it| Arc::strong_count(&it.slot) == 1).collect()
+    }
+
     fn slot(&self, key: Key) -> Slot {
         let empty = || Cached { slot: Slot::default(), bytes: 0, last_use: Instant::now() };
-        self.0.lock().entry(key).or_insert_with(empty).slot.clone()
+        self.cached.lock().entry(key).or_insert_with(empty).slot.clone()
     }
 
     /// Notes the size of a branch that has just been used. Drops the least recently used others while there are too many.
     fn note_use(&self, key: Key, bytes: u64) {
         // Declared first, so that the branches are freed after the lock is.
         let mut dropped = Vec::new();
-        let mut all = self.0.lock();
+        let mut all = self.cached.lock();
         if let Some(cached) = all.get_mut(&key) {
             (cached.bytes, cached.last_use) = (bytes, Instant::now());
         }
         let mut total: u64 = all.values().map(|it| it.bytes).sum();
-        while (total > Budget::current().total() / BUDGET_SHARE || all.len() > MOST_CACHED)
+        while (total > (BRANCHES.limit() / CACHED_SHARE) as u64 || all.len() > MOST_CACHED)
             && let Some((&oldest, cached)) =
                 all.iter().filter(|it| *it.0 != key).min_by_key(|it| it.1.last_use)
         {
@@ -294,7 +411,7 @@ impl Branches {
             let is_in_use = Arc::strong_count(&cached.slot) > 1;
             !is_in_use && (cached.last_use.elapsed() > KEPT_FOR || !is_staged(key))
         };
-        let dropped = Vec::from_iter(self.0.lock().extract_if(is_done));
+        let dropped = Vec::from_iter(self.cached.lock().extract_if(is_done));
         drop(dropped);
     }
 }
@@ -303,7 +420,7 @@ impl Branches {
 pub(super) async fn keep_sweeping(local: Arc<LocalReplicas>) -> Result<()> {
     loop {
         tokio::time::sleep(KEPT_FOR / 10).await;
-        if local.context.branches.0.lock().is_empty() {
+        if local.context.branches.cached.lock().is_empty() {
             continue;
         }
         let local = local.clone();

@@ -13,7 +13,7 @@
 //! Only replicas that are in service give way, so nobody waits for memory that cannot come back.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -21,15 +21,12 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 use trefoil_model::{ErrorKind, PartitionId, Result};
 use trefoil_resources::Budget;
-use trefoil_store::{all_replacement_bytes, written_series_bytes};
+use trefoil_store::{all_replacement_bytes, written_series_bytes, written_series_limit};
 
 use super::Replica;
 use super::local::ReplicaContext;
 use crate::runtime::threads::{Pool, blocking};
 
-/// The percentage of the budget for the series of replicas that are awake. It is more than what
-/// [new ones](super::cardinality) are admitted to, so that replicas which are all in use do not take turns.
-const SERIES_PERCENT: u64 = 40;
 /// Applying waits while replacements take this share of the budget. Rewriting begins at half as much.
 const REPLACEMENTS_SHARE: u64 = 16;
 /// For how long a replica that must give way may first catch up with its log.
@@ -39,6 +36,8 @@ const PAUSE: Duration = Duration::from_millis(10);
 #[derive(Default)]
 pub(super) struct Eviction {
     replicas: Mutex<BTreeMap<PartitionId, Weak<Replica>>>,
+    /// How many of those were left when the ones that had gone were last taken out.
+    last_alive: AtomicUsize,
     /// Replicas get room for their series in the order in which they ask.
     queue: tokio::sync::Mutex<()>,
     /// The series of those that have got it, and do not count as awake yet.
@@ -60,7 +59,13 @@ impl Drop for Waking<'_> {
 
 impl Eviction {
     pub fn register(&self, replica: &Arc<Replica>) {
-        self.replicas.lock().insert(replica.id, Arc::downgrade(replica));
+        let mut replicas = self.replicas.lock();
+        replicas.insert(replica.id, Arc::downgrade(replica));
+        // A weak reference keeps its replica's allocation.
+        if replicas.len() > 2 * self.last_alive.load(Relaxed) {
+            replicas.retain(|_, replica| replica.strong_count() > 0);
+            self.last_alive.store(replicas.len(), Relaxed);
+        }
     }
 
     /// The replicas that are in service, but for some. To hold one delays its removal.
@@ -98,7 +103,7 @@ impl Eviction {
     /// Makes replicas of outgoing windows dormant until the series fit, or none is left that can be.
     async fn retire_outgoing_windows(&self, flushes: &Pool) {
         let mut tried = BTreeSet::new();
-        while written_series_bytes() > series_limit()
+        while written_series_bytes() > written_series_limit()
             && let Some(oldest) = self
                 .of_outgoing_windows(&tried)
                 .into_iter()
@@ -113,7 +118,7 @@ impl Eviction {
     /// Waits until there is room for so many bytes of series, or no replica is left that could make some.
     pub async fn make_room_for_series(&self, bytes: u64, flushes: &Pool) -> Waking<'_> {
         let (_turn, mut tried) = (self.queue.lock().await, BTreeSet::new());
-        let limit = series_limit();
+        let limit = written_series_limit();
         let bytes = bytes.min(limit);
         loop {
             let waking = self.waking_bytes.load(Relaxed);
@@ -160,16 +165,12 @@ impl Eviction {
     }
 }
 
-fn series_limit() -> u64 {
-    Budget::current().total() / 100 * SERIES_PERCENT
-}
-
 impl ReplicaContext {
     /// For a replica that has just applied some writes, before which the node's series took so many bytes. If they
     /// have grown too much, it waits while outgoing windows give way.
     pub(super) async fn make_room_for_new_series(&self, before: u64) {
         let retiring = &self.eviction.retiring;
-        if written_series_bytes() <= series_limit().max(before) {
+        if written_series_bytes() <= written_series_limit().max(before) {
             return;
         }
         if let Ok(alone) = retiring.clone().try_lock_owned() {
@@ -179,7 +180,7 @@ impl ReplicaContext {
                 drop(alone);
             });
         }
-        while written_series_bytes() > series_limit() && retiring.try_lock().is_err() {
+        while written_series_bytes() > written_series_limit() && retiring.try_lock().is_err() {
             sleep(PAUSE).await;
         }
     }

@@ -67,7 +67,10 @@ impl Replica {
         // While frames are being packed, a spell may be settled.
         let start = |it: &Version| if frames == Frames::Packed { it.packed().len() } else { 0 };
         let chunks = &frozen.memtable[start(frozen)..];
-        if frozen.applied == frozen.flushed && chunks.is_empty() {
+        // A branch adds series without rows. The replica can become dormant, or forget them, only once a file has them.
+        let has_bare_series = chunks.is_empty()
+            && frozen.series_file.as_ref().is_some_and(|file| file.series < frozen.series());
+        if frozen.applied == frozen.flushed && chunks.is_empty() && !has_bare_series {
             return Ok(());
         }
         let (mut segments, mut series_file) = (Vec::new(), frozen.series_file.clone());
@@ -83,6 +86,8 @@ impl Replica {
                 segments = self.rewriter(&frozen, frozen.applied.stamp).flush(leaving)?;
             }
             series_file = self.save_series(&frozen)?;
+        } else if has_bare_series {
+            series_file = self.save_series(frozen)?;
         }
         if frozen.transactions.memory_bytes() > 0 {
             self.prepare_folder()?;

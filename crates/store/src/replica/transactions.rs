@@ -3,10 +3,13 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use trefoil_model::{LogPosition, Part, PartChange, PartNumbers, Result, Stamp, TransactionId};
+use trefoil_model::{
+    LogPosition, Part, PartChange, PartNumbers, Result, Rows, Stamp, TransactionId,
+};
 
 use super::Replica;
 use crate::View;
+use crate::series::{Handle, written_series_bytes, written_series_limit};
 use crate::transaction::prepared::Prepared;
 use crate::transaction::staged::{Publish, StagedPart};
 use crate::version::Version;
@@ -57,6 +60,24 @@ impl Replica {
         self.finish_entry(position, |it| Arc::make_mut(&mut it.transactions).remove(transaction))?;
         self.take_prepared(transaction);
         Ok(())
+    }
+
+    /// Adds the new series of a branch's rows to the `shared` dictionary, where they have no rows yet. Says whether it could:
+    /// the replica must still have that dictionary, and the node room to keep it.
+    pub(crate) fn add_series_of_branch(&self, shared: &Handle, rows: &Rows) -> Result<bool> {
+        let (_applying, mut applier) = (self.applying.lock(), self.applier.lock());
+        let mut version = self.version();
+        let has_room = version
+            .dictionary
+            .unkept_bytes()
+            .is_none_or(|bytes| written_series_bytes() + bytes <= written_series_limit());
+        if !has_room || !version.dictionary.is_same(shared) {
+            return Ok(false);
+        }
+        self.wake(&mut version, &mut applier)?;
+        version.dictionary.intern(rows);
+        applier.note_series(version.dictionary.len());
+        Ok(true)
     }
 
     /// Does the work of publishing these parts ahead, for as long as that

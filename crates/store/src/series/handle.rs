@@ -128,6 +128,11 @@ impl Handle {
         self.held.is_none()
     }
 
+    /// Whether both lead to one dictionary.
+    pub fn is_same(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.shared, &other.shared)
+    }
+
     /// Whether filling it would read no file.
     pub fn is_at_hand(&self) -> bool {
         self.held.is_some()

@@ -6,11 +6,12 @@ use std::ops::{Bound, RangeBounds};
 use foldhash::HashSet;
 use foldhash::fast::FixedState;
 use trefoil_model::{
-    ColumnRole, ColumnType, EncodedRows, Filter, Result, Tag, TagRange, TagRef, TagSet, TagTest,
+    ColumnRole, ColumnType, EncodedRows, Filter, Result, Rows, Tag, TagColumn, TagRange, TagRef,
+    TagSet, TagTest,
 };
 
 use super::stored::values_in;
-use super::{Reading, Selection, TagValues, array_of};
+use super::{Dictionary, Reading, Selection, TagValues, array_of};
 use crate::View;
 
 /// A tag with more values or more text than this is not listed, and so rules nothing out.
@@ -28,6 +29,17 @@ impl TagValues {
     /// One that is not listed never is again, since a dictionary only grows.
     pub(super) fn is_listed(&self) -> bool {
         are_few(self.values.len(), self.text_bytes)
+    }
+}
+
+impl Dictionary {
+    /// Whether adding the series of these rows would leave its listing as it is.
+    pub fn lists_tags_of(&self, rows: &Rows) -> bool {
+        let series = self.read();
+        let has_all = |(known, sent): (&TagValues, &TagColumn)| {
+            !known.is_listed() || sent.dictionary.iter().all(|it| known.codes.contains_key(it))
+        };
+        series.tags.iter().zip(&rows.keys.with_tags(series.tags.len()).tags).all(has_all)
     }
 }
 

@@ -45,6 +45,7 @@ pub use selection::{ListedSelection, SelectedRanks, Selection};
 use stems::{Stems, UNKNOWN};
 use trefoil_exact::Digest;
 use trefoil_model::{ColumnSet, ColumnType, Keys, Result, Rows, Table, Tag, TagColumn};
+use trefoil_resources::{Budget, Charge};
 
 use crate::rowset::runs;
 
@@ -74,6 +75,12 @@ pub fn written_series_bytes() -> u64 {
     WRITTEN_BYTES.load(Relaxed)
 }
 
+/// The most that those may take. It is more than what new series are admitted to, so that replicas which are all in use
+/// do not take turns.
+pub fn written_series_limit() -> u64 {
+    Budget::current().total() / 100 * 40
+}
+
 /// The series of one replica, shared between its writer and its readers.
 pub struct Dictionary {
     /// No other dictionary of this process has had the same.
@@ -88,6 +95,8 @@ pub struct Dictionary {
     weighed: AtomicU64,
     /// Its part of [`written_series_bytes`].
     counted: AtomicU64,
+    /// One that belongs to a branch is counted here instead.
+    charge: OnceLock<Mutex<Charge>>,
 }
 
 /// The dictionary's contents.
@@ -133,6 +142,7 @@ impl Dictionary {
             cardinalities: Mutex::default(),
             weighed,
             counted,
+            charge: OnceLock::new(),
         }
     }
 
@@ -143,6 +153,17 @@ impl Dictionary {
         copy.rankings.get_mut().clone_from(&self.rankings.lock());
         *copy.series.get_mut() = self.read().clone();
         copy
+    }
+
+    /// Makes it a branch's own, whose memory a charge covers from now on.
+    pub fn charge_to(&self, mut charge: Charge) {
+        charge.set(self.bytes() as usize);
+        assert!(self.charge.set(charge.into()).is_ok(), "a dictionary has one owner");
+    }
+
+    /// Whether it is a branch's own.
+    pub fn is_charged(&self) -> bool {
+        self.charge.get().is_some()
     }
 
     /// Holds up the writer if it has a new series, so is for short uses, one at a time.
@@ -211,6 +232,9 @@ impl Dictionary {
     /// Says whether its replica takes writes, and so cannot let go of it.
     fn set_written(&self, is_written: bool) {
         let bytes = if is_written { self.bytes() } else { 0 };
+        if let Some(charge) = self.charge.get() {
+            return charge.lock().set(bytes as usize);
+        }
         WRITTEN_BYTES.fetch_add(bytes.wrapping_sub(self.counted.swap(bytes, Relaxed)), Relaxed);
     }
 

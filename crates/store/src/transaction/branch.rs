@@ -8,15 +8,20 @@
 //! A row may thus have two replacements, one from the branch and one from a later write. Readers go by the stamp, and
 //! see only the first. A merge or an audit would not, so neither is ever run on the shared chunks and segments.
 //!
-//! The replica's dictionary is shared until a part brings a new series, and is then copied. The branch's own chunks
-//! are written to segments once they are as large as a memtable. No manifest names those.
+//! A few new series go into the replica's own dictionary, where a series without rows does no harm. So a small transaction
+//! costs the same in a table of any size. The dictionary is copied only for many new series, which a rollback would leave
+//! behind, or for a new value of a [listed](crate::ListedValues) tag, which all replicas must learn from the log alike.
+//!
+//! A branch takes room in the account [`BRANCHES`] before each part, and its views keep it charged. Its own chunks are
+//! written to segments once they are as large as a memtable, or room is scarce. No manifest names those.
 
 use std::sync::Arc;
 
 use trefoil_model::{
     ErrorKind, PartChange, PartNumbers, Result, Rows, Stamp, Table, TimeRange, TransactionId,
 };
-use trefoil_resources::Budget;
+use trefoil_resources::Charge;
+use trefoil_resources::accounts::BRANCHES;
 
 use super::guard::Repeated;
 use crate::memtable::Chunk;
@@ -31,8 +36,15 @@ use crate::{Replica, View};
 
 /// The stamp of a branch's first part. Stamps that are issued are not negative.
 pub(super) const FIRST_STAMP: Stamp = Stamp(-(1 << 40));
-/// The replacements of one branch may take this share of the node's budget.
-const REPLACEMENTS_SHARE: u64 = 8;
+/// Applying a part takes so many times the memory of its decoded rows.
+const PART_TIMES: usize = 4;
+/// A branch's series may make the replica's dictionary larger by one part in so many.
+const SHARED_GROWTH: u64 = 16;
+/// What is kept of each series once a branch is seated. That is worth it from one row for so many series on.
+const SEAT_BYTES: usize = 16;
+const SERIES_PER_ROW: usize = 64;
+/// Fewer bytes of chunks than this are not worth a file.
+const LEAST_SPILLED: usize = 64 << 10;
 /// A branch does not know how many rows its snapshot has. Its count starts here, so that it stays above zero.
 pub(super) const UNCOUNTED_ROWS: u64 = u64::MAX / 2;
 
@@ -48,7 +60,7 @@ pub struct TransactionBranch {
     /// Its `frozen` chunks are the replica's.
     applier: Applier,
     origin: Origin,
-    /// Once it has a dictionary of its own, the id of the first series that a part has added to that.
+    /// Once it has new series in a dictionary of its own, the id of the first.
     pub(super) first_new_series: Option<usize>,
     /// Whether range deletions read their rows, to take them off its count and digest.
     pub(super) counts_deletions: bool,
@@ -56,6 +68,12 @@ pub struct TransactionBranch {
     pub(super) time: TimeRange,
     /// The memory of the replacements that the parts have made.
     pub(super) replacement_bytes: u64,
+    /// By how much it may make the replica's dictionary larger, unless that has yet to be worked out.
+    pub(super) may_share: Option<u64>,
+    /// The rows that its parts have written.
+    rows: usize,
+    /// For the part that is being applied.
+    room: Charge,
 }
 
 /// What a branch was made from.
@@ -64,6 +82,8 @@ struct Origin {
     changes: u64,
     table: Arc<Table>,
     last_write: Stamp,
+    last_time: i64,
+    is_dormant: bool,
 }
 
 impl View {
@@ -80,7 +100,7 @@ impl View {
             flushed_transactions: Arc::default(),
             changes: Arc::default(),
             repeats: Arc::default(),
-            ..Version::clone(&*self.0.awake()?)
+            ..Version::clone(&self.0)
         };
         (version.applied.stamp, version.applied.rows) = (Stamp(FIRST_STAMP.0 - 1), UNCOUNTED_ROWS);
         let (table, last_write) = (Arc::clone(&version.table), self.last_write());
@@ -88,13 +108,22 @@ impl View {
             transaction,
             applied: Vec::new(),
             checked: 0,
-            applier: Applier::for_branch(&version, self.times().last),
+            applier: Applier::for_branch(&version),
             version,
-            origin: Origin { changes: self.0.changes.id, table, last_write },
+            origin: Origin {
+                changes: self.0.changes.id,
+                table,
+                last_write,
+                last_time: self.times().last,
+                is_dormant: self.is_dormant(),
+            },
             first_new_series: None,
             counts_deletions: false,
             time: range_of([]),
             replacement_bytes: 0,
+            may_share: None,
+            rows: 0,
+            room: BRANCHES.open(),
         })
     }
 }
@@ -118,17 +147,58 @@ impl TransactionBranch {
     }
 
     /// Applies those of `parts` that it lacks, from a view of `replica`. After an error it must be dropped.
-    pub fn extend(&mut self, replica: &Replica, view: &View, parts: &PartNumbers) -> Result<()> {
+    ///
+    /// If the account has no room for a part, it stops, and gives the bytes that it must be [given](Self::give_room) to go on.
+    pub fn extend(
+        &mut self,
+        replica: &Replica,
+        view: &View,
+        parts: &PartNumbers,
+    ) -> Result<Option<usize>> {
         assert!(self.leads_to(view, parts), "a branch only gains parts");
-        parts.iter().skip(self.applied.len()).try_for_each(|it| self.apply_part(replica, view, it))
+        let mut next = parts.iter().skip(self.applied.len());
+        let lack =
+            next.find_map(|it| self.apply_part(replica, view, it).transpose()).transpose()?;
+        // A scan holds its branches of all partitions at once.
+        if self.version.buffer_bytes >= LEAST_SPILLED
+            && (lack.is_some() || BRANCHES.used() > BRANCHES.limit() / 2)
+        {
+            self.spill(replica)?;
+        }
+        self.doze();
+        Ok(lack)
     }
 
-    pub(super) fn apply_part(&mut self, replica: &Replica, view: &View, number: u32) -> Result<()> {
+    /// Gives it the room for its next part.
+    pub fn give_room(&mut self, room: Charge) {
+        self.room = room;
+    }
+
+    /// Gives the bytes that it lacks, if it has not been applied for want of them.
+    pub(super) fn apply_part(
+        &mut self,
+        replica: &Replica,
+        view: &View,
+        number: u32,
+    ) -> Result<Option<usize>> {
         let staged = view.0.transactions.require((self.transaction, number))?;
-        let outcome = staged.read().and_then(|part| self.apply(replica, part.change));
-        outcome.inspect_err(|error| view.0.alarm.note(error))?;
-        self.applied.push(number);
-        Ok(())
+        let dictionary = &self.version.dictionary;
+        let to_read = dictionary.unkept_bytes().filter(|_| !dictionary.is_at_hand()).unwrap_or(0);
+        let bytes = PART_TIMES * staged.summary.decoded_bytes + to_read as usize;
+        let outcome = match self.lack_of(bytes) {
+            None => staged.read().and_then(|part| self.apply(replica, part.change, bytes)),
+            lack => Ok(lack),
+        };
+        self.room.set(0);
+        let lack = outcome.inspect_err(|error| view.0.alarm.note(error))?;
+        self.applied.extend(lack.is_none().then_some(number));
+        Ok(lack)
+    }
+
+    /// Takes so much room for the next part, or gives the bytes to ask for. That is at most all that there can ever be.
+    fn lack_of(&mut self, bytes: usize) -> Option<usize> {
+        let bytes = bytes.min(2 * BRANCHES.limit());
+        (!self.room.try_raise_to(bytes)).then_some(bytes)
     }
 
     /// Fails with `Conflict` if a part was worked out from rows that are older than the snapshot's, and have changed.
@@ -159,17 +229,57 @@ impl TransactionBranch {
 
     /// About the memory that it does not share with the replica.
     pub fn bytes(&self) -> u64 {
-        let dictionary = self.first_new_series.map_or(0, |_| self.version.dictionary.bytes());
-        let shared =
-            size_of_val(&self.version.memtable[..]) + size_of_val(&self.version.segments[..]);
-        let own = self.version.buffer_bytes + self.applier.bytes();
-        (shared + own) as u64 + dictionary + self.replacement_bytes
+        let dictionary = if self.has_own_series() { self.version.dictionary.bytes() } else { 0 };
+        self.bytes_of_rows() as u64 + dictionary
     }
 
-    fn apply(&mut self, replica: &Replica, change: PartChange) -> Result<()> {
+    fn has_own_series(&self) -> bool {
+        !self.version.dictionary.is_empty() && self.version.dictionary.is_charged()
+    }
+
+    fn bytes_of_rows(&self) -> usize {
+        let Version { memtable, segments, buffer_bytes, .. } = &self.version;
+        let lists = size_of_val(&memtable[..]) + size_of_val(&segments[..]);
+        lists + buffer_bytes + self.applier.bytes() + self.replacement_bytes as usize
+    }
+
+    fn recharge(&mut self) {
+        let bytes = self.bytes_of_rows();
+        let open = || Arc::new(BRANCHES.open().into());
+        self.version.charge.get_or_insert_with(open).lock().set(bytes);
+    }
+
+    fn wake(&mut self) -> Result<()> {
+        self.version.dictionary = self.version.dictionary.filled(&self.version.table)?;
+        Ok(())
+    }
+
+    /// Lets go of a dormant replica's series, so that its readers borrow them as they do the replica's.
+    fn doze(&mut self) {
+        let Version { dictionary, series_file, .. } = &self.version;
+        let has_all = series_file.as_ref().is_some_and(|it| it.series == self.version.series());
+        if self.origin.is_dormant && has_all && !self.has_own_series() {
+            self.version.dictionary = dictionary.emptied();
+        }
+    }
+
+    /// The room that it has covers `bytes` for the change itself. It changes nothing if it lacks more.
+    fn apply(
+        &mut self,
+        replica: &Replica,
+        change: PartChange,
+        bytes: usize,
+    ) -> Result<Option<usize>> {
         let stamp = Stamp(self.version.applied.stamp.0 + 1);
+        self.wake()?;
         match change {
-            PartChange::Rows(rows) => self.write(replica, &rows.decode()?, stamp)?,
+            PartChange::Rows(rows) => {
+                let rows = rows.decode()?;
+                if let lack @ Some(_) = self.make_ready_for(replica, &rows, bytes)? {
+                    return Ok(lack);
+                }
+                self.write(replica, &rows, stamp)?;
+            }
             PartChange::Deletion { rows, .. } => {
                 let removal =
                     Removal::in_branch(&self.version, &rows, stamp, self.counts_deletions)?;
@@ -177,27 +287,76 @@ impl TransactionBranch {
                 self.cover([rows.time.first, rows.time.last]);
             }
         }
+        self.recharge();
         if self.version.buffer_bytes >= replica.options().buffer_bytes {
             self.spill(replica)?;
         }
-        if self.replacement_bytes > Budget::current().total() / REPLACEMENTS_SHARE {
+        if self.replacement_bytes > BRANCHES.limit() as u64 {
             return Err(ErrorKind::OutOfMemory
                 .error("the transaction has changed too many stored rows to read their table again")
                 .with_hint("Commit before reading the table, or give the nodes more --memory."));
         }
-        Ok(())
+        Ok(None)
+    }
+
+    /// Gives it the columns, the dictionary and the seats for some rows, unless it lacks the room for those and `bytes` more.
+    fn make_ready_for(
+        &mut self,
+        replica: &Replica,
+        rows: &Rows,
+        bytes: usize,
+    ) -> Result<Option<usize>> {
+        let wider = self.version.table_for(rows);
+        let has_other_tags = wider.as_ref().is_some_and(|it| it.tags != self.version.table.tags);
+        let is_first_new = self.first_new_series.is_none()
+            && self.version.dictionary.find(rows).is_none()
+            && (has_other_tags || !self.share_series(replica, rows)?);
+        let copies = has_other_tags || is_first_new && !self.has_own_series();
+        let series = self.version.dictionary.len();
+        let seats = self.applier.is_unseated()
+            && (has_other_tags || (self.rows + rows.len()) * SERIES_PER_ROW >= series);
+        let more = usize::from(copies) * self.version.dictionary.bytes() as usize
+            + usize::from(seats) * SEAT_BYTES * series;
+        if let lack @ Some(_) = self.lack_of(bytes + more) {
+            return Ok(lack);
+        }
+
+        let version = &mut self.version;
+        wider.into_iter().for_each(|wider| self.applier.widen(version, wider));
+        if copies && !has_other_tags {
+            version.dictionary = Handle::holding(version.dictionary.copy());
+        }
+        if copies {
+            version.dictionary.charge_to(BRANCHES.open());
+        }
+        if is_first_new {
+            self.first_new_series = Some(version.dictionary.len());
+        }
+        if seats && self.applier.is_unseated() {
+            let own = Some(self.time).filter(|it| !it.is_empty()).map_or(i64::MIN, |it| it.last);
+            self.applier.seat_all(version.dictionary.len(), self.origin.last_time.max(own));
+        }
+        self.rows += rows.len();
+        Ok(None)
+    }
+
+    /// Adds the new series of some rows to the replica's dictionary, if they may go there. Says whether it has.
+    fn share_series(&mut self, replica: &Replica, rows: &Rows) -> Result<bool> {
+        let shared = &self.version.dictionary;
+        let left = self.may_share.get_or_insert_with(|| shared.bytes() / SHARED_GROWTH);
+        if *left == 0 || !shared.lists_tags_of(rows) {
+            return Ok(false);
+        }
+        let Some(rest) = left.checked_sub(shared.growth(rows, &mut Default::default())) else {
+            return Ok(false);
+        };
+        *left = rest;
+        replica.add_series_of_branch(shared, rows)
     }
 
     fn write(&mut self, replica: &Replica, rows: &Rows, stamp: Stamp) -> Result<()> {
         self.cover(rows.keys.times.iter().copied());
         let version = &mut self.version;
-        if let Some(wider) = version.table_for(rows) {
-            self.applier.widen(version, wider);
-        }
-        if self.first_new_series.is_none() && version.dictionary.find(rows).is_none() {
-            version.dictionary = Handle::holding(version.dictionary.copy());
-            self.first_new_series = Some(version.dictionary.len());
-        }
         let (step, block_rows) = (Step { id: None, stamp, rows }, replica.options().block_rows);
         let mut change = self.applier.resolve(version, step, false, block_rows)?;
         let mut segments = Vec::new();
@@ -224,6 +383,7 @@ impl TransactionBranch {
 
     /// Turns its own chunks into segments.
     pub(super) fn spill(&mut self, replica: &Replica) -> Result<()> {
+        self.wake()?;
         let (stamp, version) = (self.version.applied.stamp, &mut self.version);
         let own = version.memtable.split_off(self.applier.frozen);
         if !own.is_empty() {
@@ -231,6 +391,9 @@ impl TransactionBranch {
             version.add_segments(&segments, stamp, std::iter::empty());
         }
         version.buffer_bytes = 0;
+        // Earlier views still have those chunks, and keep the charge for them.
+        version.charge = None;
+        self.recharge();
         Ok(())
     }
 }

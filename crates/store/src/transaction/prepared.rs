@@ -9,11 +9,11 @@
 //! rewritten in which rows are replaced. The parts are then applied as usual.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use trefoil_exact::Digest;
 use trefoil_model::{PartNumbers, Result, Stamp, Table, TimeRange, TransactionId};
-use trefoil_resources::Budget;
+use trefoil_resources::Charge;
+use trefoil_resources::accounts::BRANCHES;
 
 use super::branch::{FIRST_STAMP, TransactionBranch, UNCOUNTED_ROWS};
 use super::guard::Repeated;
@@ -26,10 +26,6 @@ use crate::version::Version;
 use crate::write::delete::lay;
 use crate::write::repeats::Repeats;
 use crate::{Replica, View};
-
-/// The replacements of all of a node's prepared commits may take this share of its budget.
-const BUDGET_SHARE: u64 = 8;
-static ALL_BYTES: AtomicU64 = AtomicU64::new(0);
 
 /// What some parts of a transaction do to a replica as it was at a snapshot.
 pub struct Prepared {
@@ -53,23 +49,8 @@ pub struct Prepared {
     pub last_times: Vec<i64>,
     /// What it adds to the count of live rows and to their digest, both wrapping.
     added: (u64, Digest),
-    room: Room,
-}
-
-/// One prepared commit's part of [`ALL_BYTES`].
-struct Room(u64);
-
-impl Room {
-    fn take(bytes: u64) -> Option<Self> {
-        let (others, room) = (ALL_BYTES.fetch_add(bytes, Relaxed), Self(bytes));
-        (others + bytes <= Budget::current().total() / BUDGET_SHARE).then_some(room)
-    }
-}
-
-impl Drop for Room {
-    fn drop(&mut self) {
-        ALL_BYTES.fetch_sub(self.0, Relaxed);
-    }
+    replacement_bytes: u64,
+    _charge: Charge,
 }
 
 impl Prepared {
@@ -83,17 +64,20 @@ impl Prepared {
     ) -> Result<Option<Self>> {
         let base = View(Arc::new(Version { memtable: Vec::new(), ..Version::clone(&view.0) }));
         let mut branch = base.branch(transaction, snapshot)?;
-        branch.counts_deletions = true;
+        (branch.counts_deletions, branch.may_share) = (true, Some(0));
         for number in parts.iter() {
             if !is_wanted() {
                 return Ok(None);
             }
-            branch.apply_part(replica, view, number)?;
+            // It waits for no room, since a commit is published as well without it.
+            while let Some(lack) = branch.apply_part(replica, view, number)? {
+                let Some(room) = BRANCHES.overdraw(lack, BRANCHES.limit()) else { return Ok(None) };
+                branch.give_room(room);
+            }
         }
         branch.spill(replica)?;
 
         let TransactionBranch { version, first_new_series, time, replacement_bytes, .. } = branch;
-        let Some(room) = Room::take(replacement_bytes) else { return Ok(None) };
         let Version { table, dictionary, segments, repeats, applied, .. } = version;
         let mut shared = Arc::unwrap_or_clone(segments);
         let own_stamps = [FIRST_STAMP, applied.stamp];
@@ -112,6 +96,8 @@ impl Prepared {
                 last_times[id as usize] = time.last.max(last_times[id as usize])
             })?;
         }
+        let mut charge = BRANCHES.open();
+        charge.set(replacement_bytes as usize + size_of_val(&last_times[..]));
         let mut digest = applied.digest;
         digest -= base.0.applied.digest;
         Ok(Some(Self {
@@ -128,7 +114,8 @@ impl Prepared {
             time,
             last_times,
             added: (applied.rows.wrapping_sub(UNCOUNTED_ROWS), digest),
-            room,
+            replacement_bytes,
+            _charge: charge,
         }))
     }
 
@@ -188,7 +175,7 @@ impl Prepared {
     }
 
     pub fn replacement_bytes(&self) -> u64 {
-        self.room.0
+        self.replacement_bytes
     }
 
     /// Makes its changes to the rows of a version that has an empty memtable, once it has been shifted to `last`.

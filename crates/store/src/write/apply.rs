@@ -66,6 +66,8 @@ pub struct Applier {
     /// How many chunks at the start of the memtable are being flushed, and must stay as they are.
     pub frozen: usize,
     pub(super) seating: Seating,
+    /// Whether it knows nothing of each series, and so looks every row up and lists it.
+    is_unseated: bool,
 }
 
 /// What a write does to a replica.
@@ -89,13 +91,27 @@ pub struct Change {
 impl Applier {
     /// For a replica that is empty or dormant.
     pub fn new(writers: Writers) -> Self {
-        Self { writers, frozen: 0, seating: Seating::default() }
+        Self { writers, frozen: 0, seating: Seating::default(), is_unseated: false }
     }
 
-    /// For a branch whose version has no row after `last_time`. It leaves that version's chunks as they are.
-    pub fn for_branch(version: &Version, last_time: i64) -> Self {
-        let seating = Seating::new(vec![last_time; version.dictionary.len()]);
-        Self { frozen: version.memtable.len(), seating, ..Self::new(Writers::default()) }
+    /// For a branch. It leaves that version's chunks as they are, and takes no memory for each series until it is
+    /// [seated](Self::seat_all).
+    pub fn for_branch(version: &Version) -> Self {
+        Self { frozen: version.memtable.len(), is_unseated: true, ..Self::new(Writers::default()) }
+    }
+
+    pub fn is_unseated(&self) -> bool {
+        self.is_unseated
+    }
+
+    /// Makes a branch's ready for many rows, given that none of its `series` has a row after `last_time`.
+    pub fn seat_all(&mut self, series: usize, last_time: i64) {
+        (self.seating, self.is_unseated) = (Seating::new(vec![last_time; series]), false);
+    }
+
+    /// Notes that there are so many series now, and that the new ones have no rows.
+    pub fn note_series(&mut self, series: usize) {
+        self.seating.note(std::iter::empty(), series);
     }
 
     /// Notes rows that it has not applied itself, given the last time of each of their series.
@@ -140,7 +156,7 @@ impl Applier {
             for_each_series(&[chunk], chunk.time, |ids| last_times[ids].iter_mut().for_each(raise));
         }
         last_times.iter_mut().for_each(|last| *last = of_all.max(*last));
-        self.seating = Seating::new(last_times);
+        (self.seating, self.is_unseated) = (Seating::new(last_times), false);
     }
 
     /// Works out what `write` changes. A failure leaves nothing to undo. Unless it `is_whole`, it is a part
@@ -289,6 +305,9 @@ impl Applier {
         change: &mut Change,
     ) {
         let rows = (without(rows, dropped), change.chunks.is_empty());
+        if self.is_unseated {
+            return change.add(Seating::lists(rows.0, stamp, &version.dictionary, block_rows));
+        }
         change.add(self.seating.chunks(rows, stamp, &version.dictionary, block_rows));
     }
 
@@ -346,7 +365,9 @@ impl Applier {
 
     /// The position and the series of each row whose key may be stored.
     fn that_may_exist(&self, version: &Version, rows: &Rows) -> impl Iterator<Item = (u32, u32)> {
-        let may_exist = |burst: usize, id: &u32| self.seating.may_have(*id, rows.keys.times[burst]);
+        let may_exist = |burst: usize, id: &u32| {
+            self.is_unseated || self.seating.may_have(*id, rows.keys.times[burst])
+        };
         let all = rows.keys.rows().zip(version.dictionary.find_each(rows));
         all.filter_map(move |((burst, row), id)| {
             Some((row as u32, id.filter(|id| may_exist(burst, id))?))
@@ -355,6 +376,9 @@ impl Applier {
 
     /// The rows that are not the latest of their series so far.
     pub(super) fn suspects(&mut self, rows: &RowSet, series: usize) -> Vec<u32> {
+        if self.is_unseated {
+            return (0..rows.len() as u32).collect();
+        }
         self.seating.note(rows.series.iter().copied().zip(rows.times.iter().copied()), series)
     }
 

@@ -71,7 +71,7 @@ impl Seating {
 
     /// About the memory of what it knows of each series.
     pub fn bytes(&self) -> usize {
-        size_of_val(&self.last_times[..])
+        size_of_val(&self.last_times[..]) + size_of_val(&self.seats[..])
     }
 
     /// Whether a series may have a row at this time.
@@ -137,6 +137,18 @@ impl Seating {
         let lists = into_blocks(rows, &listed, block_rows).into_iter();
         chunks.extend(lists.map(|rows| Chunk::new(rows, stamp, dictionary)));
         chunks
+    }
+
+    /// The chunks of rows whose series have no seats.
+    pub fn lists(
+        rows: RowSet,
+        stamp: Stamp,
+        dictionary: &Dictionary,
+        block_rows: usize,
+    ) -> Vec<Chunk> {
+        let all = 0..rows.len();
+        let lists = into_blocks(rows, &[all], block_rows).into_iter();
+        lists.map(|rows| Chunk::new(rows, stamp, dictionary)).collect()
     }
 
     /// New rosters, if it takes any, have `sizes` slots.

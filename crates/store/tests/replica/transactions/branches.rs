@@ -138,6 +138,63 @@ fn a_small_branch_writes_no_file_and_leaves_its_replica_as_it_was() {
     assert_eq!(std::fs::read_dir(home.dir.path()).unwrap().count(), 0);
 }
 
+/// A replica with so many series, each of which has a name and a number of its own.
+fn with_series(count: i64) -> (History, Home) {
+    let table = every_type();
+    let (mut history, home) = (History::new(&table), Home::new(&table, 0, Options::default()));
+    history.write(&replace((0..count).map(|series| row(0, series, 1.0))), 1);
+    history.catch_up(&home.replica);
+    home.replica.flush().unwrap();
+    (history, home)
+}
+
+#[test]
+fn a_few_new_series_cost_a_branch_no_copy_whether_its_replica_is_awake_or_dormant() {
+    let (mut history, home) = with_series(20_000);
+    let (replica, cache, mut random) = (&home.replica, Cache::new(16 << 20), Random::new(1));
+    let listed = replica.view().tag_values().unwrap();
+    for (series, is_dormant) in [(-1, false), (-2, true), (7, true)] {
+        let mut transaction = history.begin();
+        history.stage(&mut transaction, &[replace([row(0, series, 2.0), row(0, 5, 3.0)])], None);
+        history.catch_up(replica);
+        if is_dormant {
+            replica.flush().unwrap();
+            replica.doze();
+            assert!(replica.view().is_dormant(), "series without rows keep no replica awake");
+        }
+        let branch = branch_of(replica, &transaction, history.model.stamp());
+        assert!(branch.bytes() < 10_000, "{}", branch.bytes());
+        assert_eq!(branch.view().is_dormant(), series == 7);
+
+        // Another write takes the same series, at another time, and a further one.
+        let expected = history.branch(&transaction, branch.snapshot());
+        history.write(&replace([row(1, series, 4.0), row(1, series - 100, 5.0)]), 1);
+        if series != -1 {
+            history.stage(&mut transaction, &[replace([row(2, series - 200, 6.0)])], None);
+            history.catch_up(replica);
+            branch_of(replica, &transaction, history.model.stamp());
+        }
+        history.catch_up(replica);
+        check(&mut random, &branch.view(), &expected, &cache);
+        check(&mut random, &replica.view(), &history.model, &cache);
+        assert_eq!(replica.view().tag_values().unwrap(), listed);
+    }
+}
+
+#[test]
+fn many_new_series_or_a_new_listed_value_stay_out_of_the_replicas_dictionary() {
+    for (count, new) in [(20_000, 5000), (2000, 1)] {
+        let (mut history, home) = with_series(count);
+        let mut transaction = history.begin();
+        let rows = (count..count + new).map(|series| row(0, series, 2.0));
+        history.stage(&mut transaction, &[replace(rows)], None);
+        history.catch_up(&home.replica);
+        let view = branch_of(&home.replica, &transaction, history.model.stamp()).view();
+        assert_eq!(rows_in(&every_type(), &view, view.last_write()).len() as i64, count + new);
+        assert_eq!(home.replica.stats().series as i64, count);
+    }
+}
+
 #[test]
 fn a_large_branch_keeps_its_rows_in_files_that_go_with_it() {
     let (table, options) = (every_type(), Options { buffer_bytes: 50_000, ..Options::default() });

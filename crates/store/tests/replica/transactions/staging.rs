@@ -203,7 +203,7 @@ fn every_reader_finds_a_damaged_part() {
         for outcome in [
             view.audit().map(drop),
             Scrub::default().step(&view).map(drop),
-            view.branch(id, stamp).unwrap().extend(&home.replica, &view, parts),
+            view.branch(id, stamp).unwrap().extend(&home.replica, &view, parts).map(drop),
             peer.replica.install(stage(&home.replica.pin_files().unwrap()).path()).map(drop),
             (0..3).try_for_each(|_| home.replica.publish_next(position(3), publish).map(drop)),
         ] {
