@@ -8,10 +8,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
+use postcard::experimental::serialized_size;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use trefoil_catalog::{Catalog, Change};
 use trefoil_model::{ErrorKind, PartitionId, Result, Stamp};
+use trefoil_resources::Budget;
 
 use super::successors::Successors;
 use crate::disk::Disk;
@@ -20,6 +22,8 @@ use crate::runtime::threads::blocking;
 
 /// A node that is further behind than this gets the whole catalog.
 const REMEMBERED_CHANGES: usize = 4096;
+/// So does one that lacks more than this share of the budget, as the changes are encoded. One commit may have a megabyte.
+const REMEMBERED_SHARE: u64 = 64;
 const FILE: &str = "catalog";
 /// The catalog as it was when a replica was last started that neither file knew of. Unlike the other, it is
 /// saved at once, and whether or not the catalog's leader has been heard from. Nothing is deleted by it.
@@ -78,7 +82,7 @@ pub(crate) struct CatalogCopy {
     /// The same catalog, with receivers that are woken for every version.
     every_version: watch::Sender<Arc<Catalog>>,
     /// The changes that led up to `current`, which changes only under this lock.
-    recent: Mutex<VecDeque<(Stamp, Change)>>,
+    recent: Mutex<Recent>,
     settled: watch::Sender<Option<Arc<Catalog>>>,
     last_sent: Mutex<Whole>,
     /// The version at which it met changes from another history. It takes none from then on.
@@ -86,6 +90,28 @@ pub(crate) struct CatalogCopy {
     /// The last id that either file knows of.
     saved_id: tokio::sync::Mutex<u64>,
     pub(super) successors: Successors,
+}
+
+/// The latest changes, each with its bytes.
+#[derive(Default)]
+struct Recent {
+    changes: VecDeque<((Stamp, Change), usize)>,
+    bytes: usize,
+}
+
+impl Recent {
+    /// Adds the next change, and forgets the oldest while there are too many. The last is always kept.
+    fn push(&mut self, stamp: Stamp, change: Change) {
+        let bytes = serialized_size(&change).expect("a change can be encoded");
+        self.bytes += bytes;
+        let most = (Budget::current().total() / REMEMBERED_SHARE) as usize;
+        while (self.bytes > most || self.changes.len() >= REMEMBERED_CHANGES)
+            && let Some((_, oldest)) = self.changes.pop_front()
+        {
+            self.bytes -= oldest;
+        }
+        self.changes.push_back(((stamp, change), bytes));
+    }
 }
 
 /// Saves the first catalog that a disk has of a cluster, or of an epoch.
@@ -179,11 +205,11 @@ impl CatalogCopy {
         let recent = self.recent.lock();
         let current = self.get();
         let missing = current.version.saturating_sub(version) as usize;
-        match recent.len().checked_sub(missing) {
+        match recent.changes.len().checked_sub(missing) {
             Some(known) => Update::Changes {
                 after: version.min(current.version),
                 base: current.stamp_of(version.min(current.version)),
-                changes: recent.range(known..).cloned().collect(),
+                changes: recent.changes.range(known..).map(|it| it.0.clone()).collect(),
             },
             None => {
                 let mut last_sent = self.last_sent.lock();
@@ -221,7 +247,7 @@ impl CatalogCopy {
                 self.note_fork(before)
             }
             Update::Whole(whole) if whole.catalog.version > before => {
-                recent.clear();
+                *recent = Recent::default();
                 catalog = whole.catalog;
             }
             Update::Whole(_) => {}
@@ -242,10 +268,8 @@ impl CatalogCopy {
                         self.note_fork(catalog.version);
                         break;
                     }
-                    recent.push_back((stamp, change));
+                    recent.push(stamp, change);
                 }
-                let surplus = recent.len().saturating_sub(REMEMBERED_CHANGES);
-                recent.drain(..surplus);
             }
         }
         if catalog.version > before {
@@ -330,6 +354,18 @@ mod tests {
             own.accept(Update::Whole(history(other).get().into()));
             assert!(own.check_not_forked().is_err() && own.get().version == 2, "{other:?}, whole");
         }
+    }
+
+    #[test]
+    fn large_changes_are_remembered_by_their_bytes() {
+        use trefoil_model::{Edit, TableId};
+        let (mut recent, most) = (Recent::default(), Budget::current().total() / REMEMBERED_SHARE);
+        for stamp in 0..40 {
+            let edit = Edit::Comment(Some("x".repeat(most as usize / 10)));
+            let edit = trefoil_catalog::Redefinition::Edit(TableId(1), edit);
+            recent.push(Stamp(stamp), Change::Redefine(vec![edit]));
+        }
+        assert!(recent.changes.iter().map(|it| it.0.0.0).eq(31..40));
     }
 
     #[test]
