@@ -7,6 +7,9 @@
 //!
 //! A long window has hundreds of dormant replicas. Those that it takes in whole have their totals remembered. Any
 //! other may have to read files even to be planned, and then holds a dictionary, for which it takes a loan.
+//!
+//! A burst of requests may wait in the queue, each with its plans. So a plan with many cells keeps them only if it has room
+//! in the account [`CELLS`]. Otherwise it waits for that room without them, and is planned again.
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -15,6 +18,8 @@ use std::time::{Duration, Instant};
 use datafusion::execution::memory_pool::MemoryReservation;
 use parking_lot::Mutex;
 use trefoil_model::{Cost, Error, PartitionId, Result};
+use trefoil_resources::accounts::CELLS;
+use trefoil_resources::{Charge, is_short};
 use trefoil_router::{SMALL, price};
 use trefoil_store::{Aggregate, Aggregation, Cache, Totals, View, Whole};
 
@@ -27,6 +32,8 @@ use crate::scheduler::{Request, TURN};
 const PLANNED_AT_ONCE: usize = 2;
 /// Shares that wait for the disk need no thread, so this many lanes wait together.
 const WAITING_AT_ONCE: usize = 4;
+/// Cells of so many bytes are charged, and fewer only while the node is short of memory.
+const CHARGED_FROM: usize = 256 << 10;
 
 /// What is asked of each replica, and the means to answer it.
 pub(super) struct Question {
@@ -40,7 +47,9 @@ pub(super) struct Question {
 }
 
 enum Share {
-    Planned(Box<Aggregation>),
+    Planned(Box<Aggregation>, Option<Charge>),
+    /// It has been priced, and its cells take so many bytes.
+    Large(View, usize),
     /// Planning it will be quick.
     AtHand(View),
     PutOff(View, Option<Whole>),
@@ -79,12 +88,19 @@ impl Question {
             } else if let Some(aggregation) =
                 ahead.plan_at_once(|| self.plan(partition, &view, false))
             {
-                Share::Planned(aggregation.map_err(blame(partition))?.into())
+                let aggregation = aggregation.map_err(blame(partition))?;
+                (planned, cost) = (planned + 1, cost + aggregation.cost());
+                // A lane must not wait for room that a later share holds.
+                let is_next = waiting.iter().all(|it| matches!(it, (_, Share::Planned(..))));
+                match try_charge(&aggregation, is_next) {
+                    Ok(charge) => Share::Planned(aggregation.into(), charge),
+                    Err(bytes) => Share::Large(view, bytes),
+                }
             } else {
                 Share::PutOff(view, None)
             };
             match &share {
-                Share::Planned(it) => (planned, cost) = (planned + 1, cost + it.cost()),
+                Share::Planned(..) | Share::Large(..) => {}
                 Share::AtHand(_) => at_hand += 1,
                 Share::PutOff(..) => put_off += 1,
             }
@@ -139,9 +155,14 @@ impl Question {
         share: Share,
         of_all: Option<Duration>,
     ) -> Result<Done, Failure> {
+        let mut charge = None;
         let (view, whole, _loan) = match share {
-            Share::Planned(aggregation) => {
+            Share::Planned(aggregation, _charge) => {
                 return self.job(partition, *aggregation).finish(of_all).await;
+            }
+            Share::Large(view, bytes) => {
+                charge = Some(CELLS.take(bytes).await);
+                (view, None, None)
             }
             Share::AtHand(view) => (view, None, None),
             Share::PutOff(view, whole) => {
@@ -150,9 +171,18 @@ impl Question {
             }
         };
         let plan = || self.plan(partition, &view, whole.is_some());
-        let aggregation = ReadAhead::new(view.has_buffered_rows()).plan(plan).await;
-        let (totals, blocks) =
-            self.job(partition, aggregation.map_err(blame(partition))?).finish(of_all).await?;
+        let (aggregation, _charge) = loop {
+            let aggregation = ReadAhead::new(view.has_buffered_rows()).plan(plan).await;
+            let aggregation = aggregation.map_err(blame(partition))?;
+            match charge.map_or_else(|| try_charge(&aggregation, true), |it| Ok(Some(it))) {
+                Ok(charge) => break (aggregation, charge),
+                Err(bytes) => {
+                    drop(aggregation);
+                    charge = Some(CELLS.take(bytes).await);
+                }
+            }
+        };
+        let (totals, blocks) = self.job(partition, aggregation).finish(of_all).await?;
         let Some((cache, whole)) = self.cache.as_ref().zip(whole) else {
             return Ok((totals, blocks));
         };
@@ -186,6 +216,16 @@ impl Question {
         totals.changed = view.changed_since(self.aggregate.known.as_ref());
         totals.shortened(self.aggregate.shortening)
     }
+}
+
+/// Room for an aggregation's cells, if they need any. Gives the bytes to wait for if there is none, or it `may` not be taken.
+fn try_charge(aggregation: &Aggregation, may: bool) -> Result<Option<Charge>, usize> {
+    let bytes = aggregation.bytes();
+    if bytes < CHARGED_FROM && !is_short() {
+        return Ok(None);
+    }
+    let (bytes, mut charge) = (bytes.min(CELLS.limit()), CELLS.open());
+    if may && charge.try_raise_to(bytes) { Ok(Some(charge)) } else { Err(bytes) }
 }
 
 fn next_share(waiting: &Waiting) -> Option<(PartitionId, Share)> {
