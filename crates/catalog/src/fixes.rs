@@ -59,8 +59,12 @@ impl Fix {
     /// Writes and commits say when their clients were last there, by new calls.
     pub const OVERTAKEN_WRITES: Self =
         Self { format: 20, gain: "a late write whose client has hung up undoes no correction" };
+    /// The catalog keeps former rights as differences.
+    pub const SMALL_FORMER_RIGHTS: Self =
+        Self { format: 20, gain: "a GRANT or a REVOKE takes memory only for what it changes" };
 
     const ALL: &[Self] = &[
+        Self::SMALL_FORMER_RIGHTS,
         Self::NEW_SERIES_REFUSED_ALONE,
         Self::UNDATED_LINES,
         Self::KEPT_GROUPS,

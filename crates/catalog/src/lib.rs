@@ -21,6 +21,7 @@ mod fillings;
 mod fixes;
 mod fork;
 mod former;
+mod former_rights;
 mod layouts;
 mod lineage;
 mod miscomputed;

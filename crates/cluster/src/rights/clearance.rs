@@ -55,8 +55,9 @@ impl Limits {
             now.as_ref()
                 .is_none_or(|now| now.0 != then && now.0.iter().any(|it| !then.contains(it)))
         };
-        let times =
-            times_with(entry, |then, _| scope_by(then, &entry.table, user).is_some_and(lacks_some));
+        let times = times_with(entry, user, |then, _| {
+            scope_by(then, &entry.table, user).is_some_and(lacks_some)
+        });
         self.narrower.extend((!times.is_empty()).then_some((entry.id, times)));
         self.scopes.extend(now.map(|it| (entry.id, it)));
     }

@@ -23,7 +23,7 @@ impl Grant {
         let places = places_now(catalog, user, entry);
         places.as_ref().is_none_or(|it| !it.is_empty()).then_some(())?;
         let own = entry.table.declaration.rights.columns_of(user, Privilege::Select);
-        let closed = times_with(entry, |rights, until| {
+        let closed = times_with(entry, user, |rights, until| {
             let Some(then) = rights.columns_of(user, Privilege::Select) else { return false };
             let Some(now) = &places else { return true };
             if own.as_ref().is_some_and(|it| it.is_subset(&then)) {
@@ -84,20 +84,19 @@ fn places_now(catalog: &Catalog, user: Holder, entry: &TableEntry) -> Option<BTr
     given.map(|all: Vec<usize>| all.into_iter().filter_map(|at| table.place_of(at)).collect())
 }
 
-/// The recent snapshots at which a table's rights were `too_few`, which is also told when those ended. The table may
+/// The recent snapshots at which a user's rights on a table were `too_few`, which is also told when those ended. The table may
 /// have had rows and columns then that were removed before its rights grew.
 pub(super) fn times_with(
     entry: &TableEntry,
+    user: Holder,
     too_few: impl Fn(&Rights, Stamp) -> bool,
 ) -> Vec<Range<Stamp>> {
-    let mut all = vec![(Stamp(i64::MAX), &*entry.table.declaration.rights)];
-    for (until, former) in entry.former_declarations.iter().rev() {
-        all.push((*until, former.rights().unwrap_or(all[all.len() - 1].1)));
-    }
+    let mut all = Vec::new();
+    entry.visit_rights_of(user, |until, rights| all.push((until, too_few(rights, until))));
     let (mut times, mut from) = (Vec::<Range<Stamp>>::new(), Stamp(i64::MIN));
-    for (until, rights) in all.into_iter().rev() {
+    for (until, are_too_few) in all.into_iter().rev() {
         match times.last_mut() {
-            _ if from == until || !too_few(rights, until) => {}
+            _ if from == until || !are_too_few => {}
             Some(last) if last.end == from => last.end = until,
             _ => times.push(from..until),
         }
