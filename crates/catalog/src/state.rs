@@ -241,6 +241,27 @@ impl Catalog {
         self
     }
 
+    /// The tables in the trash, or purged from it, that no query at `stamp` has any use for. It does not see them, and they
+    /// have neither replaced nor fed one that it does.
+    pub fn tables_unrelated_to(&self, stamp: Stamp) -> Vec<TableId> {
+        let mut replaced_at = BTreeSet::new();
+        let views = self
+            .tables
+            .values()
+            .filter(|it| it.table.materialized().is_some() || it.name_at(stamp).is_some());
+        let tied = BTreeSet::from_iter(views.flat_map(|it| it.lineage.ties.values()));
+        let is_unrelated = |entry: &&Arc<TableEntry>| {
+            let Some(dropped) = entry.dropped else { return false };
+            let is_related = (entry.created..dropped).contains(&stamp)
+                || entry.table.materialized().is_some()
+                || tied.contains(&entry.first_id())
+                || replaced_at.contains(&entry.created);
+            replaced_at.extend(is_related.then_some(dropped));
+            !is_related
+        };
+        self.tables.values().filter(is_unrelated).map(|it| it.id).collect()
+    }
+
     /// The catalog without a connection's uncommitted changes. Those give no right, and hide no withdrawal.
     pub fn committed(&self) -> &Self {
         self.beneath.as_deref().unwrap_or(self)

@@ -39,6 +39,8 @@ const CATALOG_PATIENCE: Duration = Duration::from_millis(500);
 
 type Replies = BoxStream<'static, Bytes>;
 
+type Outlined = (trefoil_catalog::Revision, Vec<trefoil_model::TableId>);
+
 pub(super) struct NodeService {
     dispatcher: Arc<Dispatcher>,
     memory: Arc<QueryMemory>,
@@ -47,8 +49,8 @@ pub(super) struct NodeService {
     watched: Arc<Watched>,
     /// The number of the order that it is carrying out, and what it may ask about.
     order: Mutex<Option<(u64, Option<Arc<Served>>)>>,
-    /// The revision of the catalog that the worker was last sent, and the outline that it was sent of it.
-    known_catalog: Mutex<(Option<trefoil_catalog::Revision>, Bytes)>,
+    /// The revision of the catalog that the worker was last sent with the tables that were left out, and that outline.
+    known_catalog: Mutex<(Option<Outlined>, Bytes)>,
 }
 
 /// A statement that a worker is running.
@@ -138,7 +140,7 @@ impl NodeService {
                     }
                 };
                 statement.enter(Phase::Planning);
-                let reply = (snapshot.stamp, self.outline(&snapshot.catalog));
+                let reply = (snapshot.stamp, self.outline(&snapshot));
                 *served.snapshot.lock() = Some(snapshot);
                 one(reply)
             }
@@ -205,13 +207,16 @@ impl NodeService {
         Ok(first.chain(silent.into_stream()).chain(held).boxed())
     }
 
-    /// A catalog's outline, unless the worker has just that already.
-    fn outline(&self, catalog: &Catalog) -> Option<Bytes> {
+    /// The outline of a snapshot's catalog, unless the worker has just that already. The trash can be far larger than a worker.
+    fn outline(&self, Snapshot { stamp, catalog }: &Snapshot) -> Option<Bytes> {
+        let wanted = (catalog.revision(), catalog.tables_unrelated_to(*stamp));
         let (last, sent) = &mut *self.known_catalog.lock();
-        if last.replace(catalog.revision()) == Some(catalog.revision()) {
+        if last.as_ref() == Some(&wanted) {
             return None;
         }
-        let outline = encode(&trefoil_catalog::CatalogFields(catalog.outline()));
+        let mut needed = Catalog::clone(catalog);
+        last.insert(wanted).1.iter().for_each(|id| _ = needed.tables.remove(id));
+        let outline = encode(&trefoil_catalog::CatalogFields(needed.outline()));
         (std::mem::replace(sent, outline.clone()) != outline).then_some(outline)
     }
 }
