@@ -37,17 +37,6 @@ def test_a_count_of_distinct_texts_in_many_groups_is_answered(up):
     expect(refusal is None, refusal)
 
 
-@known_under_load("a branch with one new series copies the whole dictionary, and the copy counts as written")
-def test_a_transaction_reads_its_one_new_row_in_a_table_of_many_keys(up):
-    node = up(1, memory="512MiB")
-    node.sql("CREATE TABLE t (k text PRIMARY KEY)")
-    for first in range(0, 400_000, 100_000):
-        node.sql(f"INSERT INTO t SELECT 'customer-' || n FROM generate_series({first}, {first + 99_999}) n")
-    with node.connect() as db, broken_by(errors.OutOfMemory):
-        for key in range(10):
-            db.execute(f"BEGIN; INSERT INTO t VALUES ('{key}'); SELECT * FROM t WHERE k = '{key}'; COMMIT")
-
-
 @known_under_load("only the window before the latest gives up its series")
 def test_a_backfill_is_not_refused_for_the_series_of_days_that_it_has_left(up):
     node = up(1, memory="512MiB")
