@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::path::Path;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,7 +31,8 @@ struct Live<'a> {
     grammar: &'a Grammar,
     turbines: Range<usize>,
     layout: Layout,
-    replica: Replica,
+    /// All have the same rows. Costs are those of one.
+    replicas: Vec<Replica>,
     cache: Cache,
     /// For each kind of panel: how many were asked, their blocks, their seconds, and the bytes of their tiles.
     costs: BTreeMap<String, [f64; 4]>,
@@ -51,35 +52,38 @@ pub fn measure(arguments: &Arguments, seconds: i64) -> Result<()> {
     let grammar = &Grammar::new(fleet.clone(), seed, START * SECOND);
     for (own, layout) in table.layouts.iter().zip(Layout::ALL) {
         if arguments.layout.as_ref().is_none_or(|name| *name == own.name) {
-            let (dirs, sites) =
-                ([tempfile::tempdir()?, tempfile::tempdir()?], first..first + sites);
-            let history = arguments.history.as_deref().unwrap_or(dirs[0].path()).join(&own.name);
-            let open = |path: &Path| -> Result<Live> {
-                let replica = Replica::open(path, table.clone(), own.clone(), Options::default())?;
-                let (fleet, turbines, cache) =
-                    (&*fleet, of(first), Cache::new(CACHE_BYTES / shards as u64));
+            let (dir, sites) = (tempfile::tempdir()?, first..first + sites);
+            let history = arguments.history.as_deref().unwrap_or(dir.path()).join(&own.name);
+            let open = |paths: &[PathBuf]| -> Result<Live> {
+                let open = |it| Replica::open(it, table.clone(), own.clone(), Options::default());
                 Ok(Live {
                     arguments,
-                    fleet,
+                    fleet: &fleet,
                     grammar,
-                    turbines,
+                    turbines: of(first),
                     layout,
-                    replica,
-                    cache,
+                    replicas: paths.iter().map(|it| open(it)).collect::<Result<_, _>>()?,
+                    cache: Cache::new(CACHE_BYTES / shards as u64 * paths.len() as u64),
                     costs: BTreeMap::new(),
                 })
             };
             let end = START + arguments.seconds;
             if !history.exists() {
                 std::fs::create_dir_all(&history)?;
-                open(&history)?.run(sites.clone(), START..end - seconds, false)?.replica.pack()?;
+                let live = open(std::slice::from_ref(&history))?;
+                live.run(sites.clone(), START..end - seconds, false)?.replicas[0].pack()?;
             }
-            for file in std::fs::read_dir(&history)? {
-                let name = file?.file_name();
-                std::fs::copy(history.join(&name), dirs[1].path().join(name))?;
+            let copies = (0..arguments.copies).map(|copy| dir.path().join(copy.to_string()));
+            let copies = Vec::from_iter(copies);
+            for copy in &copies {
+                std::fs::create_dir(copy)?;
+                for file in std::fs::read_dir(&history)? {
+                    let name = file?.file_name();
+                    std::fs::copy(history.join(&name), copy.join(name))?;
+                }
             }
             println!("{}: {} turbines", own.name, of(first).len());
-            open(dirs[1].path())?.run(sites, end - seconds..end, true)?.print((seconds / 2) as f64);
+            open(&copies)?.run(sites, end - seconds..end, true)?.print((seconds / 2) as f64);
         }
     }
     Ok(())
@@ -97,26 +101,27 @@ impl Live<'_> {
         for now in (start..end).step_by(STEP as usize) {
             for (offset, (site, outbox)) in (-STEP + 1..).zip(&mut outboxes) {
                 if outbox.peek(&self.fleet.sites[*site]).due <= now - STEP {
-                    let sequence = self.replica.applied().index.0 + 1;
+                    let sequence = self.replicas[0].applied().index.0 + 1;
                     let id = WriteId { writer: 1, sequence, settled_below: sequence };
                     let rows = rows(self.fleet, *site, outbox, now - STEP);
                     let position = LogPosition { index: LogIndex(sequence), term: Term(1) };
                     let write = Write { id, stamp: Stamp(now + offset), rows };
-                    timed(&mut writing, || self.replica.apply(position, Some(&write)))?;
+                    for replica in &self.replicas {
+                        timed(&mut writing, || replica.apply(position, Some(&write)))?;
+                    }
                 }
             }
             // Flushes keep no step with the clock.
             if (now + 13 * SECOND) % (self.arguments.flush_seconds as i64 * SECOND) == 0 {
-                timed(&mut writing, || self.replica.pack())?;
-                while timed(&mut writing, || self.replica.settle(Some(crate::PATIENCE)))? {}
-                while self.replica.merge()? {}
+                for replica in &self.replicas {
+                    timed(&mut writing, || replica.pack())?;
+                    while timed(&mut writing, || replica.settle(Some(crate::PATIENCE)))? {}
+                    while replica.merge()? {}
+                }
             }
             if let Some([_, _, time, _]) = self.costs.get("all").filter(|_| now == start + REFRESH)
             {
-                println!(
-                    "  opening them all: {:.0} CPU-seconds",
-                    time * self.arguments.shards as f64
-                );
+                println!("  opening them all: {:.0} CPU-seconds", time * self.scale());
             }
             if now == start.midpoint(end) {
                 self.costs.values_mut().for_each(|costs| costs[..3].fill(0.0));
@@ -128,14 +133,13 @@ impl Live<'_> {
             }
         }
         // This shows how quick the machine was meanwhile.
-        let cores = writing.as_secs_f64() * self.arguments.shards as f64
-            / (seconds.end - seconds.start) as f64;
+        let cores = writing.as_secs_f64() * self.scale() / (seconds.end - seconds.start) as f64;
         println!("  applying and flushing: {cores:.2} cores");
         Ok(self)
     }
 
     fn refresh(&mut self, dashboard: &Dashboard, due: i64, opened: i64) -> Result<()> {
-        let Self { fleet, grammar, ref turbines, ref replica, ref cache, .. } = *self;
+        let Self { fleet, grammar, ref turbines, ref replicas, ref cache, .. } = *self;
         let page = grammar.page(dashboard.number, due);
         // Only somebody who is browsing has pages of changing lengths.
         let is_new = grammar.page(dashboard.number, due - REFRESH).len() != page.len();
@@ -165,12 +169,17 @@ impl Live<'_> {
             let aggregate = Aggregate { known, ..aggregate };
             let (mut time, before) = (Duration::ZERO, bytes_of_tiles());
             let answer = if is_new || due < opened + REFRESH { first_sight } else { answer };
-            let outcome =
-                timed(&mut time, || answer(replica, Stamp(due), (&filter, &aggregate), cache));
+            let ask = |replica| answer(replica, Stamp(due), (&filter, &aggregate), cache);
+            let outcome = timed(&mut time, || replicas.iter().map(ask).sum::<Result<u64>>());
             // A node would scan the rows of one that is declined.
             let (kind, blocks) =
                 outcome.map_or_else(|error| (error.to_string(), 0), |it| (kind, it));
-            let costs = [1.0, blocks as f64, time.as_secs_f64(), bytes_of_tiles() - before];
+            let costs = [
+                replicas.len() as f64,
+                blocks as f64,
+                time.as_secs_f64(),
+                bytes_of_tiles() - before,
+            ];
             for kind in [kind, "all".into()] {
                 self.costs
                     .entry(kind)
@@ -183,8 +192,13 @@ impl Live<'_> {
         Ok(())
     }
 
+    /// How many times as many partitions the fleet has.
+    fn scale(&self) -> f64 {
+        self.arguments.shards as f64 / self.replicas.len() as f64
+    }
+
     fn print(&self, seconds: f64) {
-        let shards = self.arguments.shards as f64;
+        let shards = self.scale();
         let titles =
             ["a second", "blocks", "us", "cores", "MiB"].map(|title| format!("{title:>10}"));
         println!("  {:<36}{}", "in all shards", titles.concat());

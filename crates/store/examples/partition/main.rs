@@ -77,6 +77,9 @@ struct Arguments {
     panel_rate: f64,
     #[arg(long, default_value_t = 12)]
     shards: usize,
+    /// Have the dashboards ask so many copies of the partition in turn, as they do on a node, where less stays near the processor
+    #[arg(long, default_value_t = 1)]
+    copies: usize,
     /// Keep what has been written before the dashboards begin in this folder, or take it from there
     #[arg(long)]
     history: Option<PathBuf>,
