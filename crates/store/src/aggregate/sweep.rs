@@ -17,7 +17,7 @@ use super::strips::StripAdder;
 use super::summaries::{Doubt, Skim, Summariser, Unsettled, Verdict, divide};
 use super::tiles::add_gaps;
 use super::workspace::Workspace;
-use crate::memtable::take_frames;
+use crate::memtable::{FrameList, chunks_in, take_frames};
 use crate::predicate::Predicate;
 use crate::read::estimate::{cost_of_chunk, share_of_series};
 use crate::read::scan::Pruner;
@@ -48,8 +48,8 @@ struct Task {
 enum Work {
     /// The chunks at these positions of the memtable, which count as one block.
     Chunks(Vec<usize>),
-    /// The same for frames that make strips together, or for only those of them that were written at a stamp.
-    Frames(Vec<usize>, Option<Stamp>),
+    /// Frames that make strips together. Each of their chunks counts as one.
+    Frames(FrameList),
     /// Some blocks of the segment at this position.
     Blocks(usize, Vec<u32>),
     /// With the blocks that may have to be read after it, if its summaries do not settle a condition.
@@ -69,7 +69,7 @@ impl Task {
     fn blocks(&self) -> u64 {
         match &self.work {
             Work::Chunks(_) => 1,
-            Work::Frames(frames, _) => frames.len() as u64,
+            Work::Frames(list) => list.chunks.len() as u64,
             Work::Blocks(_, blocks) => blocks.len() as u64,
             Work::Skim(skim, feared) => skim.pages() + feared,
             Work::Close => 0,
@@ -163,7 +163,7 @@ impl Sweep {
             Work::Chunks(chunks) if self.shortcuts.stems => {
                 Cost { blocks: chunks.len() as u64, ..Cost::default() }
             }
-            Work::Chunks(chunks) | Work::Frames(chunks, _) => of_rows(
+            Work::Chunks(chunks) | Work::Frames(FrameList { chunks, .. }) => of_rows(
                 chunks.iter().map(|&at| cost_of_chunk(&version.memtable[at], share, time)).sum(),
             ),
             Work::Blocks(at, _) => {
@@ -216,15 +216,16 @@ impl Sweep {
 
     /// Plans to add some frames that came late. Its question [suits strips](Question::suits_strips).
     pub fn add_arrivals(&mut self, arrivals: &[Arrival]) {
+        let all = &self.question.version.memtable;
         for &Arrival { stamp, time, ref chunks } in arrivals {
-            let task = |&at: &usize| Task {
-                time,
-                series: None,
-                work: Work::Frames(vec![at], Some(stamp)),
-            };
-            self.tasks.extend(chunks.iter().map(task));
-            self.blocks += chunks.len() as u64;
-            self.unnamed += chunks.len();
+            for &at in chunks {
+                let Some(list) = FrameList::of_write(all, at, stamp, &self.predicate) else {
+                    continue;
+                };
+                self.tasks.push_back(Task { time, series: None, work: Work::Frames(list) });
+                self.blocks += 1;
+                self.unnamed += 1;
+            }
         }
     }
 
@@ -232,7 +233,7 @@ impl Sweep {
         self.predicate.time = TimeRange::default();
         let (version, predicate, shortcuts) =
             (&*self.question.version, &self.predicate, self.shortcuts);
-        let (mut pruner, mut tasks) = (predicate.pruner(version), Vec::new());
+        let (mut pruner, mut tasks) = (predicate.pruner(version), Vec::with_capacity(16));
         for &time in ranges {
             let summaries_of = self.shortcuts.summaries.then_some(predicate);
             let deleted =
@@ -250,26 +251,29 @@ impl Sweep {
                     self.plan_deleted(deleted, &mut tasks);
                 }
             }
-            let all = &version.memtable[..];
-            let mut chunks =
-                Vec::from_iter((0..all.len()).filter(|&at| all[at].time.overlaps(time)));
-            if self.strips.is_some() && !self.shortcuts.stems {
-                let lists = take_frames(all, &mut chunks, predicate).into_iter();
-                tasks.extend(lists.map(|frames| Task {
-                    time,
-                    series: None,
-                    work: Work::Frames(frames, None),
-                }));
-            }
-            chunks.retain(|&at| all[at].may_match(predicate));
-            let at_once = if self.shortcuts.stems { 8 } else { 1 };
-            let task =
-                |some: &[usize]| Task { time, series: None, work: Work::Chunks(some.into()) };
-            tasks.extend(chunks.chunks(at_once).map(task));
         }
+        self.plan_memtable(ranges, &mut tasks);
         self.blocks += tasks.iter().map(Task::blocks).sum::<u64>();
         self.unnamed += tasks.len();
         self.tasks.extend(tasks);
+    }
+
+    /// Appends the tasks for what the memtable has of some ranges, which are in order and apart.
+    fn plan_memtable(&self, ranges: &[TimeRange], tasks: &mut Vec<Task>) {
+        let (all, predicate) = (&self.question.version.memtable[..], &self.predicate);
+        let task = |range: usize, work| Task { time: ranges[range], series: None, work };
+        let mut found = chunks_in(all, ranges);
+        if self.strips.is_some() && !self.shortcuts.stems {
+            let lists = take_frames(all, &mut found, predicate);
+            lists.first().inspect(|(_, list)| list.prefetch(all, &self.rows.values));
+            tasks.extend(lists.into_iter().map(|(range, list)| task(range, Work::Frames(list))));
+        }
+        found.retain(|&(_, at)| all[at].may_match(predicate));
+        found.sort_unstable();
+        let at_once = if self.shortcuts.stems { 8 } else { 1 };
+        for some in found.chunk_by(|a, b| a.0 == b.0).flat_map(|it| it.chunks(at_once)) {
+            tasks.push(task(some[0].0, Work::Chunks(some.iter().map(|it| it.1).collect())));
+        }
     }
 
     /// Appends the tasks for what the files have of a time in which rows have been deleted.
@@ -363,8 +367,8 @@ impl Sweep {
                 Work::Blocks(segment, blocks) if (1..blocks.len()).contains(&room) => {
                     Some(Work::Blocks(*segment, blocks.split_off(room)))
                 }
-                Work::Frames(frames, only) if (1..frames.len()).contains(&room) => {
-                    Some(Work::Frames(frames.split_off(room), *only))
+                Work::Frames(list) if (1..list.chunks.len()).contains(&room) => {
+                    Some(Work::Frames(list.split_off(room)))
                 }
                 _ => None,
             };
@@ -470,12 +474,16 @@ impl Sweep {
                 }
                 self.blocks_read += 1;
             }
-            Work::Frames(frames, only) => {
-                self.blocks_read += frames.len() as u64;
+            Work::Frames(list) => {
+                let all = &self.question.version.memtable;
+                if let Some(Task { work: Work::Frames(next), .. }) = self.tasks.front() {
+                    next.prefetch(all, &self.rows.values);
+                }
+                self.blocks_read += list.chunks.len() as u64;
                 let reader = &mut self.workspace.get_or_insert_with(Workspace::take).frames;
                 reader.open(
-                    &self.question.version.memtable,
-                    (frames, only),
+                    all,
+                    &list,
                     (
                         self.narrower.as_ref().unwrap_or(&self.predicate),
                         self.question.telling_tags(),

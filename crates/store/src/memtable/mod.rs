@@ -26,9 +26,10 @@ pub use packed::{Home, PackReader, Packing, Part, Unread, check_pack};
 pub use roster::{Roster, VACANT};
 pub use runs::read_runs;
 pub use seating::Seating;
-pub use strips::{FrameReader, take_frames};
+pub use strips::{FrameList, FrameReader, chunks_in, take_frames};
 use trefoil_exact::Digest;
 use trefoil_kernels::bitset::BitSet;
+use trefoil_kernels::prefetch::prefetch;
 use trefoil_model::{ColumnType, Result, Stamp, TimeRange, place_of_tag};
 
 use crate::predicate::Predicate;
@@ -140,6 +141,13 @@ impl Chunk {
 
     pub fn text_bytes(&self) -> usize {
         self.values.iter().map(ValueColumn::text_bytes).sum()
+    }
+
+    /// Begins to load into the processor's cache what leads to its rows.
+    #[inline]
+    fn prefetch(&self) {
+        prefetch(std::slice::from_ref(&self.keys));
+        prefetch(std::slice::from_ref(&self.values));
     }
 
     /// Nothing unless it is one frame as it came.
@@ -265,10 +273,14 @@ pub fn for_each_series(
 impl WithReplacements<Chunk> {
     /// Whether any row might pass.
     pub fn may_match(&self, predicate: &Predicate) -> bool {
-        self.time.overlaps(predicate.time)
-            && predicate.series.as_ref().is_none_or(|series| {
-                series.admits(&self.data.shared_codes) && series.any_in(self.data.series)
-            })
+        self.time.overlaps(predicate.time) && self.may_have_series(predicate)
+    }
+
+    /// The same, whatever its time.
+    fn may_have_series(&self, predicate: &Predicate) -> bool {
+        predicate.series.as_ref().is_none_or(|series| {
+            series.admits(&self.data.shared_codes) && series.any_in(self.data.series)
+        })
     }
 
     /// One list with the rows of this chunk and of the next.

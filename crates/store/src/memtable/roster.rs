@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use trefoil_kernels::bitset::BitSet;
 use trefoil_kernels::lanes::LANES;
+use trefoil_kernels::prefetch::prefetch;
 
 use super::stretches::{Stretch, add_stretches, are_all_wanted, for_each_member};
 use crate::series::{Selection, Series, Tags};
@@ -41,6 +42,8 @@ pub struct Roster {
     last_codes: Option<Box<[u32]>>,
     /// For each line, the tags in which its series differ from those of the line before, in any one column.
     differences: Box<[Tags]>,
+    /// Those of all lines after the first together.
+    any_differences: Tags,
     /// The series in ascending order, where each stretch begins among them, and the slot of each.
     stretches: Box<[Stretch]>,
     starts: Box<[u16]>,
@@ -66,7 +69,7 @@ impl Roster {
         let last_codes: Option<_> = series.chunks(lines).map(last_code).collect();
         let any_of =
             |line: usize| series[line..].iter().copied().step_by(lines).find(|&id| id != VACANT);
-        let differences = match (0..lines).map(any_of).collect::<Option<Vec<_>>>() {
+        let differences: Box<[Tags]> = match (0..lines).map(any_of).collect::<Option<Vec<_>>>() {
             Some(ids) if series.len() == lines => all.differences(&ids, all.tag_count()),
             Some(ids) if last_codes.is_some() => all.differences(&ids, all.tag_count() - 1),
             _ => vec![Tags::MAX; lines].into(),
@@ -80,6 +83,7 @@ impl Roster {
             strips_of_a_band: band.div_ceil(LANES) as u32,
             strips: series.len() / band * band.div_ceil(LANES),
             last_codes,
+            any_differences: differences.iter().skip(1).fold(0, |any, tags| any | tags),
             differences,
             id: NEXT_ID.fetch_add(1, Relaxed),
             lines,
@@ -97,6 +101,13 @@ impl Roster {
             + size_of_val(&*self.slots)
             + 2 * self.strips
             + 10 * self.stretches.len()
+    }
+
+    /// Begins to load into the processor's cache what [its wanted strips](Self::strips_with) are found by.
+    #[inline]
+    pub fn prefetch(&self) {
+        prefetch(&self.shared_codes);
+        self.last_codes.iter().for_each(|codes| prefetch(&codes[..codes.len().min(256)]));
     }
 
     /// How many series it has.
@@ -155,13 +166,13 @@ impl Roster {
 
     /// The strips, ascending, that have wanted series, each with the lanes of those.
     pub fn strips_with(&self, wanted: Option<&Selection>) -> Vec<(usize, u16)> {
-        let mut strips = Vec::new();
+        let mut strips = Vec::with_capacity(32);
         self.list_strips(wanted, &mut strips);
         strips
     }
 
     /// Appends the same.
-    pub fn list_strips(&self, wanted: Option<&Selection>, out: &mut Vec<(usize, u16)>) {
+    fn list_strips(&self, wanted: Option<&Selection>, out: &mut Vec<(usize, u16)>) {
         let mut add_all = |strips: Range<usize>| {
             out.extend(
                 strips.clone().zip(self.occupied[strips].iter().copied()).filter(|it| it.1 != 0),
@@ -171,7 +182,18 @@ impl Roster {
             |it: &Selection| it.len() >= self.members() && are_all_wanted(&self.stretches, it);
         let Some(wanted) = wanted.filter(|it| !has_all(it)) else { return add_all(0..self.strips) };
         let each = self.strips_of_a_band as usize;
-        match self.columns_for(wanted).filter(|_| self.band as usize == self.lines) {
+        match self.columns_for(wanted) {
+            // A strip has several such short columns.
+            Some(columns) if self.band as usize != self.lines => {
+                let slots = columns.flat_map(|it| it * self.lines..(it + 1) * self.lines);
+                for slot in slots.filter(|&slot| wanted.contains(self.series[slot])) {
+                    let (strip, lane) = (slot / LANES, 1 << (slot % LANES));
+                    match out.last_mut().filter(|last| last.0 == strip) {
+                        Some((_, lanes)) => *lanes |= lane,
+                        None => out.push((strip, lane)),
+                    }
+                }
+            }
             Some(columns) if wanted.goes_by_last_tag(&self.shared_codes, self.ends()[1]) => {
                 columns.for_each(|column| add_all(column * each..(column + 1) * each));
             }
@@ -207,6 +229,9 @@ impl Roster {
     pub fn alike_from(&self, slot: u32, telling: Tags, most: usize) -> usize {
         let later = &self.differences[(slot % self.lines as u32) as usize + 1..];
         let later = &later[..later.len().min(most - 1)];
+        if self.any_differences & telling == 0 {
+            return 1 + later.len();
+        }
         1 + match later.iter().fold(0, |any, tags| any | tags) & telling {
             0 => later.len(),
             _ => later.iter().take_while(|&&tags| tags & telling == 0).count(),

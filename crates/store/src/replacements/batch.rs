@@ -1,5 +1,6 @@
 //! Replacements by columns, in runs of one series, so that correcting hours of rows takes 16 bytes for each.
 
+use trefoil_kernels::prefetch::prefetch;
 use trefoil_kernels::varint::{Cursor, put_signed, put_unsigned};
 use trefoil_model::{Stamp, TimeRange};
 
@@ -114,6 +115,12 @@ impl Batch {
     /// About the memory that it takes.
     pub fn bytes(&self) -> u64 {
         (size_of_val(&*self.heads) + 8 * (self.times.len() + self.words.len())) as u64
+    }
+
+    /// Begins to load its first runs' series into the processor's cache.
+    #[inline]
+    pub(super) fn prefetch(&self) {
+        prefetch(&self.heads[..self.heads.len().min(64)]);
     }
 
     pub(super) fn shift_stamps(&mut self, shift: i64) {

@@ -128,6 +128,18 @@ impl Replacements {
         earlier
     }
 
+    /// Whether it has neither a replacement nor a tombstone.
+    #[inline]
+    pub fn hide_nothing(&self) -> bool {
+        self.batches.is_empty() && self.tombstones.is_empty()
+    }
+
+    /// Begins to load into the processor's cache which series the last few are of.
+    #[inline]
+    pub fn prefetch(&self) {
+        self.batches.last().inspect(|batch| batch.prefetch());
+    }
+
     pub fn len(&self) -> usize {
         self.batches.iter().map(|batch| batch.len()).sum()
     }

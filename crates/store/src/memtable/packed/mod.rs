@@ -88,6 +88,13 @@ impl Packed {
         &self.pages[self.starts[value * self.roster.strips() + strip] as usize..]
     }
 
+    /// Begins to load into the processor's cache its frames' times, and where the first value's pages lie from a strip on.
+    #[inline]
+    pub fn prefetch_places(&self, strip: usize) {
+        prefetch(&self.spans);
+        prefetch(&self.starts[strip..=strip]);
+    }
+
     /// Begins to load some pages into the processor's cache.
     #[inline]
     pub fn prefetch(&self, value: usize, strips: Range<usize>) {
@@ -180,11 +187,17 @@ impl Chunk {
 }
 
 /// Gives a row's lanes the cells from `first` on, as far as there are any.
-#[inline]
+#[inline(always)]
 pub fn copy_lanes(cells: &[u64], first: usize, row: &mut Row) {
+    /// The compiler would otherwise make one call of `memcpy` of both cases.
+    #[cold]
+    #[inline(never)]
+    fn copy_last(cells: &[u64], row: &mut Row) {
+        row.0[..cells.len()].copy_from_slice(cells);
+    }
     match cells[first..].first_chunk::<LANES>() {
         Some(own) => row.0 = *own,
-        None => row.0[..cells.len() - first].copy_from_slice(&cells[first..]),
+        None => copy_last(&cells[first..], row),
     }
 }
 

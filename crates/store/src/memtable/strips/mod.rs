@@ -1,13 +1,14 @@
 //! Reading [frames](super::Frame) as [strips](crate::strip), whether they are packed or not. The slots of one of a
 //! roster's strips are the lanes, and each frame is a row. Lanes that are not wanted are left out of the masks.
 
+mod lists;
 mod stack;
 
 use std::ops::Range;
 
+pub use lists::{FrameList, chunks_in, take_frames};
 use stack::{Layer, Stack};
 use trefoil_kernels::lanes::LANES;
-use trefoil_kernels::prefetch::prefetch;
 use trefoil_model::{Result, Stamp};
 
 use super::packed::spans_in;
@@ -18,36 +19,10 @@ use crate::series::Tags;
 use crate::strip::{STACK_ROWS, Strip, Visit};
 use crate::value_column::ValueColumn;
 
-/// The most plain frames in a strip, and the most packed chunks. It then stays near the processor.
-const MAX_FRAMES: usize = 64;
-const MAX_PACKED: usize = 12;
 /// About so many readings are read at a time.
 const READINGS: usize = 16 << 10;
 
 type Memtable = [WithReplacements<Chunk>];
-
-/// Takes the frames and the packed chunks out of some positions in a memtable. Returns those that a predicate may want,
-/// in lists that can be read together: of one roster and one kind, and about in order of time.
-pub fn take_frames(all: &Memtable, chunks: &mut Vec<usize>, wanted: &Predicate) -> Vec<Vec<usize>> {
-    // Each is in other memory, and is read from here on.
-    chunks.iter().for_each(|&at| prefetch(std::slice::from_ref(&*all[at].data)));
-    let mut taken = Vec::with_capacity(chunks.len());
-    chunks.retain(|&at| {
-        let Some((roster, ticks)) = all[at].data.ticks() else { return true };
-        let is_plain = all[at].data.frame().is_some();
-        if !is_plain || ticks[0].stamp <= wanted.stamp {
-            taken.push((2 * roster.id + u64::from(is_plain), all[at].time.last, at));
-        }
-        false
-    });
-    taken.sort_unstable();
-    let families = taken.chunk_by(|a, b| a.0 == b.0).filter(|it| all[it[0].2].may_match(wanted));
-    let lists = families.flat_map(|family| {
-        let most = if all[family[0].2].data.frame().is_some() { MAX_FRAMES } else { MAX_PACKED };
-        family.chunks(family.len().div_ceil(family.len().div_ceil(most)))
-    });
-    lists.map(|list| list.iter().map(|it| it.2).collect()).collect()
-}
 
 /// Reads one list of frames after another, in the same memory.
 #[derive(Default)]
@@ -85,21 +60,21 @@ struct Piece {
 }
 
 impl FrameReader {
-    /// Begins with a list from [`take_frames`], and the values that `like` has. Series that agree in the `telling` tags
-    /// may be stacked. If the stamp of an `only` write is given, the frames of all others are left out.
+    /// Begins with a list, which has been [prefetched](FrameList::prefetch), and the values that `like` has. Series that
+    /// agree in the `telling` tags may be stacked.
     pub fn open(
         &mut self,
         all: &Memtable,
-        (chunks, only): (Vec<usize>, Option<Stamp>),
+        list: &FrameList,
         (wanted, telling): (&Predicate, Tags),
         like: &[ValueColumn],
     ) {
         self.strip.set_values(like);
-        self.frames.find((all, &chunks), (wanted, only), &mut self.strip);
+        self.frames.find((all, &list.chunks), (wanted, list.only), &mut self.strip);
         self.strips.clear();
-        (self.done, self.prefetched, self.telling) = (0, 0, telling);
+        (self.done, self.prefetched, self.telling) = (0, list.early_strips(all), telling);
         if self.frames.unwritten.len() < self.frames.sources.len() {
-            roster_of(&all[chunks[0]].data).list_strips(wanted.series.as_ref(), &mut self.strips);
+            self.strips.extend_from_slice(&list.strips);
         }
     }
 
@@ -124,10 +99,10 @@ impl FrameReader {
 
     /// Asks for the values of the strips before a position. They lie in too many places for the processor to follow.
     fn prefetch(&mut self, chunks: &[&Chunk], end: usize) {
-        let strips = &self.strips[std::mem::replace(&mut self.prefetched, end)..end];
-        for near in strips.chunk_by(|a, b| a.0 + 1 == b.0) {
-            let near = near[0].0..near[0].0 + near.len();
-            stack::prefetch(chunks, near, &self.strip.columns);
+        if end > self.prefetched {
+            let strips = &self.strips[std::mem::replace(&mut self.prefetched, end)..end];
+            let values = self.strip.columns.iter().map(|it| it.value);
+            stack::prefetch(chunks.iter().copied(), strips, values);
         }
     }
 
@@ -198,8 +173,10 @@ impl Frames {
                 };
                 self.unwritten.extend(rows.clone().filter(is_unwanted).map(frame_of));
             }
-            let ended = held.ended(wanted).expect(MADE_FROM_ITS_ROWS).into_iter();
-            self.hidden.extend(ended.map(|it| (it.slot as usize, frame_of(it.row as usize))));
+            if !held.replacements.hide_nothing() {
+                let ended = held.ended(wanted).expect(MADE_FROM_ITS_ROWS).into_iter();
+                self.hidden.extend(ended.map(|it| (it.slot as usize, frame_of(it.row as usize))));
+            }
             // A late frame is packed with those that came after it, and the clocks of a frame's lines may be far apart.
             strip.breaks.extend((start > 0 && time.first <= latest).then_some(start));
             latest = latest.max(time.last);

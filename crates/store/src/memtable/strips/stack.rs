@@ -1,9 +1,7 @@
 //! Filling a [strip](crate::strip) from some of a roster's strips, in chunks that are all packed or all plain.
 
-use std::ops::Range;
-
 use trefoil_kernels::lanes::{Excerpt, LANES, Row, lanes_in, number};
-use trefoil_kernels::prefetch::prefetch_one;
+use trefoil_kernels::prefetch::prefetch as prefetch_all;
 use trefoil_model::ColumnType;
 
 use super::{Frames, Piece, roster_of};
@@ -28,22 +26,34 @@ pub struct Stack<'a, 'b> {
     pub layers: &'b [Layer],
 }
 
-/// Begins to load into the processor's cache the values that some chunks have in some of their roster's strips.
-pub fn prefetch(chunks: &[&Chunk], strips: Range<usize>, columns: &[Numbers]) {
-    let roster = roster_of(chunks[0]);
-    let slots = roster.slots_of(strips.start).start..roster.slots_of(strips.end - 1).end;
-    prefetch_one(&roster.series[slots.start]);
-    for &chunk in chunks {
-        chunk.frame().inspect(|frame| frame.present.prefetch(slots.start as u32));
-        for value in columns.iter().filter_map(|it| chunk.position_of(it.value)) {
-            match chunk.packed() {
-                Some(packed) => packed.prefetch(value, strips.clone()),
-                None => {
-                    trefoil_kernels::prefetch::prefetch(&chunk.values[value].bits[slots.clone()])
+/// Begins to load into the processor's cache some values that chunks have in some of their roster's strips.
+#[inline]
+pub fn prefetch<'a>(
+    chunks: impl Iterator<Item = &'a Chunk> + Clone,
+    strips: &[(usize, u16)],
+    values: impl Iterator<Item = usize> + Clone,
+) {
+    let Some(roster) = chunks.clone().next().map(roster_of) else { return };
+    for near in strips.chunk_by(|a, b| a.0 + 1 == b.0) {
+        let strips = near[0].0..near[0].0 + near.len();
+        let slots = roster.slots_of(strips.start).start..roster.slots_of(strips.end - 1).end;
+        prefetch_all(&roster.series[slots.clone()]);
+        for chunk in chunks.clone() {
+            chunk.frame().inspect(|frame| frame.present.prefetch(slots.start as u32));
+            for value in values.clone().filter_map(|it| chunk.position_of(it)) {
+                match chunk.packed() {
+                    Some(packed) => packed.prefetch(value, strips.clone()),
+                    None => prefetch_all(&chunk.values[value].bits[slots.clone()]),
                 }
             }
         }
     }
+}
+
+/// Gives each of some rows the cells of its layer.
+#[multiversion::multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
+fn copy_layers(cells: &[u64], layers: &[Layer], rows: &mut [Row]) {
+    rows.iter_mut().zip(layers).for_each(|(row, it)| copy_lanes(cells, it.first_slot, row));
 }
 
 impl<'a> Stack<'a, '_> {
@@ -90,9 +100,7 @@ impl<'a> Stack<'a, '_> {
                     continue;
                 };
                 let (ty, rows) = (numbers.ty, &mut numbers.rows[start..start + width]);
-                for (row, layer) in rows.iter_mut().zip(self.layers) {
-                    copy_lanes(&cells.bits, layer.first_slot, row);
-                }
+                copy_layers(&cells.bits, self.layers, rows);
                 if ty == ColumnType::Float32 {
                     rows.iter_mut().for_each(|row| row.0 = row.0.map(|cell| number(ty, cell)));
                 }
