@@ -5,6 +5,9 @@
 
 use serde::{Deserialize, Serialize};
 
+/// Room is made for at least so many ranges at a time.
+const FIRST_RANGES: usize = 8;
+
 /// A set of numbers, as ranges with both ends included. They may overlap until it is tidied.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Members(Vec<[u32; 2]>);
@@ -21,13 +24,27 @@ impl Members {
         // Tidying only when it is full, and then making room, keeps the cost for each range constant.
         if self.0.len() == self.0.capacity() {
             self.tidy();
-            self.0.reserve(self.0.len());
+            self.0.reserve(self.0.len().max(FIRST_RANGES));
         }
         self.0.push([first, last]);
     }
 
     pub fn merge(&mut self, other: &Self) {
-        other.0.iter().for_each(|&range| self.add(range));
+        self.add_all(other.0.iter().copied());
+    }
+
+    /// Adds the [ranges](Self::ranges) of another.
+    #[inline]
+    pub fn add_all(&mut self, ranges: impl ExactSizeIterator<Item = [u32; 2]>) {
+        // Each bucket of a chart comes whole from one tile.
+        match self.0.is_empty() {
+            true => self.0 = ranges.collect(),
+            false => ranges.for_each(|range| self.add(range)),
+        }
+    }
+
+    pub fn ranges(&self) -> &[[u32; 2]] {
+        &self.0
     }
 
     pub fn tidy(&mut self) {

@@ -5,6 +5,7 @@
 //! are kept as [`Words`], in only the bytes in which their cells differ. That takes a mean's cell from
 //! 40 bytes to 11, and a tile from several allocations to one.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use trefoil_kernels::prefetch::prefetch;
@@ -14,6 +15,8 @@ use super::sheet::{Column, NEVER, Sheet};
 
 /// Beyond so many, the processor reads ahead by itself.
 const WARMED_BYTES: usize = 1 << 10;
+/// A place among the bytes has 32 bits, so a column of members that would take more than this is kept whole.
+const MAX_MEMBER_BYTES: usize = 1 << 20;
 
 pub struct Packed {
     cells: usize,
@@ -28,7 +31,8 @@ pub struct Packed {
 enum Form {
     /// Not at all, since it counts the same as the cells' rows.
     Rows,
-    /// As one or two words for each cell. Short states of a call are the place of each one's end, and then their bytes.
+    /// As one or two words for each cell. Members, and short states of a call, are the place of each one's end, and then
+    /// their bytes.
     Words,
     Whole,
 }
@@ -138,7 +142,9 @@ impl Packed {
                 matches!(column, Column::Sums(_) | Column::IntegerSums(_) | Column::Latest(_));
             let lows = if has_pairs { take() } else { own };
             let states = (self.bytes.len() - rest.len()) as u32;
-            if let (Column::Calls(..), Some(last)) = (&*column, self.cells.checked_sub(1)) {
+            if let (Column::Calls(..) | Column::Members(_), Some(last)) =
+                (&*column, self.cells.checked_sub(1))
+            {
                 rest = &rest[own.get(last) as usize..];
             }
             if !is_wanted {
@@ -146,6 +152,8 @@ impl Packed {
             }
             let pairs = pairs.clone();
             let key = |cell: usize| own.get(cell) as i64;
+            let end = |cell: usize| states + own.get(cell) as u32;
+            let place = |cell: usize| cell.checked_sub(1).map_or(states, end)..end(cell);
             match column {
                 Column::Counts(counts) => pairs.for_each(|(to, from)| counts[to] += own.get(from)),
                 Column::Sums(sums) => {
@@ -174,13 +182,16 @@ impl Packed {
                     });
                 }
                 Column::Calls(_, all) => pairs.for_each(|(to, from)| {
-                    let end = |cell: usize| states + own.get(cell) as u32;
-                    let place = from.checked_sub(1).map_or(states, end)..end(from);
-                    if !place.is_empty() {
-                        all[to].add(State::within(&self.bytes, place));
+                    if !place(from).is_empty() {
+                        all[to].add(State::within(&self.bytes, place(from)));
                     }
                 }),
-                Column::Members(_) => unreachable!("those are kept whole"),
+                Column::Members(sets) => pairs.for_each(|(to, from)| {
+                    let Range { start, end } = place(from);
+                    let ends = self.bytes[start as usize..end as usize].as_chunks().0;
+                    let ranges = ends.as_chunks().0.iter();
+                    sets[to].add_all(ranges.map(|it: &[_; 2]| it.map(u32::from_le_bytes)));
+                }),
             }
         }
     }
@@ -209,7 +220,18 @@ fn add_words(
         Column::Least(keys) | Column::Greatest(keys) => {
             Words::append(cells.map(|cell| keys[cell] as u64), bytes);
         }
-        Column::Members(_) => return None,
+        Column::Members(sets) => {
+            let ends = cells.clone().scan(0, |end, cell| {
+                *end += size_of_val(sets[cell].ranges()) as u64;
+                Some(*end)
+            });
+            let len = ends.clone().last().unwrap_or(0) as usize;
+            (len <= MAX_MEMBER_BYTES).then_some(())?;
+            Words::append(ends, bytes);
+            bytes.reserve(len + size_of::<u64>());
+            let numbers = cells.flat_map(|cell| sets[cell].ranges().as_flattened());
+            numbers.for_each(|number| bytes.extend(number.to_le_bytes()));
+        }
         Column::Calls(_, all) => {
             let (mut ends, mut end) = (Vec::with_capacity(cells.size_hint().0), 0);
             for cell in cells.clone() {
