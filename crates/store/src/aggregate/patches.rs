@@ -77,7 +77,11 @@ impl Patches {
         }
         let patch = |(groups, times): (Vec<u32>, _)| {
             let ids = groups.iter().flat_map(|&group| members[group as usize].iter().flatten());
-            (Arc::new(resolved.narrowed(Selection::of(bound, ids.copied().collect()))), times)
+            let series = match &resolved.series {
+                Some(all) => all.some(ids.copied().collect()),
+                None => Selection::of(bound, ids.copied().collect()),
+            };
+            (Arc::new(resolved.narrowed(series)), times)
         };
         times_of.into_iter().map(patch).collect()
     }

@@ -199,8 +199,13 @@ impl Selection {
     /// Those of the members that are wanted.
     pub fn only(self, is_wanted: impl Fn(&u32) -> bool) -> Self {
         let ids = Vec::from_iter(self.ids.iter().copied().filter(is_wanted));
+        self.some(ids)
+    }
+
+    /// Only these of the members.
+    pub fn some(&self, ids: Vec<u32>) -> Self {
         let bound = ids.iter().max().map_or(0, |&id| id as usize + 1);
-        Self { allowed: self.allowed, tags: self.tags, ..Self::of(bound, ids) }
+        Self { allowed: Arc::clone(&self.allowed), tags: self.tags, ..Self::of(bound, ids) }
     }
 
     /// Whether each of the 64 series from `first` on is a member, lowest bit first.
