@@ -373,7 +373,7 @@ impl Aggregation {
         let (partial, changed) = (self.cells()?, self.changed.clone());
         let Some(mut nested) = self.nested.take() else {
             let Sweep { question, resolved, .. } = &self.sweep;
-            let totals = Totals::of_cells(&partial, partial.occupied(), question, resolved);
+            let totals = Totals::of_all(partial, question, resolved);
             return Ok(Some(Totals { changed, ..totals }));
         };
         nested.add(&partial, &self.sweep)?;

@@ -16,6 +16,9 @@ use super::packed::Packed;
 use super::parts::Part;
 use super::sheet::Sheet;
 
+/// Room is made for so many intervals at once.
+const USUAL_INTERVALS: usize = 32;
+
 pub struct Partial {
     /// In order, and apart. Each lies within one bucket.
     pub intervals: Vec<TimeRange>,
@@ -88,12 +91,15 @@ impl Partial {
 
     /// The cells that have rows.
     pub fn occupied(&self) -> Vec<usize> {
-        (0..self.sheet.len()).filter(|&cell| self.sheet.rows[cell] > 0).collect()
+        let mut cells = Vec::from_iter(0..self.sheet.len());
+        cells.retain(|&cell| self.sheet.rows[cell] > 0);
+        cells
     }
 
     /// Adds intervals that come after all that it has.
     pub fn add_intervals(&mut self, intervals: impl Iterator<Item = TimeRange>) {
-        self.intervals.extend(intervals);
+        self.intervals.reserve(USUAL_INTERVALS);
+        intervals.for_each(|interval| self.intervals.push(interval));
         if self.index.is_none() {
             self.sheet.grow(self.intervals.len() * self.groups);
         }
@@ -258,10 +264,13 @@ impl Keys {
 
 /// `time`, cut wherever a bucket begins.
 pub fn intervals(time: TimeRange, grid: Option<Grid>) -> impl Iterator<Item = TimeRange> {
-    let first = grid.map_or(time, |grid| grid.bucket(time.first).intersect(time));
-    std::iter::successors((!time.is_empty()).then_some(first), move |before| {
-        let last = before.last.saturating_add(grid?.width).min(time.last);
-        (before.last < time.last).then(|| TimeRange { first: before.last + 1, last })
+    let count = if time.is_empty() { 0 } else { count_intervals(time, grid) };
+    let (mut next, width) =
+        grid.map_or((time, 0), |it| (it.bucket(time.first).intersect(time), it.width));
+    (0..count).map(move |_| {
+        let (own, first) = (next, next.last.wrapping_add(1));
+        next = TimeRange { first, last: next.last.saturating_add(width).min(time.last) };
+        own
     })
 }
 

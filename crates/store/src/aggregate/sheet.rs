@@ -34,13 +34,13 @@ impl Column {
     fn grow(&mut self, len: usize) {
         match self {
             Self::Counts(counts) => counts.resize(len, 0),
-            Self::Sums(sums) => sums.resize(len, Sum::default()),
+            Self::Sums(sums) => sums.resize_with(len, Sum::default),
             Self::IntegerSums(sums) => sums.resize(len, 0),
             Self::Least(keys) => keys.resize(len, i64::MAX),
             Self::Greatest(keys) => keys.resize(len, i64::MIN),
             Self::Latest(pairs) => pairs.resize(len, NEVER),
-            Self::Members(sets) => sets.resize(len, Members::default()),
-            Self::Calls(_, states) => states.resize(len, States::default()),
+            Self::Members(sets) => sets.resize_with(len, Members::default),
+            Self::Calls(_, states) => states.resize_with(len, States::default),
         }
     }
 
@@ -144,7 +144,7 @@ impl Sheet {
         sheet
     }
 
-    /// Adds cells with no rows in them, up to `len` in all.
+    /// Adds cells with no rows in them, or drops the last ones, so that it has `len` in all.
     pub fn grow(&mut self, len: usize) {
         self.rows.resize(len, 0);
         self.columns.iter_mut().for_each(|column| column.grow(len));
@@ -160,6 +160,15 @@ impl Sheet {
     pub fn select(&self, cells: impl Iterator<Item = usize> + Clone) -> Self {
         let columns = self.columns.iter().map(|column| column.select(cells.clone())).collect();
         Self { rows: cells.map(|cell| self.rows[cell]).collect(), columns }
+    }
+
+    /// Only these cells. None is copied if they are the first so many, as they mostly are.
+    pub fn into_some(mut self, cells: &[usize]) -> Self {
+        if 2 * cells.len() < self.len() || !cells.iter().copied().eq(0..cells.len()) {
+            return self.select(cells.iter().copied());
+        }
+        self.grow(cells.len());
+        self
     }
 
     /// About the memory that it takes.

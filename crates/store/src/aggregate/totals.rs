@@ -60,7 +60,48 @@ fn number<'a>(lists: impl Iterator<Item = &'a Names> + Clone) -> (Names, Vec<Vec
     (all, numbers)
 }
 
+/// The [names](Cells::names) and the [keys](Cells::keys) of some of a replica's cells.
+fn keys_of(
+    partial: &Partial,
+    cells: &[usize],
+    grid: Option<Grid>,
+    (groups, version): (&Groups, &Version),
+) -> (Names, Vec<(i64, u32)>) {
+    let bucket = |time| grid.map_or(0, |grid| grid.bucket(time).first);
+    let buckets: Vec<i64> = partial.intervals.iter().map(|it| bucket(it.first)).collect();
+    let (mut plain, mut keyed) = (vec![None; partial.groups], HashMap::new());
+    let mut seen: Vec<(u32, &[u8])> = Vec::with_capacity(partial.groups.min(cells.len()));
+    let key = |&cell: &usize| {
+        let (interval, group, key) = partial.describe(cell);
+        let number = match key {
+            [] => &mut plain[group],
+            _ => keyed.entry((group, key)).or_default(),
+        };
+        let number = *number.get_or_insert_with(|| {
+            seen.push((group as u32, key));
+            seen.len() as u32 - 1
+        });
+        (buckets[interval], number)
+    };
+    let keys = cells.iter().map(key).collect();
+    let mut names = groups.names_of(version, seen.iter().map(|it| it.0));
+    if !keyed.is_empty() {
+        let tags = std::mem::take(&mut names);
+        (0..).zip(&seen).for_each(|(at, it)| names.push(&[tags.get(at), it.1].concat()));
+    }
+    (names, keys)
+}
+
 impl Totals {
+    /// All of a replica's cells that have rows, or only the best of those.
+    pub(super) fn of_all(partial: Partial, question: &Question, resolved: &Resolved) -> Self {
+        let (cells, groups) = (partial.occupied(), &*resolved.groups);
+        let best = question.aggregate.shortening.best.filter(|_| partial.intervals.len() == 1);
+        let cells = best.and_then(|it| it.of(&cells, &partial, question, groups)).unwrap_or(cells);
+        let keys = keys_of(&partial, &cells, question.grouping().grid, (groups, &question.version));
+        Self::of_sheet(keys, partial.sheet.into_some(&cells)).with_members(question, resolved)
+    }
+
     /// Some of a replica's cells, which all have rows.
     pub(super) fn of_cells(
         partial: &Partial,
@@ -68,15 +109,9 @@ impl Totals {
         question: &Question,
         resolved: &Resolved,
     ) -> Self {
-        let (grid, version) = (question.grouping().grid, &*question.version);
-        let (shortening, groups) = (question.aggregate.shortening, &*resolved.groups);
-        let best = shortening.best.filter(|_| partial.intervals.len() == 1);
-        let cells = best.and_then(|it| it.of(&cells, partial, question, groups)).unwrap_or(cells);
-        let mut totals = Self::of_groups(partial, cells, grid, (groups, version));
-        if let Some(cells) = totals.cells.as_mut().filter(|_| !shortening.counts_members) {
-            cells.members = resolved.names_of_members(version);
-        }
-        totals.shortened(shortening)
+        let groups = (&*resolved.groups, &*question.version);
+        Self::of_groups(partial, cells, question.grouping().grid, groups)
+            .with_members(question, resolved)
     }
 
     /// The same, for cells that count no members.
@@ -84,36 +119,26 @@ impl Totals {
         partial: &Partial,
         cells: Vec<usize>,
         grid: Option<Grid>,
-        (groups, version): (&Groups, &Version),
+        groups: (&Groups, &Version),
     ) -> Self {
-        if cells.is_empty() {
-            return Self::default();
+        Self::of_sheet(
+            keys_of(partial, &cells, grid, groups),
+            partial.sheet.select(cells.into_iter()),
+        )
+    }
+
+    fn of_sheet((names, keys): (Names, Vec<(i64, u32)>), sheet: Sheet) -> Self {
+        let cells = (!keys.is_empty()).then(|| Cells { names, keys, sheet, members: Vec::new() });
+        Self { cells: cells.map(Box::new), ..Self::default() }
+    }
+
+    /// The same, with the names of its members, or with only their counts if that is asked for.
+    fn with_members(mut self, question: &Question, resolved: &Resolved) -> Self {
+        let shortening = question.aggregate.shortening;
+        if let Some(cells) = self.cells.as_mut().filter(|_| !shortening.counts_members) {
+            cells.members = resolved.names_of_members(&question.version);
         }
-        let bucket = |time| grid.map_or(0, |grid| grid.bucket(time).first);
-        let buckets: Vec<i64> = partial.intervals.iter().map(|it| bucket(it.first)).collect();
-        let (mut plain, mut keyed) = (vec![None; partial.groups], HashMap::new());
-        let mut seen: Vec<(u32, &[u8])> = Vec::new();
-        let key = |&cell: &usize| {
-            let (interval, group, key) = partial.describe(cell);
-            let number = match key {
-                [] => &mut plain[group],
-                _ => keyed.entry((group, key)).or_default(),
-            };
-            let number = *number.get_or_insert_with(|| {
-                seen.push((group as u32, key));
-                seen.len() as u32 - 1
-            });
-            (buckets[interval], number)
-        };
-        let keys = cells.iter().map(key).collect();
-        let mut names = groups.names_of(version, seen.iter().map(|it| it.0));
-        if !keyed.is_empty() {
-            let tags = std::mem::take(&mut names);
-            (0..).zip(&seen).for_each(|(at, it)| names.push(&[tags.get(at), it.1].concat()));
-        }
-        let sheet = partial.sheet.select(cells.into_iter());
-        let cells = Cells { names, keys, sheet, members: Vec::new() };
-        Self { cells: Some(cells.into()), ..Self::default() }
+        self.shortened(shortening)
     }
 
     fn all_cells(&self) -> impl Iterator<Item = &Cells> {
