@@ -2,7 +2,7 @@
 //!
 //! A formula of tags is worked out once for each combination of them that the wanted series have.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use arrow::array::{ArrayRef, AsArray, TimestampMicrosecondArray};
 use arrow::row::{RowConverter, SortField};
@@ -26,6 +26,8 @@ const MAX_TABLE: usize = 1 << 16;
 /// A table has at most so many places for each series.
 const MAX_SPARSENESS: usize = 8;
 const MAX_WARMED: usize = 16 << 10;
+/// Up to so many groups keep their names. More are mostly those of a ranking, which names only a few.
+const MAX_NAMED: usize = 256;
 const UNSEEN: u32 = u32::MAX;
 
 /// A question's series, and what it makes of each.
@@ -75,6 +77,16 @@ impl Resolved {
         let spans = grouping.spans.as_ref().map(|it| SpanIndex::new(question, scope, it));
         let spans = spans.transpose()?.map(Arc::new);
         groups.warm();
+        match &outer {
+            Some(outer) => {
+                let last = question.filter.time.last.min(question.now());
+                let window = version.window.unwrap_or_else(|| version.table.window_of(last));
+                groups.keep_hashes(version, window.first);
+                outer.keep_names(version);
+            }
+            None if question.aggregate.shortening.best.is_none() => groups.keep_names(version),
+            None => {}
+        }
         let series = spans.iter().fold(scope.series.clone(), |series, it| it.narrow(series));
         Ok(Self { series, groups, tests, constants, spans, outer, members })
     }
@@ -153,6 +165,10 @@ pub struct Groups {
     of: Lookup,
     /// How many series the dictionary had.
     pub series_bound: usize,
+    /// What every refresh would otherwise look up in the dictionary: all their names, and their [hashes](Self::hashes) with a seed.
+    /// Only [`Resolved::new`] sets them, so that the cache of scopes counts their bytes.
+    names: OnceLock<Names>,
+    hashes: OnceLock<(i64, Vec<ShardKey>)>,
 }
 
 /// The group of each series.
@@ -285,7 +301,8 @@ impl Groups {
             },
             _ => Lookup::OnlyOne,
         };
-        Self { tags, leaders, of, series_bound: series.len() }
+        let (names, hashes) = Default::default();
+        Self { tags, leaders, of, series_bound: series.len(), names, hashes }
     }
 
     /// A formula of the tags, for each group.
@@ -313,6 +330,7 @@ impl Groups {
         let keys = keys.iter().map(|&key| self.evaluate(question, key));
         let (numbers, firsts) = number_alike(&keys.collect::<Result<Vec<_>>>()?)?;
         self.leaders = firsts.iter().map(|&first| self.leaders[first as usize]).collect();
+        (self.names, self.hashes) = Default::default();
         let renumber = |group: &mut u32| *group = numbers[*group as usize];
         match &mut self.of {
             Lookup::OnlyOne => {}
@@ -330,7 +348,9 @@ impl Groups {
     /// About the memory that they take.
     pub fn bytes(&self) -> usize {
         let lookup: usize = self.of.lists().into_iter().map(size_of_val).sum();
-        size_of::<Self>() + size_of::<u32>() * self.leaders.capacity() + lookup
+        let names = self.names.get().map_or(0, Names::bytes);
+        let hashes = self.hashes.get().map_or(0, |it| size_of_val(&it.1[..]));
+        size_of::<Self>() + size_of::<u32>() * self.leaders.capacity() + lookup + names + hashes
     }
 
     /// Begins to load into the processor's cache what finds the group of a series, unless that is large.
@@ -341,7 +361,8 @@ impl Groups {
     /// One group of all their series.
     pub fn united(&self) -> Self {
         let leaders = Vec::from_iter(self.leaders.first().copied());
-        Self { tags: Vec::new(), leaders, of: Lookup::OnlyOne, series_bound: self.series_bound }
+        let (tags, names, hashes) = Default::default();
+        Self { tags, leaders, of: Lookup::OnlyOne, series_bound: self.series_bound, names, hashes }
     }
 
     /// The group of one of the series that they were made for.
@@ -395,6 +416,9 @@ impl Groups {
 
     /// A hash of `seed` and each one's tags, which is the same on every node.
     pub fn hashes(&self, version: &Version, seed: i64) -> Vec<ShardKey> {
+        if let Some((_, known)) = self.hashes.get().filter(|it| it.0 == seed) {
+            return known.clone();
+        }
         let (seed, mut hashes) = (Tag::Integer(seed), Vec::with_capacity(self.len()));
         self.for_each_name(version, 0..self.len() as u32, |tags| {
             hashes.push(ShardKey::of([&seed].into_iter().chain(tags.iter().copied())));
@@ -403,9 +427,27 @@ impl Groups {
     }
 
     pub fn names_of(&self, version: &Version, groups: impl Iterator<Item = u32>) -> Names {
-        let mut names = Names::default();
-        self.for_each_name(version, groups, |tags| names.push_tags(tags.iter().copied()));
+        let mut names = Names::with_capacity(groups.size_hint().0);
+        match self.names.get() {
+            Some(all) => groups.for_each(|group| names.push(all.get(group))),
+            None => self.for_each_name(version, groups, |it| names.push_tags(it.iter().copied())),
+        }
         names
+    }
+
+    fn keep_names(&self, version: &Version) {
+        if (1..=MAX_NAMED).contains(&self.len())
+            && !self.tags.is_empty()
+            && self.names.get().is_none()
+        {
+            _ = self.names.set(self.names_of(version, 0..self.len() as u32));
+        }
+    }
+
+    fn keep_hashes(&self, version: &Version, seed: i64) {
+        if self.hashes.get().is_none() {
+            _ = self.hashes.set((seed, self.hashes(version, seed)));
+        }
     }
 }
 

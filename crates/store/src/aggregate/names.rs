@@ -39,6 +39,11 @@ impl Serialize for Plain<'_> {
 }
 
 impl Names {
+    /// With room for so many of a usual length.
+    pub fn with_capacity(names: usize) -> Self {
+        Self { bytes: Vec::with_capacity(16 * names), ends: Vec::with_capacity(names) }
+    }
+
     pub fn len(&self) -> usize {
         self.ends.len()
     }

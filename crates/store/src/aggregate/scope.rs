@@ -25,6 +25,8 @@ pub struct KeptScope {
     pub bound: usize,
     series: Option<ListedSelection>,
     groups: Groupings,
+    /// What its groups took when it was made. They grow as they come to keep their names.
+    group_bytes: usize,
 }
 
 impl KeptScope {
@@ -35,13 +37,13 @@ impl KeptScope {
 
     /// Whether it lacks nothing that a scope which was made of it has.
     pub fn has_all_of(&self, scope: &Scope) -> bool {
-        self.groups.len() == scope.groups.len()
+        self.group_bytes == scope.group_bytes()
     }
 
     /// About the memory that it takes.
     pub fn bytes(&self) -> usize {
         let series = self.series.as_ref().map_or(0, |some| size_of::<u32>() * some.len());
-        series + self.groups.iter().map(|it| it.1.bytes()).sum::<usize>()
+        series + self.group_bytes
     }
 }
 
@@ -66,6 +68,16 @@ impl Scope {
 
     /// What to keep of it, if the replica had `bound` series before it was made.
     pub fn kept(self, bound: usize) -> KeptScope {
-        KeptScope { bound, series: self.series.map(|it| it.listed()), groups: self.groups }
+        let group_bytes = self.group_bytes();
+        KeptScope {
+            bound,
+            series: self.series.map(|it| it.listed()),
+            groups: self.groups,
+            group_bytes,
+        }
+    }
+
+    fn group_bytes(&self) -> usize {
+        self.groups.iter().map(|it| it.1.bytes()).sum()
     }
 }
