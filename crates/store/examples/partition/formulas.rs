@@ -7,7 +7,7 @@ use arrow::array::{ArrayRef, AsArray, BooleanArray, Float64Array, LargeBinaryArr
 use arrow::datatypes::{DataType, Float64Type};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use trefoil_exact::{Moments, Sketch};
+use trefoil_exact::{Divisor, Moments, Sketch};
 use trefoil_model::Result;
 use trefoil_store::{Accumulator, Arithmetic, Compiled, Outline, Step, declined};
 
@@ -35,8 +35,10 @@ impl Compiled for Equals {
 /// The state of an aggregate function.
 pub trait State: Default + Serialize + DeserializeOwned + Send + Sync + 'static {
     fn add(&mut self, values: &[f64]);
-    fn merge(&mut self, other: &Self);
+    fn merge(&mut self, others: &[&[u8]]) -> Option<()>;
     fn without(self, some: &Self) -> Option<Self>;
+    fn tidy(&mut self) {}
+    fn result(&self) -> Option<f64>;
 }
 
 impl State for Moments {
@@ -44,8 +46,12 @@ impl State for Moments {
         self.add_all(values.iter().copied());
     }
 
-    fn merge(&mut self, other: &Self) {
-        self.merge(other);
+    fn merge(&mut self, others: &[&[u8]]) -> Option<()> {
+        others.iter().try_for_each(|it| postcard::from_bytes(it).ok().map(|it| self.merge(&it)))
+    }
+
+    fn result(&self) -> Option<f64> {
+        self.deviation(Divisor::Sample)
     }
 
     fn without(self, some: &Self) -> Option<Self> {
@@ -58,8 +64,17 @@ impl State for Sketch {
         self.add_all(values);
     }
 
-    fn merge(&mut self, other: &Self) {
-        self.merge(other.clone());
+    fn merge(&mut self, others: &[&[u8]]) -> Option<()> {
+        let others = others.iter().map(|it| postcard::from_bytes(it).ok());
+        self.merge_all(&others.collect::<Option<Vec<_>>>()?)
+    }
+
+    fn tidy(&mut self) {
+        self.tidy();
+    }
+
+    fn result(&self) -> Option<f64> {
+        self.percentile(0.9)
     }
 
     fn without(self, some: &Self) -> Option<Self> {
@@ -136,19 +151,22 @@ impl<S: State> Accumulator for States<S> {
 
     fn merge(&mut self, states: LargeBinaryArray, groups: &[usize], count: usize) -> Result<()> {
         self.1.resize_with(count, S::default);
-        for (state, &group) in states.iter().flatten().zip(groups) {
-            self.1[group].merge(&postcard::from_bytes(state).map_err(declined)?);
+        let mut states = states.iter().flatten();
+        for same in groups.chunk_by(|a, b| a == b) {
+            let others = Vec::from_iter(states.by_ref().take(same.len()));
+            self.1[same[0]].merge(&others).ok_or_else(|| declined("a state is garbled"))?;
         }
         Ok(())
     }
 
-    fn states(self: Box<Self>) -> Result<LargeBinaryArray> {
+    fn states(mut self: Box<Self>) -> Result<LargeBinaryArray> {
+        self.1.iter_mut().for_each(S::tidy);
         let states = self.1.iter().map(|state| postcard::to_stdvec(state).map_err(declined));
         Ok(LargeBinaryArray::from_iter_values(states.collect::<Result<Vec<_>>>()?))
     }
 
     fn finish(self: Box<Self>) -> Result<ArrayRef> {
-        Err(declined("only the node that was asked finishes a call"))
+        Ok(Arc::new(Float64Array::from_iter(self.1.iter().map(S::result))))
     }
 
     fn bytes(&self) -> usize {

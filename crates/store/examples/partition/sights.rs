@@ -3,15 +3,14 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use trefoil_exact::rank;
 use trefoil_fleet::data::Fleet;
-use trefoil_model::{
-    Condition, Filter, Function, Grid, Grouping, Measure, Stamp, TagSet, TimeRange, ValueSet,
-};
+use trefoil_fleet::traffic::varied::{Expression, Function, Key, Measure, Panel, Tag, Test, Top};
+use trefoil_fleet::traffic::{Bucket, Class};
+use trefoil_model::{Filter, Stamp, TagSet, TimeRange};
 use trefoil_store::{Aggregate, Cache, View};
 
 use crate::workload::{SECOND, START, position};
-use crate::{Arguments, timed};
+use crate::{Arguments, panels, timed};
 
 /// So many seconds are written to a file at once, when as many again have passed.
 const SPELL: i64 = 300;
@@ -42,25 +41,25 @@ pub fn measure(view: &View, fleet: &Fleet, arguments: &Arguments) -> Result<()> 
                 };
                 let batches = view.scan(NOW, &filter, &[0])?.into_iter().flatten();
                 let rows = batches.map(|batch| Ok(batch?.num_rows())).sum::<Result<usize>>()?;
-                Ok((filter, rows, Duration::MAX))
+                Ok((filter, rows, f64::INFINITY))
             };
             queries.push(sensors.iter().map(query).collect::<Result<Vec<_>>>()?);
         }
     }
 
-    let panels = panels().into_iter().filter(|it| it.0.starts_with(&arguments.query));
-    let mut panels =
-        Vec::from_iter(panels.map(|(name, it)| (name, Aggregate::from(it), queries.clone())));
+    let panels = panels(fleet).into_iter().filter(|it| it.0.starts_with(&arguments.query));
+    let mut panels = Vec::from_iter(panels.map(|(name, it)| (name, it, queries.clone())));
     for _ in 0..arguments.repeats {
         for (_, aggregate, queries) in &mut panels {
             for (filter, _, quickest) in queries.iter_mut().flatten() {
                 let mut time = Duration::ZERO;
-                timed(&mut time, || {
+                let outcome = timed(&mut time, || {
                     let mut work = view.aggregate(NOW, filter, aggregate, Some(&cache))?;
                     while work.step()?.is_none() {}
                     anyhow::Ok(())
-                })?;
-                *quickest = time.min(*quickest);
+                });
+                // One that is declined stays infinite.
+                outcome.into_iter().for_each(|()| *quickest = time.as_secs_f64().min(*quickest));
             }
         }
     }
@@ -70,36 +69,53 @@ pub fn measure(view: &View, fleet: &Fleet, arguments: &Arguments) -> Result<()> 
         print!("  {name:<28}");
         for some in queries {
             let (rows, time) = (some.iter().map(|it| it.1), some.iter().map(|it| it.2));
-            print!(
-                "{:>10.2}",
-                time.sum::<Duration>().as_nanos() as f64 / rows.sum::<usize>() as f64
-            );
+            print!("{:>10.2}", time.sum::<f64>() * 1e9 / rows.sum::<usize>() as f64);
         }
         println!();
     }
     Ok(())
 }
 
-fn panels() -> Vec<(&'static str, Grouping)> {
-    use Function::{Last, Max, Mean, Min};
-    let value = position("value");
-    let chart = |seconds: i64, functions: &[Function]| Grouping {
-        tags: [position("sensor")].into(),
-        grid: Some(Grid { width: seconds * SECOND, origin: 0 }),
-        measures: functions.iter().map(|&it| Measure::of(it, value)).collect(),
-        ..Grouping::default()
+fn panels(fleet: &Fleet) -> Vec<(&'static str, Aggregate)> {
+    use Function::{ApproximatePercentile, Avg, Count, Deviation, Last, Max, Min};
+    let ([sensor, model, turbine], median) =
+        ([Tag::Sensor, Tag::Model, Tag::Turbine].map(Key::Tag), ApproximatePercentile(0.5));
+    let by = |seconds| Key::Bucket(seconds, Bucket::DateBin);
+    let panel = |keys: &[Key], functions: &[Function]| Panel {
+        class: Class::OfFleet,
+        selections: Vec::new(),
+        window: None,
+        condition: None,
+        keys: keys.into(),
+        measures: functions.iter().map(|&it| Measure::plain(it)).collect(),
+        top: Top::Nothing,
+        is_sampled: false,
     };
-    let by = |tag, rest| Grouping { tags: [position(tag)].into(), ..rest };
-    let above = ValueSet { column: value, keys: [[rank(20.0), i64::MAX]].into() };
-    let condition = Condition { on_values: [above].into(), ..Condition::default() };
-    vec![
-        ("count by 7 s", Grouping { measures: [Measure::ROWS].into(), ..chart(7, &[]) }),
-        ("mean and extremes by 7 s", chart(7, &[Mean, Min, Max])),
-        ("the same by 37 s", chart(37, &[Mean, Min, Max])),
-        ("mean by 1 s", chart(1, &[Mean])),
-        ("mean by model and 7 s", by("model", chart(7, &[Mean]))),
-        ("mean by turbine and 7 s", by("turbine", chart(7, &[Mean]))),
-        ("mean above 20 by 7 s", Grouping { condition, ..chart(7, &[Mean]) }),
-        ("last by 7 s", chart(7, &[Last])),
-    ]
+    let of = |of, function| Panel {
+        measures: vec![Measure { of, ..Measure::plain(function) }],
+        ..panel(&[by(7), sensor], &[])
+    };
+    let condition = Some(Test::Above(20.0));
+    let all = [
+        ("count by 7 s", of(Expression::One, Count)),
+        ("mean and extremes by 7 s", panel(&[by(7), sensor], &[Avg, Min, Max])),
+        ("the same by 37 s", panel(&[by(37), sensor], &[Avg, Min, Max])),
+        ("mean by 1 s", panel(&[by(1), sensor], &[Avg])),
+        ("mean by model and 7 s", panel(&[by(7), model], &[Avg])),
+        ("mean by turbine and 7 s", panel(&[by(7), turbine], &[Avg])),
+        (
+            "sum of those",
+            Panel { top: Top::Aggregate(Function::Sum), ..panel(&[by(7), turbine], &[Avg]) },
+        ),
+        ("mean above 20 by 7 s", Panel { condition, ..panel(&[by(7), sensor], &[Avg]) }),
+        ("mean in other units by 7 s", of(Expression::Times(3.6), Avg)),
+        ("mean in Fahrenheit by 7 s", of(Expression::Fahrenheit, Avg)),
+        ("deviation by 7 s", panel(&[by(7), sensor], &[Deviation])),
+        ("last by 7 s", panel(&[by(7), sensor], &[Last])),
+        ("percentile by 1 s", panel(&[by(1), sensor], &[median])),
+        ("percentile by 15 s", panel(&[by(15), sensor], &[median])),
+        ("percentile of all", panel(&[sensor], &[median])),
+        ("percentile by turbine", panel(&[turbine], &[median])),
+    ];
+    all.iter().map(|(name, panel)| (*name, panels::aggregate(fleet, panel))).collect()
 }
