@@ -103,7 +103,7 @@ impl Decimals {
 
     /// The second halves.
     #[inline]
-    pub(crate) fn counts(&self) -> impl Iterator<Item = u32> {
+    pub(crate) fn counts(&self) -> impl Iterator<Item = u32> + Clone {
         self.codes.iter().map(|it| it.1)
     }
 
@@ -278,9 +278,10 @@ mod tests {
         #[test]
         fn codes_are_counted_however_far_apart_they_lie(
             codes in prop::collection::vec(-300..300, 1..3000),
-            spacing in prop::sample::select(&[1, 7, 200, 100_000][..]),
+            spacing in prop::sample::select(&[0, 1, 7, 200, 100_000][..]),
+            crowding in prop::sample::select(&[1, 50][..]),
         ) {
-            let mut codes = Vec::from_iter(codes.into_iter().map(|code| code * spacing));
+            let mut codes = Vec::from_iter(codes.into_iter().map(|code| code / crowding * spacing));
             let mut counted = Decimals::of_codes(1, &codes).unwrap();
             counted.tidy();
             codes.sort_unstable();

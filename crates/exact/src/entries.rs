@@ -1,7 +1,7 @@
 //! Lists of integer codes, each with a word: a count of a [decimal](crate::decimals), or the bits of a [set](crate::decimal_set) of them.
 //!
-//! A list is *tidy* if its codes are in order and differ. Codes that lie near one another are tidied in an array with a
-//! word for each, and stored lists are joined there straight from their bytes.
+//! A list is *tidy* if its codes are in order and differ. Codes that lie near one another are tidied without sorting, and
+//! stored lists are joined straight from their bytes.
 
 use std::cell::RefCell;
 
@@ -9,16 +9,32 @@ use multiversion::multiversion;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serializer};
 
-/// Codes are joined in an array if they span no more than this, in all and for each.
-const MAX_SPAN: usize = 1 << 17;
-const MAX_SPARSENESS: usize = 512;
-/// If they span more than this for each, a bit says which are there, and the rest of the array is never looked at.
-const MARKED_SPARSENESS: usize = 8;
-/// That array is searched so many words at a time.
-const STRIDE: usize = 64;
+/// Codes are joined in an array with a word for each if they span no more than this, in all and for each entry.
+const DENSE: [usize; 2] = [1 << 17, 2];
+/// Otherwise a bit marks each code, if they span no more than this. The marks before its own then give its position.
+const SPARSE: [usize; 2] = [1 << 22, 512];
+/// Where there are so many entries for each code, a code has several words. An entry then seldom waits for the one before it.
+const CROWDED: usize = 32;
+const WAYS: usize = 4;
 /// Codes that are further apart are sorted by their digits, unless they are so few.
 const FEW: usize = 48;
 const HEAD_BYTES: usize = 7;
+
+/// Calls a function whose first constant is the bytes of a stored entry, so that each size has a loop of its own.
+macro_rules! by_size {
+    ($each:expr, $function:ident $arguments:tt) => {
+        match $each {
+            1 => $function::<1> $arguments,
+            2 => $function::<2> $arguments,
+            3 => $function::<3> $arguments,
+            4 => $function::<4> $arguments,
+            5 => $function::<5> $arguments,
+            6 => $function::<6> $arguments,
+            7 => $function::<7> $arguments,
+            _ => $function::<8> $arguments,
+        }
+    };
+}
 
 /// A code and its word, which is not zero.
 pub type Entry = (i32, u32);
@@ -28,9 +44,14 @@ pub trait Join: Fn(u32, u32) -> u32 + Copy {}
 
 impl<F: Fn(u32, u32) -> u32 + Copy> Join for F {}
 
+/// The memory in which entries are joined. It has anything between calls.
+struct Room {
+    words: Vec<u32>,
+    marks: Vec<u64>,
+}
+
 thread_local! {
-    /// The words and their marks. All are zeros, between calls.
-    static ARRAYS: RefCell<(Vec<u32>, Vec<u64>)> = const { RefCell::new((Vec::new(), Vec::new())) };
+    static ROOM: RefCell<Room> = const { RefCell::new(Room { words: Vec::new(), marks: Vec::new() }) };
 }
 
 /// Tidies a list, of which the first so many are `tidy` already.
@@ -63,11 +84,7 @@ pub fn of_each<T: Copy>(
     if least == most {
         return Some(vec![(least, items.iter().map(|&it| entry(it).1).fold(0, join))]);
     }
-    in_array(ends, items.len(), |mut array| {
-        for (code, word) in items.iter().map(|&it| entry(it)) {
-            array.join(code.wrapping_sub(least) as u32 as usize, word, join);
-        }
-    })
+    joined(&Items(items, entry), (ends, items.len()), join)
 }
 
 /// The same for all the entries of some stored lists.
@@ -75,65 +92,119 @@ pub fn of_each<T: Copy>(
 pub fn of_encoded(all: &[Encoded], join: impl Join) -> Option<Vec<Entry>> {
     let least = all.iter().map(|it| it.first).min()?;
     let most = all.iter().try_fold(least, |most, it| Some(most.max(it.last()?)))?;
-    in_array([least, most], all.iter().map(|it| it.len()).sum(), |mut array| {
-        for list in all {
-            list.fold(list.first.wrapping_sub(least) as u32 as usize, |before, step, word| {
-                let at = before + step as usize;
-                array.join(at, word, join);
-                at
-            });
-        }
-    })
+    joined(&all, ([least, most], all.iter().map(|it| it.len()).sum()), join)
 }
 
-/// A word for each code, and perhaps a mark for each that is not zero.
-struct Array<'a> {
-    words: &'a mut [u32],
-    marks: Option<&'a mut [u64]>,
+/// Entries that can be gone through more than once.
+trait Entries {
+    /// Gives `visit` how far each code is above the `least`, and its word.
+    fn visit(&self, least: i32, visit: impl FnMut(usize, u32));
 }
 
-impl Array<'_> {
+struct Items<'a, T, F>(&'a [T], F);
+
+impl<T: Copy, F: Fn(T) -> Entry> Entries for Items<'_, T, F> {
     #[inline(always)]
-    fn join(&mut self, at: usize, word: u32, join: impl Join) {
-        self.words[at] = join(self.words[at], word);
-        if let Some(marks) = &mut self.marks {
-            marks[at / STRIDE] |= 1 << (at % STRIDE);
+    fn visit(&self, least: i32, mut visit: impl FnMut(usize, u32)) {
+        for &item in self.0 {
+            let (code, word) = self.1(item);
+            visit(code.wrapping_sub(least) as u32 as usize, word);
         }
     }
 }
 
-/// Has `fill` put so many entries into a word for each code between two ends, unless those are too far apart.
+impl Entries for &[Encoded<'_>] {
+    #[inline(always)]
+    fn visit(&self, least: i32, mut visit: impl FnMut(usize, u32)) {
+        for list in *self {
+            list.fold(
+                list.first.wrapping_sub(least) as u32 as usize,
+                #[inline(always)]
+                |before, step, word| {
+                    visit(before + step as usize, word);
+                    before + step as usize
+                },
+            );
+        }
+    }
+}
+
+/// The tidy list of so many entries, unless the two ends of their codes are too far apart.
 #[inline]
-fn in_array([least, most]: [i32; 2], len: usize, fill: impl FnOnce(Array)) -> Option<Vec<Entry>> {
+fn joined(
+    all: &impl Entries,
+    ([least, most], len): ([i32; 2], usize),
+    join: impl Join,
+) -> Option<Vec<Entry>> {
     let span = most.abs_diff(least) as usize + 1;
-    (span <= MAX_SPAN.min(MAX_SPARSENESS * len)).then_some(())?;
-    ARRAYS.with_borrow_mut(|(words, marks)| {
-        let strides = span.div_ceil(STRIDE);
-        words.resize(words.len().max(strides * STRIDE), 0);
-        marks.resize(marks.len().max(strides), 0);
-        let (words, marks) = (&mut words[..strides * STRIDE], &mut marks[..strides]);
-        let is_sparse = span > MARKED_SPARSENESS * len;
-        fill(Array { words, marks: is_sparse.then_some(&mut *marks) });
-        let words = words.as_chunks_mut().0;
-        Some(if is_sparse { take_marked(words, marks, least) } else { take_counted(words, least) })
+    let fits = |[in_all, for_each]: [usize; 2]| span <= in_all.min(for_each * len);
+    ROOM.with_borrow_mut(|room| match fits(DENSE) {
+        true if span * CROWDED <= len.min(DENSE[0]) => {
+            Some(by_words::<WAYS>(all, (least, span), join, &mut room.words))
+        }
+        true => Some(by_words::<1>(all, (least, span), join, &mut room.words)),
+        false => fits(SPARSE).then(|| by_marks(all, (least, span), join, room)),
     })
 }
 
-/// Lists the words that are marked, which are of the codes from the `first` on, and leaves zeros.
-#[multiversion(targets("x86_64+avx2+bmi1+popcnt"))]
-fn take_marked(words: &mut [[u32; STRIDE]], marks: &mut [u64], first: i32) -> Vec<Entry> {
-    let mut all = Vec::with_capacity(marks.iter().map(|it| it.count_ones() as usize).sum());
-    let mut code = first;
-    for (some, marks) in words.iter_mut().zip(marks) {
-        let mut found = std::mem::take(marks);
-        while found != 0 {
-            let at = found.trailing_zeros() as usize % STRIDE;
-            all.push((code + at as i32, std::mem::take(&mut some[at])));
-            found &= found - 1;
-        }
-        code = code.wrapping_add(STRIDE as i32);
+#[inline(never)]
+fn by_words<const N: usize>(
+    all: &impl Entries,
+    (least, span): (i32, usize),
+    join: impl Join,
+    words: &mut Vec<u32>,
+) -> Vec<Entry> {
+    words.clear();
+    words.resize(N * span, 0);
+    let (words, mut turn) = (words.as_chunks_mut::<N>().0, 0);
+    all.visit(least, |at, word| {
+        words[at][turn] = join(words[at][turn], word);
+        turn = (turn + 1) % N;
+    });
+    let (mut list, mut len) = (vec![(0, 0); count_used(words.as_flattened()) + 1], 0);
+    for (at, own) in words.iter().enumerate() {
+        // Whether a code is there is as good as random, so nothing branches on it.
+        let word = own.iter().copied().fold(0, join);
+        list[len] = (least.wrapping_add(at as i32), word);
+        len += usize::from(word != 0);
     }
-    all
+    list.truncate(len);
+    list
+}
+
+#[multiversion(targets("x86_64+avx2"))]
+fn count_used(words: &[u32]) -> usize {
+    let mut count = 0u32;
+    for &word in words {
+        count += u32::from(word != 0);
+    }
+    count as usize
+}
+
+#[multiversion(targets("x86_64+avx2+bmi1+bmi2+popcnt"))]
+fn by_marks<E: Entries, J: Join>(
+    all: &E,
+    codes: (i32, usize),
+    join: J,
+    room: &mut Room,
+) -> Vec<Entry> {
+    let ((least, span), Room { words, marks }) = (codes, room);
+    marks.clear();
+    marks.resize(span.div_ceil(64), 0);
+    words.resize(words.len().max(marks.len()), 0);
+    let (befores, marks, mut len) = (&mut words[..marks.len()], &mut marks[..], 0);
+    all.visit(least, |at, _| marks[at / 64] |= 1 << (at % 64));
+    for (before, own) in befores.iter_mut().zip(&*marks) {
+        (*before, len) = (len, len + own.count_ones());
+    }
+    let mut list = vec![(0, 0); len as usize];
+    let entries = &mut list[..];
+    all.visit(least, |at, word| {
+        let earlier = marks[at / 64] & ((1 << (at % 64)) - 1);
+        let own = &mut entries[(befores[at / 64] + earlier.count_ones()) as usize];
+        *own = (least.wrapping_add(at as i32), join(own.1, word));
+    });
+    list
 }
 
 /// A radix sort of codes that lie between two ends, whose digits are the longer the more codes there are.
@@ -184,48 +255,43 @@ fn united(a: &[Entry], b: &[Entry], join: impl Join) -> Vec<Entry> {
     all
 }
 
-/// Lists the counts that are not zero, which are of the codes from the `first` on, and leaves zeros.
-#[multiversion(targets("x86_64+avx512f+avx512bw+bmi1+popcnt", "x86_64+avx2+bmi1+popcnt"))]
-fn take_counted(counts: &mut [[u32; STRIDE]], first: i32) -> Vec<Entry> {
-    let (mut len, mut code) = (0u32, first);
-    for &count in counts.as_flattened() {
-        len += u32::from(count != 0);
-    }
-    let mut all = vec![(0, 0); len as usize];
-    let mut rest = &mut all[..];
-    for some in counts {
-        let mut found = 0u64;
-        for (at, &count) in some.iter().enumerate() {
-            found |= u64::from(count != 0) << at;
-        }
-        let own;
-        (own, rest) = rest.split_at_mut(found.count_ones() as usize);
-        for own in own {
-            let at = found.trailing_zeros() as usize % STRIDE;
-            (*own, found) = ((code + at as i32, some[at]), found & (found - 1));
-        }
-        (*some, code) = ([0; STRIDE], code.wrapping_add(STRIDE as i32));
-    }
-    all
-}
-
 /// A tidy list as bytes: the places of its decimals, the bits of a step, the bytes of an entry, the first code, and then
 /// for each entry the step to its code, and its word.
 pub fn serialize<S: Serializer>(places: u8, list: &[Entry], to: S) -> Result<S::Ok, S::Error> {
-    let first = list.first().map_or(0, |it| it.0);
-    let steps = list.array_windows().fold(1, |any, [a, b]| any | b.0.wrapping_sub(a.0) as u32);
-    let words = list.iter().fold(1, |any, it| any | it.1);
-    let (step_bits, bits) = (steps.ilog2() + 1, steps.ilog2() + words.ilog2() + 2);
-    let (each, mut before) = (bits.div_ceil(8) as usize, first);
-    let mut bytes = vec![0; HEAD_BYTES + each * list.len() + 8];
-    bytes[..3].copy_from_slice(&[places, step_bits as u8, each as u8]);
-    bytes[3..HEAD_BYTES].copy_from_slice(&first.to_le_bytes());
-    for (at, &(code, word)) in list.iter().enumerate() {
-        let step = code.wrapping_sub(std::mem::replace(&mut before, code)) as u32;
-        let both = u64::from(step) | u64::from(word) << step_bits;
-        bytes[HEAD_BYTES + at * each..][..8].copy_from_slice(&both.to_le_bytes());
+    to.serialize_bytes(&encode(places, list))
+}
+
+#[multiversion(targets("x86_64+avx2"))]
+fn encode(places: u8, list: &[Entry]) -> Vec<u8> {
+    let (mut steps, mut words) = (1, list.first().map_or(0, |it| it.1) | 1);
+    for (before, own) in list.iter().zip(list.get(1..).unwrap_or_default()) {
+        (steps, words) = (steps | own.0.wrapping_sub(before.0) as u32, words | own.1);
     }
-    to.serialize_bytes(&bytes[..bytes.len() - 8])
+    let step_bits = steps.ilog2() + 1;
+    let each = (step_bits + words.ilog2() + 1).div_ceil(8) as usize;
+    let mut bytes = vec![0; HEAD_BYTES + each * list.len()];
+    let (head, rest) = bytes.split_at_mut(HEAD_BYTES);
+    head[..3].copy_from_slice(&[places, step_bits as u8, each as u8]);
+    head[3..].copy_from_slice(&list.first().map_or(0, |it| it.0).to_le_bytes());
+    by_size!(each, encode_by(list, step_bits, rest));
+    bytes
+}
+
+#[inline(always)]
+fn encode_by<const EACH: usize>(list: &[Entry], step_bits: u32, out: &mut [u8]) {
+    let ([first, later @ ..], [own, rest @ ..]) = (list, out.as_chunks_mut::<EACH>().0) else {
+        return;
+    };
+    own.copy_from_slice(&(u64::from(first.1) << step_bits).to_le_bytes()[..EACH]);
+    for (own, (before, entry)) in rest.iter_mut().zip(list.iter().zip(later)) {
+        let step = entry.0.wrapping_sub(before.0) as u32;
+        if EACH <= size_of::<u32>() {
+            own.copy_from_slice(&(step | entry.1 << step_bits).to_le_bytes()[..EACH]);
+        } else {
+            let both = u64::from(step) | u64::from(entry.1) << step_bits;
+            own.copy_from_slice(&both.to_le_bytes()[..EACH]);
+        }
+    }
 }
 
 /// A list as [`serialize`] left it.
@@ -287,34 +353,28 @@ impl Encoded<'_> {
         all
     }
 
-    /// Goes through the step and the word of each entry, with a loop for each of their sizes.
+    /// Goes through the step and the word of each entry.
     #[inline(always)]
-    fn fold<T>(self, start: T, next: impl FnMut(T, u32, u32) -> T) -> T {
-        match self.each {
-            1 => self.fold_by::<1, T>(start, next),
-            2 => self.fold_by::<2, T>(start, next),
-            3 => self.fold_by::<3, T>(start, next),
-            4 => self.fold_by::<4, T>(start, next),
-            5 => self.fold_by::<5, T>(start, next),
-            6 => self.fold_by::<6, T>(start, next),
-            7 => self.fold_by::<7, T>(start, next),
-            _ => self.fold_by::<8, T>(start, next),
-        }
-    }
-
-    #[inline(always)]
-    fn fold_by<const EACH: usize, T>(
-        self,
-        mut so_far: T,
-        mut next: impl FnMut(T, u32, u32) -> T,
-    ) -> T {
-        let of_step = (1u64 << self.step_bits) - 1;
-        for own in self.entries.as_chunks::<EACH>().0 {
-            let mut bytes = [0; 8];
-            bytes[..EACH].copy_from_slice(own);
-            let both = u64::from_le_bytes(bytes);
-            so_far = next(so_far, (both & of_step) as u32, (both >> self.step_bits) as u32);
-        }
+    fn fold<T: Copy>(self, mut so_far: T, mut next: impl FnMut(T, u32, u32) -> T) -> T {
+        by_size!(
+            self.each,
+            decode_by(
+                self,
+                #[inline(always)]
+                |step, word| so_far = next(so_far, step, word)
+            )
+        );
         so_far
+    }
+}
+
+#[inline(always)]
+fn decode_by<const EACH: usize>(list: Encoded, mut visit: impl FnMut(u32, u32)) {
+    let of_step = (1u64 << list.step_bits) - 1;
+    for own in list.entries.as_chunks::<EACH>().0 {
+        let mut bytes = [0; 8];
+        bytes[..EACH].copy_from_slice(own);
+        let both = u64::from_le_bytes(bytes);
+        visit((both & of_step) as u32, (both >> list.step_bits) as u32);
     }
 }

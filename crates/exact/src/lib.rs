@@ -6,6 +6,7 @@
 //!
 //! A NaN that comes out is always [`f64::NAN`], whichever NaNs went in.
 
+mod bins;
 mod block;
 mod decimal_set;
 mod decimals;

@@ -18,6 +18,7 @@ use std::hint::select_unpredictable;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::bins::binned;
 use crate::entries::Encoded;
 use crate::order::{canonical, interpolate, rank, unrank};
 use crate::tally::tally;
@@ -27,6 +28,8 @@ use crate::{Decimals, Step};
 const WAITING: usize = 2048;
 /// So many values are worth counting at once.
 const MANY: usize = 256;
+/// So many are worth [binning](crate::bins), with those that it has.
+const VERY_MANY: usize = 3 * Sketch::BUCKETS / 2;
 /// So many different decimals are counted at most.
 const MAX_COUNTED: usize = 8192;
 /// A merge lists so many before it tidies them, which takes a pass over all.
@@ -53,11 +56,11 @@ struct Counted {
 }
 
 #[derive(Clone, Copy, Debug)]
-struct Bucket {
-    count: u64,
+pub(crate) struct Bucket {
+    pub count: u64,
     /// The ranks of its least and greatest values.
-    least: i64,
-    greatest: i64,
+    pub least: i64,
+    pub greatest: i64,
 }
 
 impl Sketch {
@@ -111,6 +114,10 @@ impl Sketch {
         let mut lists = Vec::new();
         for other in others.iter().filter(|it| it.has_buckets()) {
             lists.push(other.buckets()?);
+        }
+        let (len, widest) = (lists.iter().map(|it| it.1.len()).sum(), lists.iter().map(|it| it.0));
+        if self.take_in_many(lists.iter().flat_map(|it| it.1.clone()), len, widest.max()) {
+            lists.clear();
         }
         // Once it has the widest buckets, nearly all others lie in one of its own.
         lists.sort_by_key(|it| (it.0, it.1.len()));
@@ -261,24 +268,50 @@ impl Sketch {
     }
 
     fn take_in_counted(&mut self) {
-        match self.counted.take() {
-            Some(counted) if self.shift > 0 && counted.decimals.len() >= MANY => {
-                let keys = counted.values().into_iter().map(key);
-                self.bin(keys.zip(counted.decimals.counts()).map(Bucket::of));
+        let Some(counted) = self.counted.take() else { return };
+        let len = counted.decimals.len();
+        if len >= if self.shift > 0 { MANY } else { VERY_MANY } {
+            let keys = Vec::from_iter(counted.values().into_iter().map(key));
+            let each = keys.iter().copied().zip(counted.decimals.counts()).map(Bucket::of);
+            if self.take_in_many(each.clone(), len, None) {
+                return;
+            } else if self.shift > 0 {
+                return self.bin(each);
             }
-            Some(counted) => self.take_in(counted.buckets()),
-            None => {}
         }
+        self.take_in(counted.buckets());
     }
 
     fn take_in_values(&mut self, values: &[f64]) {
-        if !values.is_empty() {
-            let keys = Vec::from_iter(values.iter().map(|&value| key(value)));
-            match self.shift > 0 && keys.len() >= MANY {
-                true => self.bin(keys.into_iter().map(|key| Bucket::of((key, 1)))),
-                false => self.take_in(tally(&keys).into_iter().map(Bucket::of).collect()),
-            }
+        let keys = Vec::from_iter(values.iter().map(|&value| key(value)));
+        let each = keys.iter().map(|&key| Bucket::of((key, 1)));
+        if keys.is_empty() || self.take_in_many(each.clone(), keys.len(), None) {
+            return;
         }
+        match self.shift > 0 && keys.len() >= MANY {
+            true => self.bin(each),
+            false => self.take_in(tally(&keys).into_iter().map(Bucket::of).collect()),
+        }
+    }
+
+    /// Adds so many buckets in any order, with the `widest` shift of their sketches, and says so. It does not if they are
+    /// few, or cannot be [binned](crate::bins).
+    fn take_in_many(
+        &mut self,
+        others: impl Iterator<Item = Bucket> + Clone,
+        len: usize,
+        widest: Option<u8>,
+    ) -> bool {
+        if len < MANY || len + self.buckets.len() < VERY_MANY {
+            return false;
+        }
+        let known = widest.unwrap_or_default().max(self.shift);
+        let Some((shift, all)) = binned(self.buckets.iter().copied().chain(others), known) else {
+            return false;
+        };
+        self.shift = shift;
+        self.set_buckets(all);
+        true
     }
 
     /// Adds buckets in any order, which are no wider than its own. Most of them find theirs by one look in a table.
@@ -303,9 +336,7 @@ impl Sketch {
             for new in others.by_ref() {
                 let slot = slot_of(new.key(shift), &table, &keys);
                 if let Some(own) = self.buckets.get_mut(usize::from(table[slot])) {
-                    own.count += new.count;
-                    (own.least, own.greatest) =
-                        (own.least.min(new.least), own.greatest.max(new.greatest));
+                    own.take_in(new);
                     continue;
                 }
                 table[slot] = keys.len() as u16;
@@ -331,7 +362,15 @@ impl Sketch {
         if others.is_empty() {
             return;
         }
-        let mut all = if self.buckets.is_empty() { others } else { united(&self.buckets, &others) };
+        self.set_buckets(if self.buckets.is_empty() {
+            others
+        } else {
+            united(&self.buckets, &others)
+        });
+    }
+
+    /// Has these, which are in order and apart at its shift, once it has made them few enough.
+    fn set_buckets(&mut self, mut all: Vec<Bucket>) {
         if all.len() > Self::BUCKETS {
             self.shift = least_shift(&all);
             join(&mut all, self.shift);
@@ -351,8 +390,7 @@ fn add_to_equals(mut own: &mut [Bucket], others: &mut Vec<Bucket>, shift: u8) {
             own.split_off_first_mut();
         }
         let Some(own) = own.first_mut().filter(|it| it.key(shift) == key) else { return true };
-        own.count += other.count;
-        (own.least, own.greatest) = (own.least.min(other.least), own.greatest.max(other.greatest));
+        own.take_in(*other);
         false
     });
 }
@@ -386,6 +424,13 @@ impl Bucket {
     #[inline]
     fn of((key, count): (i64, u32)) -> Self {
         Self { count: count.into(), least: key, greatest: key }
+    }
+
+    #[inline]
+    pub fn take_in(&mut self, other: Self) {
+        self.count += other.count;
+        (self.least, self.greatest) =
+            (self.least.min(other.least), self.greatest.max(other.greatest));
     }
 
     /// What it shares with those that it joins at a shift, which rises with its values. Infinities and NaN are alone
@@ -453,7 +498,7 @@ fn least_shift(buckets: &[Bucket]) -> u8 {
 }
 
 /// Makes one of those buckets, which are in order, that are the same at this shift.
-fn join(buckets: &mut Vec<Bucket>, shift: u8) {
+pub(crate) fn join(buckets: &mut Vec<Bucket>, shift: u8) {
     let (Some(mut open), mut len) = (buckets.first().copied(), 0) else { return };
     for at in 1..buckets.len() {
         let next = buckets[at];
@@ -515,7 +560,7 @@ impl EncodedSketch<'_> {
     }
 
     /// Its shift and its buckets, unless it is malformed.
-    fn buckets(&self) -> Option<(u8, impl ExactSizeIterator<Item = Bucket>)> {
+    fn buckets(&self) -> Option<(u8, impl ExactSizeIterator<Item = Bucket> + Clone)> {
         let &[shift @ ..64, width @ 1..=8, ref bytes @ ..] = self.buckets else { return None };
         let (greatest, width) = (if shift > 0 { 8 } else { 0 }, usize::from(width));
         let bucket = move |bytes: &[u8]| {

@@ -55,12 +55,25 @@ fn gather_codes<S: Simd>(
     // A float holds a decimal as it is just if a power of five divides its digits. Their product with that power's inverse
     // is then the quotient, and is otherwise greater than any quotient.
     const INVERSE_OF_FIVE: i32 = 0xcccc_cccd_u32 as i32;
-    let inverse = simd.splat32(INVERSE_OF_FIVE.wrapping_pow(scale.places.into()));
-    let greatest = simd.splat32(i32::MAX / 5i32.pow(scale.places.into()));
+    let own_inverse = INVERSE_OF_FIVE.wrapping_pow(scale.places.into());
+    let own_greatest = i32::MAX / 5i32.pow(scale.places.into());
+    let (inverse, greatest) = (simd.splat32(own_inverse), simd.splat32(own_greatest));
     let (rounded, mut len) = (simd.keep32(scale.rounded, simd.splat32(1)), 0);
     ends.clear();
     for band in portions.bands {
         for &set in sets {
+            if set.is_power_of_two() {
+                let (lane, is_rounded) =
+                    (set.trailing_zeros() as usize % LANES, scale.rounded & set != 0);
+                for (row, mask) in band.of(rows, portions.masks) {
+                    let size = row.0[lane].wrapping_mul(own_inverse).unsigned_abs();
+                    codes[len] =
+                        row.0[lane] << 1 | i32::from(is_rounded & (size > own_greatest as u32));
+                    len += usize::from(mask & set != 0);
+                }
+                ends.push(len as u32);
+                continue;
+            }
             for (row, mask) in band.of(rows, portions.masks) {
                 let digits = simd.load32(&row.0);
                 let mut own = simd.plus32(digits, digits);

@@ -5,20 +5,15 @@
 
 use parking_lot::Mutex;
 use trefoil_kernels::lanes::LANES;
-use trefoil_kernels::prefetch::prefetch;
 use trefoil_model::Result;
 
 use super::bands::Bands;
-use crate::segment::deal;
 
-/// So many wait at most, or so many once the strips have moved on to later intervals.
-const MAX_VALUES: usize = 256 << 10;
+/// So many bytes of values wait at most, or so many values once the strips have moved on to later intervals.
+const MAX_BYTES: usize = 2 << 20;
 const MANY_VALUES: usize = 16 << 10;
-/// A cell's values are handed over so many bytes at a time.
-const BYTES_AT_ONCE: usize = 128 << 10;
-/// A cell's pieces lie far apart. So many values of each are asked for so many pieces before they are needed.
-const VALUES_AHEAD: usize = 128;
-const PIECES_AHEAD: usize = 3;
+/// The bound on cells for a [drain](Backlog::drain) that leaves nothing.
+pub const ALL_CELLS: usize = usize::MAX;
 /// Fresh memory costs more than the values that fill it, so a process keeps that of so many.
 const MAX_SPARE: usize = 8;
 
@@ -44,8 +39,10 @@ impl Value for i32 {
 #[derive(Default)]
 pub struct Backlog<T: Value> {
     /// Longer than `len`, since a value is stored before it is known to count.
-    values: Vec<T>,
+    values: Memory<T>,
     len: usize,
+    /// The values that are being drained, cell by cell.
+    sorted: Memory<T>,
     /// A cell, and where some of its values begin and end.
     pieces: Vec<[u32; 3]>,
     ends: Vec<u32>,
@@ -62,12 +59,10 @@ impl<T: Value> Backlog<T> {
         rows: usize,
         gather: impl FnOnce((&mut [T], &mut Vec<u32>)),
     ) {
-        if self.values.is_empty() {
-            self.values = T::spare().lock().pop().unwrap_or_default();
-        }
-        let most = self.len + LANES * (rows + 1);
-        self.values.resize(self.values.len().max(most), T::default());
-        gather((&mut self.values[self.len..], &mut self.ends));
+        gather((
+            &mut self.values.at_least(self.len + LANES * (rows + 1))[self.len..],
+            &mut self.ends,
+        ));
         let before = self.len as u32;
         for ((_, first), ends) in bands.iter().zip(self.ends.chunks_exact(bands.sets.len())) {
             for (group, end) in bands.set_groups.iter().zip(ends) {
@@ -80,61 +75,85 @@ impl<T: Value> Backlog<T> {
         }
     }
 
-    /// Whether it should be drained before it takes a strip with these bands.
-    pub fn is_due(&self, bands: &Bands) -> bool {
-        let has_moved_on = || {
-            let mut firsts = bands.iter().map(|it| it.1);
-            firsts.next() >= Some(self.latest) && firsts.last() > Some(self.latest)
-        };
-        self.len >= MAX_VALUES || self.len >= MANY_VALUES && has_moved_on()
+    /// If it should be drained before it takes a strip with these bands, the bound on the cells to drain. The cells that
+    /// the strip goes on with can wait, so that most are handed over once.
+    pub fn due(&self, bands: &Bands) -> Option<usize> {
+        if size_of::<T>() * self.len >= MAX_BYTES {
+            return Some(ALL_CELLS);
+        }
+        let mut firsts = bands.iter().map(|it| it.1);
+        let first = firsts.next().filter(|&it| self.len >= MANY_VALUES && it >= self.latest)?;
+        (firsts.last()? > self.latest).then_some(first)
     }
 
     pub fn bytes(&self) -> usize {
         size_of::<T>() * self.len + size_of_val(&self.pieces[..])
     }
 
-    /// Gives `add` each cell and its values, in order of cells. Very many come in several calls.
-    pub fn drain(&mut self, mut add: impl FnMut(u32, &[T]) -> Result<()>) -> Result<()> {
-        let cells = self.pieces.iter().map(|piece| piece[0] as usize);
-        let Some((first, last)) = cells.clone().min().zip(cells.clone().max()) else {
+    /// Gives `add` each cell below a bound with all its values, in order of cells.
+    pub fn drain(
+        &mut self,
+        bound: usize,
+        mut add: impl FnMut(u32, &[T]) -> Result<()>,
+    ) -> Result<()> {
+        let Self { values, len, sorted, pieces, ends, latest } = self;
+        let due = || pieces.iter().filter(|it| (it[0] as usize) < bound);
+        let (first, last) =
+            due().fold((u32::MAX, 0), |all, it| (all.0.min(it[0]), all.1.max(it[0])));
+        if first > last {
             return Ok(());
-        };
-        let (mut own, mut order) = (Vec::with_capacity(self.len.min(MANY_VALUES)), Vec::new());
-        deal(cells.map(|cell| cell - first), last - first + 1, (&mut self.ends, &mut order));
-        let pieces = order.iter().map(|&at| {
-            let [cell, start, end] = self.pieces[at as usize];
-            (cell, &self.values[start as usize..end as usize])
-        });
-        let (mut coming, mut pieces) = (pieces.clone().skip(PIECES_AHEAD), pieces.peekable());
-        while let Some((cell, values)) = pieces.next() {
-            coming.next().inspect(|(_, it)| prefetch(&it[..it.len().min(VALUES_AHEAD)]));
-            let len = own.len() + values.len();
-            let goes_on = pieces.peek().is_some_and(|it| {
-                it.0 == cell && size_of::<T>() * (len + it.1.len()) <= BYTES_AT_ONCE
-            });
-            if own.is_empty() && !goes_on {
-                add(cell, values)?;
-                continue;
-            }
-            own.extend_from_slice(values);
-            if !goes_on {
-                add(cell, &own)?;
-                own.clear();
-            }
         }
-        self.pieces.clear();
-        (self.len, self.latest) = (0, 0);
+        ends.clear();
+        ends.resize((last - first) as usize + 1, 0);
+        due().for_each(|[cell, start, end]| ends[(cell - first) as usize] += end - start);
+        let total = ends.iter_mut().fold(0, |start, it| start + std::mem::replace(it, start));
+        let (values, sorted) = (&mut values.0[..], sorted.at_least(total as usize));
+        (*len, *latest) = (0, if bound == ALL_CELLS { 0 } else { *latest });
+        pieces.retain_mut(|[cell, start, end]| {
+            let (own, count) = (*start as usize..*end as usize, *end - *start);
+            let stays = *cell as usize >= bound;
+            if stays {
+                values.copy_within(own, *len);
+                (*start, *end, *len) = (*len as u32, *len as u32 + count, *len + count as usize);
+            } else {
+                let next = &mut ends[(*cell - first) as usize];
+                sorted[*next as usize..][..own.len()].copy_from_slice(&values[own]);
+                *next += count;
+            }
+            stays
+        });
+        let mut start = 0;
+        for (cell, &end) in (first..).zip(&*ends) {
+            if end > start {
+                add(cell, &sorted[start as usize..end as usize])?;
+            }
+            start = end;
+        }
         Ok(())
     }
 }
 
-impl<T: Value> Drop for Backlog<T> {
+/// Values that have anything until they are set.
+#[derive(Default)]
+struct Memory<T: Value>(Vec<T>);
+
+impl<T: Value> Memory<T> {
+    fn at_least(&mut self, len: usize) -> &mut [T] {
+        if self.0.is_empty() {
+            self.0 = T::spare().lock().pop().unwrap_or_default();
+        }
+        self.0.resize(self.0.len().max(len), T::default());
+        &mut self.0
+    }
+}
+
+impl<T: Value> Drop for Memory<T> {
     fn drop(&mut self) {
-        if !self.values.is_empty()
+        if !self.0.is_empty()
             && let mut spare = T::spare().lock()
             && spare.len() < MAX_SPARE
         {
-            spare.push(std::mem::take(&mut self.values));
+            spare.push(std::mem::take(&mut self.0));
         }
     }
 }

@@ -4,14 +4,14 @@
 
 use std::ops::Range;
 
-use foldhash::HashMap;
 use serde::Serialize;
-use trefoil_exact::{Decimals, Distinct, Sketch};
+use trefoil_exact::{Decimals, Distinct, Sketch, Step};
 use trefoil_kernels::lanes::{Arithmetic, Digits, Isa, Row};
 use trefoil_model::Result;
 
-use super::backlog::Backlog;
+use super::backlog::{ALL_CELLS, Backlog};
 use super::bands::Bands;
+use super::calls::{self, Compaction};
 use super::formulas::Outline;
 use super::partial::Partial;
 use super::question::Question;
@@ -23,15 +23,17 @@ use crate::strip::Numbers;
 
 /// A formula is given about so many values at a time.
 const BATCH_VALUES: usize = 16 << 10;
+/// A cell's states are merged once it has so many.
+const MAX_STATES: usize = 8;
 
 /// What the values are added to.
 type Target<'a> = (&'a Question, &'a mut Partial, &'a mut Adder);
 
 enum Purpose {
     /// The part at this position is a sketch of what some arithmetic makes of the values.
-    Sketch(usize, Arithmetic, OwnStates<Sketch>),
+    Sketch(usize, Arithmetic),
     /// That one is the set of the values.
-    Distinct(usize, OwnStates<Distinct>),
+    Distinct(usize),
     /// Some parts take the values, and perhaps need each only once.
     Parts { parts: Range<usize>, ignore_repeats: bool },
     /// The values have yet to meet the question's formulas for rows and keys, and then all its parts. Their cells are places.
@@ -45,50 +47,40 @@ impl Purpose {
     }
 }
 
-/// The state of a call for each cell, where the store knows what that is.
-#[derive(Default)]
-struct OwnStates<S> {
-    of_cells: HashMap<u32, S>,
-    heap_bytes: usize,
+/// The state of a call, where the store knows what that is. It is made of what some steps make of values.
+trait OwnState: Default + Serialize {
+    fn add(&mut self, steps: &[Step], values: Values);
 }
 
-impl<S: Default + Serialize> OwnStates<S> {
-    fn change(
-        &mut self,
-        cell: u32,
-        heap_bytes: fn(&S) -> usize,
-        change: impl FnOnce(&mut S),
-    ) -> Result<()> {
-        let state = self.of_cells.entry(cell).or_default();
-        self.heap_bytes -= heap_bytes(state);
-        change(state);
-        self.heap_bytes += heap_bytes(state);
-        Ok(())
-    }
-
-    fn bytes(&self) -> usize {
-        self.heap_bytes + self.of_cells.capacity() * size_of::<(u32, S)>()
-    }
-
-    fn move_into(&mut self, column: &mut Column, tidy: fn(&mut S)) {
-        let (Column::Calls(_, cells), mut bytes) = (column, Vec::new()) else {
-            unreachable!("only a call has such states")
-        };
-        for (cell, mut state) in self.of_cells.drain() {
-            tidy(&mut state);
-            bytes.clear();
-            postcard::to_io(&state, &mut bytes).expect("plain data serialises");
-            cells[cell as usize].push(&bytes);
+impl OwnState for Sketch {
+    fn add(&mut self, steps: &[Step], values: Values) {
+        match values {
+            Values::Doubles(values) => self.add_after(steps, values),
+            Values::Codes(places, codes) => self.add_decimals(steps, counted(places, codes)),
         }
-        self.heap_bytes = 0;
+        self.tidy();
     }
+}
+
+impl OwnState for Distinct {
+    fn add(&mut self, _: &[Step], values: Values) {
+        match values {
+            Values::Doubles(values) => self.add_doubles(values),
+            Values::Codes(places, codes) => self.add_codes(places, codes),
+        }
+        self.tidy();
+    }
+}
+
+fn counted(places: u8, codes: &[i32]) -> Decimals {
+    Decimals::of_codes(places, codes).expect("they have few places")
 }
 
 /// Some values of one cell.
 enum Values<'a> {
     Doubles(&'a [f64]),
-    /// With how many readings they stand for.
-    Counted(Decimals, usize),
+    /// Those of decimals that have so many places.
+    Codes(u8, &'a [i32]),
 }
 
 pub struct Feed {
@@ -99,16 +91,16 @@ pub struct Feed {
     /// The codes of decimals that have so many places.
     codes: Backlog<i32>,
     places: u8,
+    /// The memory of the states that it has given to cells.
+    state_bytes: usize,
 }
 
 impl Feed {
     /// For some parts that have one formula, of one value.
     pub fn of_parts(parts: Range<usize>, outline: Option<&Outline>, value: usize) -> Box<Self> {
         let purpose = match outline {
-            Some(Outline::Sketch(it)) => {
-                Purpose::Sketch(parts.start, it.clone(), OwnStates::default())
-            }
-            Some(Outline::Distinct) => Purpose::Distinct(parts.start, OwnStates::default()),
+            Some(Outline::Sketch(it)) => Purpose::Sketch(parts.start, it.clone()),
+            Some(Outline::Distinct) => Purpose::Distinct(parts.start),
             _ => Purpose::Parts {
                 parts,
                 ignore_repeats: matches!(outline, Some(Outline::OfDifferent)),
@@ -124,21 +116,16 @@ impl Feed {
 
     fn new(purpose: Purpose, value: usize) -> Box<Self> {
         let (backlog, codes) = Default::default();
-        Box::new(Self { purpose, value, backlog, codes, places: 0 })
+        Box::new(Self { purpose, value, backlog, codes, places: 0, state_bytes: 0 })
     }
 
     pub fn bytes(&self) -> usize {
-        let own = match &self.purpose {
-            Purpose::Sketch(.., sketches) => sketches.bytes(),
-            Purpose::Distinct(_, sets) => sets.bytes(),
-            Purpose::Parts { .. } | Purpose::Question => 0,
-        };
-        self.backlog.bytes() + self.codes.bytes() + own
+        self.backlog.bytes() + self.codes.bytes() + self.state_bytes
     }
 
     /// Whether it does arithmetic itself, which is only right for [usual](trefoil_kernels::lanes::Isa::are_usual) values.
     pub fn computes(&self) -> bool {
-        matches!(&self.purpose, Purpose::Sketch(_, it, _) if !it.is_empty())
+        matches!(&self.purpose, Purpose::Sketch(_, it) if !it.is_empty())
     }
 
     /// Takes the readings that some masks have, and may use some `room` for rows. Says how many values it gave to formulas.
@@ -154,8 +141,9 @@ impl Feed {
         let counts =
             |it: &Digits| !self.purpose.needs_each() && it.scale.places() <= Decimals::MAX_PLACES;
         if let Some(digits) = digits.filter(counts) {
-            let is_due = self.codes.is_due(bands) || self.places != digits.scale.places();
-            let given = if is_due { self.drain(target)? } else { 0 };
+            let is_alike = self.places == digits.scale.places();
+            let due = if is_alike { self.codes.due(bands) } else { Some(ALL_CELLS) };
+            let given = due.map_or(Ok(0), |bound| self.drain(bound, target))?;
             self.places = digits.scale.places();
             self.codes.push(bands, len, |out| isa.gather_codes(digits, portions, &bands.sets, out));
             return Ok(given);
@@ -166,52 +154,66 @@ impl Feed {
             isa.widen(digits, room);
             rows = room;
         }
-        let given = if self.backlog.is_due(bands) { self.drain(target)? } else { 0 };
+        let given = self.backlog.due(bands).map_or(Ok(0), |bound| self.drain(bound, target))?;
         self.backlog.push(bands, len, |out| isa.gather(&rows[..len], portions, &bands.sets, out));
         Ok(given)
     }
 
-    /// Adds the values that wait, and moves its own states into their cells.
-    pub fn finish(&mut self, (question, partial, adder): Target) -> Result<()> {
-        self.drain((question, partial, adder))?;
-        let columns = &mut partial.sheet.columns;
-        match &mut self.purpose {
-            Purpose::Sketch(part, _, sketches) => {
-                sketches.move_into(&mut columns[*part], Sketch::tidy)
-            }
-            Purpose::Distinct(part, sets) => sets.move_into(&mut columns[*part], Distinct::tidy),
-            Purpose::Parts { .. } | Purpose::Question => {}
-        }
+    /// Adds the values that wait.
+    pub fn finish(&mut self, target: Target) -> Result<()> {
+        self.drain(ALL_CELLS, target)?;
+        self.state_bytes = 0;
         Ok(())
     }
 
-    fn drain(&mut self, (question, partial, adder): Target) -> Result<usize> {
-        let Self { purpose, value, backlog, codes, places } = self;
-        if let Purpose::Distinct(_, sets) = purpose {
-            let bytes = Distinct::heap_bytes;
-            backlog.drain(|cell, values| sets.change(cell, bytes, |it| it.add_doubles(values)))?;
-            codes
-                .drain(|cell, codes| sets.change(cell, bytes, |it| it.add_codes(*places, codes)))?;
-            return Ok(0);
+    /// Adds those of the cells below a bound. Says how many it gave to formulas.
+    fn drain(&mut self, bound: usize, target: Target) -> Result<usize> {
+        match self.purpose {
+            Purpose::Sketch(part, _) => self.drain_to_states::<Sketch>(part, bound, target),
+            Purpose::Distinct(part) => self.drain_to_states::<Distinct>(part, bound, target),
+            Purpose::Parts { .. } | Purpose::Question => self.drain_to_formulas(bound, target),
         }
-        let mut drain_both = |add: &mut dyn FnMut(u32, Values) -> Result<()>| {
-            backlog.drain(|cell, values| add(cell, Values::Doubles(values)))?;
-            codes.drain(|cell, codes| {
-                let counted = Decimals::of_codes(*places, codes).expect("they have few places");
-                add(cell, Values::Counted(counted, codes.len()))
-            })
+    }
+
+    /// Most cells get all their values at once. So each state is serialised while it is near the processor, and none is kept.
+    fn drain_to_states<S: OwnState>(
+        &mut self,
+        part: usize,
+        bound: usize,
+        (question, partial, _): Target,
+    ) -> Result<usize> {
+        let Self { purpose, backlog, codes, places, state_bytes, .. } = self;
+        let steps = if let Purpose::Sketch(_, it) = purpose { it.steps() } else { &[] };
+        let (Column::Calls(call, cells), mut bytes) =
+            (&mut partial.sheet.columns[part], Vec::new())
+        else {
+            unreachable!("only a call has such states")
         };
-        if let Purpose::Sketch(_, arithmetic, sketches) = purpose {
-            drain_both(&mut |cell, values| {
-                sketches.change(cell, Sketch::heap_bytes, |sketch| match values {
-                    Values::Doubles(values) => sketch.add_after(arithmetic.steps(), values),
-                    Values::Counted(decimals, _) => {
-                        sketch.add_decimals(arithmetic.steps(), decimals)
-                    }
-                })
-            })?;
-            return Ok(0);
-        }
+        let mut add = |cell: u32, values: Values| {
+            let (mut state, own) = (S::default(), &mut cells[cell as usize]);
+            state.add(steps, values);
+            bytes.clear();
+            postcard::to_io(&state, &mut bytes).expect("plain data serialises");
+            let before = own.heap_bytes();
+            own.push(&bytes);
+            if own.all().len() >= MAX_STATES {
+                let call = &*question.aggregate.formulas[*call];
+                calls::compact(call, std::slice::from_mut(own), Compaction::All)?;
+            }
+            *state_bytes = (*state_bytes + own.heap_bytes()).saturating_sub(before);
+            Ok(())
+        };
+        backlog.drain(bound, |cell, values| add(cell, Values::Doubles(values)))?;
+        codes.drain(bound, |cell, codes| add(cell, Values::Codes(*places, codes)))?;
+        Ok(0)
+    }
+
+    fn drain_to_formulas(
+        &mut self,
+        bound: usize,
+        (question, partial, adder): Target,
+    ) -> Result<usize> {
+        let Self { purpose, value, backlog, codes, places, .. } = self;
         let (rows, mut given) = (RowSet::of(question.blank_values()), 0);
         let mut batch =
             Batch { rows, stretches: Stretches::default(), repeats: Vec::new(), readings: 0 };
@@ -230,29 +232,33 @@ impl Feed {
             *readings = 0;
             Ok(())
         };
-        drain_both(&mut |cell, mut values| {
-            if let Values::Doubles(doubles) = values
-                && let Some(different) =
-                    (!purpose.needs_each()).then(|| Decimals::of(doubles)).flatten()
-            {
-                values = Values::Counted(different, doubles.len());
-            }
+        let mut add = |cell, values: Values| {
             let bits = &mut batch.rows.values[*value].bits;
-            batch.readings += match values {
-                Values::Counted(mut different, readings) => {
-                    different.tidy();
-                    bits.extend(different.iter().map(|it| it.0.to_bits()));
-                    batch.repeats.extend(different.iter().map(|it| it.1));
-                    readings
+            let (different, doubles, readings) = match values {
+                Values::Codes(places, codes) => {
+                    (Some(counted(places, codes)), &[][..], codes.len())
                 }
-                Values::Doubles(doubles) => {
-                    bits.extend(doubles.iter().map(|it| it.to_bits()));
-                    batch.repeats.resize(bits.len(), 1);
-                    doubles.len()
-                }
+                Values::Doubles(it) if purpose.needs_each() => (None, it, it.len()),
+                Values::Doubles(it) => (Decimals::of(it), it, it.len()),
             };
+            if let Some(mut different) = different {
+                different.tidy();
+                bits.extend(different.iter().map(|it| it.0.to_bits()));
+                batch.repeats.extend(different.iter().map(|it| it.1));
+            } else {
+                bits.extend(doubles.iter().map(|it| it.to_bits()));
+                batch.repeats.resize(bits.len(), 1);
+            }
+            batch.readings += readings;
             batch.stretches.extend(cell, bits.len());
             if batch.readings >= BATCH_VALUES { give(&mut batch) } else { Ok(()) }
+        };
+        backlog.drain(bound, |cell, all| {
+            all.chunks(BATCH_VALUES).try_for_each(|some| add(cell, Values::Doubles(some)))
+        })?;
+        codes.drain(bound, |cell, all| {
+            all.chunks(2 * BATCH_VALUES)
+                .try_for_each(|some| add(cell, Values::Codes(*places, some)))
         })?;
         give(&mut batch)?;
         Ok(given)

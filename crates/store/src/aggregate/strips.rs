@@ -208,6 +208,11 @@ impl StripAdder {
         waiting.chain(self.moments.iter().map(|all| 4 * size_of_val(&all[..]))).sum()
     }
 
+    /// Whether values wait for the others of their cell, so that strips had better come in order of time.
+    pub fn has_backlog(&self) -> bool {
+        self.whole.is_some() || self.jobs.iter().any(|it| matches!(it.input, Input::Formula(..)))
+    }
+
     /// Has subtotals ready, in which some parts take the counts of all readings if they `may_share` those.
     #[inline]
     fn hold(&mut self, may_share: bool, partial: &mut Partial) {

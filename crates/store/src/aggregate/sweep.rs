@@ -264,7 +264,10 @@ impl Sweep {
         let task = |range: usize, work| Task { time: ranges[range], series: None, work };
         let mut found = chunks_in(all, ranges);
         if self.strips.is_some() && !self.shortcuts.stems {
-            let lists = take_frames(all, &mut found, predicate);
+            let mut lists = take_frames(all, &mut found, predicate);
+            if self.strips.as_ref().is_some_and(StripAdder::has_backlog) {
+                lists.sort_by_key(|(range, list)| (*range, all[list.chunks[0]].time.first));
+            }
             lists.first().inspect(|(_, list)| list.prefetch(all, &self.rows.values));
             tasks.extend(lists.into_iter().map(|(range, list)| task(range, Work::Frames(list))));
         }
