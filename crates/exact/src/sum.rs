@@ -6,6 +6,7 @@
 //! nearly never rounds. When it does, its error goes to a [`Wide`] accumulator on the heap, which
 //! holds anything. No bit is ever lost, so order cannot matter.
 
+use multiversion::multiversion;
 use serde::{Deserialize, Serialize};
 
 use crate::block;
@@ -78,6 +79,15 @@ impl Sum {
         } else {
             self.add(high);
             self.add(low);
+        }
+    }
+
+    /// The same for two finite values, where it has most likely had none yet.
+    #[inline]
+    pub fn add_first_pair(&mut self, high: f64, low: f64) {
+        match self.high.to_bits() | self.low.to_bits() {
+            0 => (self.high, self.low) = (high + 0.0, low + 0.0),
+            _ => self.add_pair(high, low),
         }
     }
 
@@ -155,8 +165,25 @@ impl Sum {
     /// The double nearest to the exact sum divided by `count`, which is not zero.
     #[inline]
     pub fn mean(&self, count: u64) -> f64 {
-        let quick = self.pair().and_then(|(high, low)| divide_in_doubles(high, low, count));
-        quick.unwrap_or_else(|| self.mean_in_integers(count))
+        let quick = divide_in_doubles(self.parts(), count);
+        if quick.is_nan() { self.mean_in_integers(count) } else { quick }
+    }
+
+    /// The [`mean`](Self::mean) of the sum at each of some positions, given its count. It is zero if that is.
+    pub fn means(all: &[Self], positions: &[usize], counts: &[u64]) -> Vec<f64> {
+        let parts = Vec::from_iter(positions.iter().map(|&at| all[at].parts()));
+        let mut means = divide_all(&parts, counts);
+        for (at, mean) in means.iter_mut().enumerate().filter(|it| it.1.is_nan()) {
+            *mean =
+                if counts[at] == 0 { 0.0 } else { all[positions[at]].mean_in_integers(counts[at]) };
+        }
+        means
+    }
+
+    /// Two doubles that add up to it, or else a NaN.
+    #[inline]
+    fn parts(&self) -> [f64; 2] {
+        [if self.rest.is_none() { self.high } else { f64::NAN }, self.low]
     }
 
     fn mean_in_integers(&self, count: u64) -> f64 {
@@ -187,26 +214,37 @@ impl Sum {
     }
 }
 
-/// `(high + low) / count`, where `low` is at most half of `high`'s last bit, unless that is too near a tie to tell.
-#[inline]
-fn divide_in_doubles(high: f64, low: f64, count: u64) -> Option<f64> {
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
+fn divide_all(parts: &[[f64; 2]], counts: &[u64]) -> Vec<f64> {
+    let mut means = vec![0.0; parts.len()];
+    for (mean, (&parts, &count)) in means.iter_mut().zip(parts.iter().zip(counts)) {
+        *mean = divide_in_doubles(parts, count);
+    }
+    means
+}
+
+/// `(high + low) / count`, or a NaN if that is too near a tie to tell. Nothing branches, so that many are worked out at once.
+#[inline(always)]
+fn divide_in_doubles([high, low]: [f64; 2], count: u64) -> f64 {
     const DOUBT: f64 = 1e-12;
-    if high == 0.0 {
-        return Some(0.0);
-    }
-    (count < 1 << 26 && (1e-200..1e200).contains(&high.abs())).then_some(())?;
-    let (only_scales, count) = (count.is_power_of_two(), f64::from(count as u32));
+    const HALF: u32 = 26;
+    /// An integer below this is the low bits of their sum.
+    const WHOLE: f64 = (1u64 << 52) as f64;
+    let upper_half = |value: f64| f64::from_bits(value.to_bits() & u64::MAX << HALF);
+    let (high, low) = two_sum(high, low);
+    let is_usual = (high == 0.0) | (1e-200 <= high.abs()) & (high.abs() < 1e200);
+    let (is_usual, count) =
+        (is_usual & (count >> HALF == 0), f64::from_bits(WHOLE.to_bits() | count) - WHOLE);
     let quotient = high / count;
-    // Means of a few readings are often ties, which `high` or the division has then settled rightly.
-    if only_scales || low == 0.0 {
-        return Some(quotient);
-    }
     // Each half of the quotient has an exact product with the count, so this is exactly what is left of `high`.
-    let upper = f64::from_bits(quotient.to_bits() & u64::MAX << 26);
-    let left = high - upper * count - (quotient - upper) * count;
-    let correction = (left + low) / count;
+    let upper = upper_half(quotient);
+    let (left, lost) = two_sum(high - upper * count - (quotient - upper) * count, low);
+    let correction = left / count;
     let [less, more] = [1.0 - DOUBT, 1.0 + DOUBT].map(|it| quotient + correction * it);
-    (less == more).then_some(less)
+    // Means of a few readings are often ties. The correction is then short and exact, so that adding it rounds rightly.
+    let is_exact = (lost == 0.0) & (upper_half(correction) * count == left);
+    let mean = if is_exact { quotient + upper_half(correction) } else { less };
+    if is_usual & (is_exact | (less == more)) { mean + 0.0 } else { f64::NAN }
 }
 
 /// The same in any case, without allocating.

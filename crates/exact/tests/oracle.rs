@@ -322,6 +322,82 @@ proptest! {
     }
 }
 
+/// The percentile of some values by the definition of a sketch, worked out in the plainest way.
+fn plain_percentile(values: &[f64], fraction: f64) -> f64 {
+    let mut ranks = Vec::from_iter(values.iter().map(|&it| rank(it + 0.0)));
+    ranks.sort_unstable();
+    let buckets = |shift: u32| ranks.chunk_by(move |a, b| a >> shift == b >> shift);
+    let shift = (0..).find(|&shift| buckets(shift).count() <= Sketch::BUCKETS).unwrap();
+    let spread = |all: &[i64]| {
+        let ([least, most], last) = ([all[0], all[all.len() - 1]].map(unrank), all.len() - 1);
+        let before =
+            move |at: usize| trefoil_exact::interpolate(least, most, at as f64 / last as f64);
+        (0..last).map(before).chain([most])
+    };
+    let evened = Vec::from_iter(buckets(shift).flat_map(spread));
+    let position = fraction * (evened.len() - 1) as f64;
+    let [below, above] = [position.floor(), position.ceil()].map(|at| evened[at as usize]);
+    trefoil_exact::interpolate(below, above, position.fract())
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(128))]
+
+    /// Values may be spread evenly, lie in clusters, crowd around zero, or have either sign.
+    #[test]
+    fn many_values_at_once_get_the_buckets_that_a_sort_would_give_them(
+        words in vec(any::<i32>(), 2_000..20_000),
+        (shape, fineness, piece) in (0..6, 0..22, 1_000..20_000usize),
+    ) {
+        let value = |&word: &i32| {
+            let (coarse, fine) = (f64::from(word >> 22), f64::from(word >> fineness));
+            match shape {
+                0 => fine / 10.0,
+                1 => fine.abs().sqrt(),
+                2 => 1e3 * coarse + f64::from(word & 63) / 100.0,
+                3 => (fine / 1e3).powi(5),
+                4 => 50.0 + fine * f64::EPSILON * 32.0,
+                _ => f64::from((fine / 7.0) as f32).max(0.0),
+            }
+        };
+        let values = Vec::from_iter(words.iter().map(value));
+        let (mut whole, mut merged) = (Sketch::default(), Sketch::default());
+        whole.add_all(&values);
+        let state = |some: &[f64]| {
+            let mut own = Sketch::default();
+            own.add_all(some);
+            postcard::to_stdvec(&own).unwrap()
+        };
+        merged.merge_all(&encoded(&Vec::from_iter(values.chunks(piece / 4).map(state)))).unwrap();
+        for fraction in [0.0, 0.003, 0.25, 0.5, 0.501, 0.9, 1.0] {
+            let expected = Some(plain_percentile(&values, fraction).to_bits());
+            let found = [&whole, &merged].map(|it| it.percentile(fraction).map(f64::to_bits));
+            prop_assert_eq!(found, [expected; 2]);
+        }
+    }
+
+    /// The mean of a few readings is often a tie, or very near one.
+    #[test]
+    fn means_of_a_few_readings_are_rounded_once(
+        cells in vec(vec((-9_999..9_999, 0..12), 0..13), 1..200),
+    ) {
+        let reading = |&(digits, form): &(i32, i32)| match (f64::from(digits) / 100.0, form) {
+            (decimal, 0) => decimal * 1e-40,
+            (decimal, 1) => f64::from(decimal as f32),
+            (decimal, _) => decimal,
+        };
+        let cells = Vec::from_iter(cells.iter().map(|it| Vec::from_iter(it.iter().map(reading))));
+        let sums = Vec::from_iter(cells.iter().map(|it| sum_of(it)));
+        let counts = Vec::from_iter(cells.iter().map(|it| it.len() as u64));
+        let means = Sum::means(&sums, &Vec::from_iter(0..sums.len()), &counts);
+        for ((values, sum), mean) in cells.iter().zip(&sums).zip(means).filter(|it| !it.0.0.is_empty()) {
+            let count = values.len() as u64;
+            prop_assert!(is_nearest(mean, &(total(values) / whole(count))));
+            prop_assert_eq!(mean.to_bits(), sum.mean(count).to_bits());
+        }
+    }
+}
+
 #[test]
 fn counts_that_would_overflow_a_word_are_merged_all_the_same() {
     let mut sketch = sketch_of(&[1.5, 2.5, 2.5]);

@@ -10,7 +10,7 @@ use arrow::array::{
 use arrow::compute::{cast, take};
 use arrow::datatypes::{Field, Float64Type, Int64Type, Schema, TimestampMicrosecondType};
 use arrow::row::{RowConverter, SortField};
-use trefoil_exact::{quotient, unrank};
+use trefoil_exact::{Sum, quotient, unrank};
 use trefoil_model::{ColumnType, ErrorKind, Function, Grouping, Measure, Result, Table};
 
 use super::calls;
@@ -201,9 +201,24 @@ fn from_keys(ty: ColumnType, keys: impl Iterator<Item = Option<i64>>) -> Result<
 /// Quicker than Arrow's own way, since hardly any is null.
 #[inline]
 fn collected<T: ArrowPrimitiveType>(all: impl Iterator<Item = Option<T::Native>>) -> ArrayRef {
-    let mut nulls = NullBufferBuilder::new(all.size_hint().0);
-    let values = all.inspect(|it| nulls.append(it.is_some())).map(Option::unwrap_or_default);
-    Arc::new(PrimitiveArray::<T>::new(Vec::from_iter(values).into(), nulls.finish()))
+    let mut nulls = Vec::new();
+    let value = |(at, value): (usize, Option<T::Native>)| {
+        value.unwrap_or_else(|| {
+            nulls.push(at);
+            T::Native::default()
+        })
+    };
+    with_nulls::<T>(all.enumerate().map(value).collect(), nulls.into_iter())
+}
+
+fn with_nulls<T: ArrowPrimitiveType>(
+    values: Vec<T::Native>,
+    positions: impl Iterator<Item = usize>,
+) -> ArrayRef {
+    let mut nulls = NullBufferBuilder::new(values.len());
+    nulls.append_n_non_nulls(values.len());
+    positions.for_each(|at| nulls.set_bit(at, false));
+    Arc::new(PrimitiveArray::<T>::new(values.into(), nulls.finish()))
 }
 
 /// A measure of each of `cells`, from the states of the parts that it needs.
@@ -222,13 +237,20 @@ fn finish(
         [Column::Counts(counts), ..] => counts[cell],
         _ => rows[cell],
     };
-    let present = cells.iter().map(|&cell| (count(cell) > 0).then_some(cell));
+    let counts = match states {
+        [Column::Counts(counts)] | [Column::Counts(counts), _] => {
+            Vec::from_iter(cells.iter().map(|&cell| counts[cell]))
+        }
+        _ => Vec::from_iter(cells.iter().map(|&cell| count(cell))),
+    };
+    let present = cells.iter().zip(&counts).map(|(&cell, &count)| (count > 0).then_some(cell));
     let integers = |of: &dyn Fn(usize) -> u64| {
         Arc::new(Int64Array::from_iter_values(cells.iter().map(|&at| of(at) as i64)))
     };
     Ok(match (measure.function, states.last()) {
         (Function::Mean | Function::MeanElseZero, Some(Column::Sums(sums))) => {
-            collected::<Float64Type>(present.map(|cell| cell.map(|at| sums[at].mean(count(at)))))
+            let nulls = counts.iter().enumerate().filter(|it| *it.1 == 0).map(|it| it.0);
+            with_nulls::<Float64Type>(Sum::means(sums, cells, &counts), nulls)
         }
         (Function::Mean | Function::MeanElseZero, Some(Column::IntegerSums(sums))) => {
             collected::<Float64Type>(

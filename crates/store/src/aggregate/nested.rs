@@ -216,16 +216,21 @@ impl Nested {
             // The sweep may know of more groups, but only by series that have no rows at the stamp.
             let mut rest = (at * inner.groups..).zip(rows);
             for alike in &alike {
-                let occupied =
-                    rest.by_ref().take(alike.len()).filter(|it| *it.1 > 0).map(|it| it.0);
+                let own = rest.by_ref().take(alike.len());
                 let Some(group) = alike[0].filter(|_| is_own) else {
-                    loose.extend(occupied);
+                    loose.extend(own.filter(|it| *it.1 > 0).map(|it| it.0));
                     continue;
                 };
                 if cells.len() + alike.len() > FOLDED_AT_ONCE {
                     fold(&mut cells, &mut targets, &mut self.partial)?;
                 }
-                cells.extend(occupied);
+                // Whether a short bucket has a row is as good as random, so nothing branches on it.
+                let mut len = cells.len();
+                cells.resize(len + alike.len(), 0);
+                for (cell, &rows) in own {
+                    (cells[len], len) = (cell, len + usize::from(rows > 0));
+                }
+                cells.truncate(len);
                 if cells.len() > targets.rows() {
                     targets.extend(first as u32 + group, cells.len());
                 }
