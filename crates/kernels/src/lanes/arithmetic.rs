@@ -53,13 +53,19 @@ impl Arithmetic {
         !self.may_negate_zero() && !self.0.iter().any(|step| matches!(step, Step::Absolute))
     }
 
-    /// Those of its results, given those of some usual values. A sum may be as small as any.
+    /// Those of its results, given those of some usual values.
     #[inline]
     pub fn magnitudes(&self, of_values: Magnitudes) -> Option<Magnitudes> {
+        // A sum may be as small as any, but has no finer places than its terms. Its product or quotient may have.
+        let mut is_sum = false;
         // Rounding keeps the order of numbers, so it takes none beyond a bound that is worked out alike.
         self.0.iter().try_fold(of_values, |all @ Magnitudes { least, most }, step| match *step {
-            Step::Add(_) => None,
-            Step::Absolute | Step::AtLeast(0.0) | Step::AtMost(0.0) => Some(all),
+            Step::Absolute | Step::Add(0.0) | Step::AtLeast(0.0) | Step::AtMost(0.0) => Some(all),
+            Step::Add(it) => {
+                is_sum = true;
+                Some(Magnitudes { least: least.min(it.abs()), most: most + it.abs() })
+            }
+            Step::Multiply(_) | Step::Divide(_) if is_sum => None,
             Step::Multiply(it) => {
                 Some(Magnitudes { least: least * it.abs(), most: most * it.abs() })
             }

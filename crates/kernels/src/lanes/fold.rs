@@ -141,19 +141,24 @@ fn count<S: Simd>(simd: S, portions: Portions, totals: &mut Vec<Row>) {
 }
 
 kernel!(
-    /// The same where all lanes will be added up. The first is given the count of them all.
+    /// The same where all lanes will be added up. Each lane of the totals is then that of a whole band.
     pub fn count_together(portions: Portions, totals: &mut Vec<Row>) = count_together
 );
 
 #[inline(always)]
 fn count_together<S: Simd>(_: S, portions: Portions, totals: &mut Vec<Row>) {
-    begin(totals, portions.bands.len(), 0);
-    for (band, total) in portions.bands.iter().zip(totals) {
+    begin(totals, portions.bands.len().div_ceil(LANES), 0);
+    for (at, band) in portions.bands.iter().enumerate() {
         let (start, end) = (band.rows.start as usize, band.rows.end as usize);
         let word = |&[a, b, c, d]: &[u16; 4]| {
             u64::from(a) | u64::from(b) << 16 | u64::from(c) << 32 | u64::from(d) << 48
         };
         let (lanes, mut count) = (u64::from(band.lanes) * 0x0001_0001_0001_0001, 0);
+        let total = &mut totals[at / LANES].0[at % LANES];
+        if start + 1 == end {
+            *total += u64::from((portions.masks[start] & band.lanes).count_ones());
+            continue;
+        }
         let (fours, rest) = portions.masks[start..end].as_chunks();
         for four in fours {
             count += (word(four) & lanes).count_ones();
@@ -164,7 +169,7 @@ fn count_together<S: Simd>(_: S, portions: Portions, totals: &mut Vec<Row>) {
             }
             None => rest.iter().map(|mask| (mask & band.lanes).count_ones()).sum(),
         };
-        total.0[0] += u64::from(count);
+        *total += u64::from(count);
     }
 }
 

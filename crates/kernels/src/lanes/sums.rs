@@ -17,7 +17,7 @@ const RANGE: f64 = 1e90;
 /// The grids to try: for values so many times larger than those at hand, and so many times more rows.
 const MARGINS: [(f64, usize); 2] = [(4.0, 16), (1.0, 1)];
 
-/// Bounds on the magnitudes of some doubles, which are all finite, but for zeros.
+/// Bounds on some finite doubles: none is greater in magnitude than `most`, and each is a multiple of the last place of `least`.
 #[derive(Clone, Copy, Debug)]
 #[allow(missing_docs)]
 pub struct Magnitudes {
@@ -79,20 +79,24 @@ impl Sums {
     /// Adds some portions and says so, unless its grids do not suit them.
     #[inline]
     pub fn add(&mut self, isa: Isa, rows: &[Row], portions: Portions) -> bool {
-        let is_added = self.rows + portions.longest <= self.most_rows
-            && match self.are_of_squares {
-                false if portions.magnitudes.is_some_and(|it| self.suits(it)) => {
-                    isa.sum_surely(self, rows, portions)
-                }
+        if self.rows + portions.longest > self.most_rows {
+            return false;
+        }
+        if !self.are_of_squares && portions.magnitudes.is_some_and(|it| self.suits(it)) {
+            isa.sum_surely(self, rows, portions);
+        } else {
+            let is_exact = match self.are_of_squares {
                 false => isa.sum(self, rows, portions),
                 true if portions.are_short => isa.sum_short_squares(self, rows, portions),
                 true => isa.sum_squares(self, rows, portions),
             };
-        if is_added {
+            if !is_exact {
+                return false;
+            }
             std::mem::swap(&mut self.totals, &mut self.next);
-            self.rows += portions.longest;
         }
-        is_added
+        self.rows += portions.longest;
+        true
     }
 
     /// The same for the numbers that some digits stand for. It begins new grids if it has no totals.
@@ -158,6 +162,17 @@ impl Sums {
         self.rows = 0;
     }
 
+    /// The totals of each of so many bands, which it begins if it has none.
+    #[inline(always)]
+    fn of_bands(&mut self, bands: usize) -> &mut [[Row; SUM_PARTS]] {
+        let blank = self.constants::<SUM_PARTS>().map(|it| Row([it.to_bits(); LANES]));
+        self.totals.reserve((SUM_PARTS * bands).saturating_sub(self.totals.len()));
+        while self.totals.len() < SUM_PARTS * bands {
+            self.totals.extend_from_slice(&blank);
+        }
+        self.totals.as_chunks_mut().0
+    }
+
     #[inline(always)]
     fn constants<const PARTS: usize>(&self) -> [f64; PARTS] {
         let (mut ceiling, terms) = match self.are_of_squares {
@@ -189,14 +204,13 @@ fn largest<S: Simd>(simd: S, rows: &[Row], masks: &[u16]) -> u64 {
     simd.greatest(largest) as u64
 }
 
-kernel!(fn sum(sums: &mut Sums, rows: &[Row], portions: Portions) -> bool = sum::<_, SUM_PARTS, false, false>);
-kernel!(fn sum_surely(sums: &mut Sums, rows: &[Row], portions: Portions) -> bool = sum::<_, SUM_PARTS, true, false>);
-kernel!(fn sum_squares(sums: &mut Sums, rows: &[Row], portions: Portions) -> bool = sum::<_, SQUARE_PARTS, false, false>);
-kernel!(fn sum_short_squares(sums: &mut Sums, rows: &[Row], portions: Portions) -> bool = sum::<_, SQUARE_PARTS, false, true>);
+kernel!(fn sum(sums: &mut Sums, rows: &[Row], portions: Portions) -> bool = sum::<_, SUM_PARTS, false>);
+kernel!(fn sum_squares(sums: &mut Sums, rows: &[Row], portions: Portions) -> bool = sum::<_, SQUARE_PARTS, false>);
+kernel!(fn sum_short_squares(sums: &mut Sums, rows: &[Row], portions: Portions) -> bool = sum::<_, SQUARE_PARTS, true>);
 
-/// Works out the next totals, and says whether they are exact. If that `IS_SURE`, half of the work is compiled away.
+/// Works out the next totals, and says whether they are exact.
 #[inline(always)]
-fn sum<S: Simd, const PARTS: usize, const IS_SURE: bool, const ARE_SHORT: bool>(
+fn sum<S: Simd, const PARTS: usize, const ARE_SHORT: bool>(
     simd: S,
     sums: &mut Sums,
     rows: &[Row],
@@ -235,9 +249,22 @@ fn sum<S: Simd, const PARTS: usize, const IS_SURE: bool, const ARE_SHORT: bool>(
         }
     }
     // A NaN is not the largest, but it is left over.
-    IS_SURE
-        || simd.above(simd.and(left, magnitude), zero) == 0
-            && simd.above(simd.splat(sums.ceiling.to_bits()), largest) == u16::MAX
+    simd.above(simd.and(left, magnitude), zero) == 0
+        && simd.above(simd.splat(sums.ceiling.to_bits()), largest) == u16::MAX
+}
+
+kernel!(fn sum_surely(sums: &mut Sums, rows: &[Row], portions: Portions) = sum_surely);
+
+/// Adds to totals whose grids are known to suit the doubles.
+#[inline(always)]
+fn sum_surely<S: Simd>(simd: S, sums: &mut Sums, rows: &[Row], portions: Portions) {
+    for (band, own) in portions.bands.iter().zip(sums.of_bands(portions.bands.len())) {
+        let mut totals = [simd.load(&own[0]), simd.load(&own[1])];
+        for (row, mask) in band.of(rows, portions.masks) {
+            add(simd, simd.keep(mask, simd.load(row)), &mut totals);
+        }
+        *own = [simd.store(totals[0]), simd.store(totals[1])];
+    }
 }
 
 kernel!(fn sum_digits(sums: &mut Sums, digits: Digits, portions: Portions) = sum_digits);
@@ -245,13 +272,10 @@ kernel!(fn sum_digits(sums: &mut Sums, digits: Digits, portions: Portions) = sum
 /// Adds to totals whose grids are known to suit the digits.
 #[inline(always)]
 fn sum_digits<S: Simd>(simd: S, sums: &mut Sums, digits: Digits, portions: Portions) {
-    let (Digits { rows, scale, most }, constants) = (digits, sums.constants::<SUM_PARTS>());
-    while sums.totals.len() < SUM_PARTS * portions.bands.len() {
-        sums.totals.extend(constants.map(|it| Row([it.to_bits(); LANES])));
-    }
+    let Digits { rows, scale, most } = digits;
     // A band's whole numbers then add up in 32 bits, and its floats in one double, with nothing lost.
     let is_short = u64::from(most) * portions.longest as u64 <= 1 << 27;
-    let bands = portions.bands.iter().zip(sums.totals.as_chunks_mut::<SUM_PARTS>().0);
+    let bands = portions.bands.iter().zip(sums.of_bands(portions.bands.len()));
     by_way!(WAY = scale => for (band, own) in bands {
         let mut totals = [simd.load(&own[0]), simd.load(&own[1])];
         if WAY == WHOLE && is_short {

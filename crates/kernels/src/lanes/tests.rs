@@ -235,7 +235,7 @@ fn totals_of_several_calls_are_those_of_each_value_in_turn() {
                     apart
                         .iter()
                         .map(|it| it.0.iter().sum::<u64>())
-                        .eq(together.iter().map(|it| it.0[0]))
+                        .eq(together.iter().flat_map(|it| it.0).take(bands.len()))
                 );
                 for (row, &mask) in rows.iter().zip(masks) {
                     let keys = lanes_in(mask).map(|lane| !rank(f64::from_bits(row.0[lane])));
@@ -389,9 +389,10 @@ fn digits_give_the_tests_extremes_and_sums_of_their_doubles() {
                     assert_eq!(computed[row].0[lane], results[row].0[lane]);
                 }
                 let (mut doubles, mut codes, mut ends) = ([0.0; 1024], [0; 1024], Vec::new());
-                isa.gather(rows, portions, &[0xf0f0, 0x0f0f], (&mut doubles, &mut ends));
-                isa.gather_codes(digits, portions, &[0xf0f0, 0x0f0f], (&mut codes, &mut ends));
-                let (doubles, codes) = (&doubles[..ends[5] as usize], &codes[..ends[5] as usize]);
+                let sets = [0xf0f0, 0x0e0e, 0x0100, 0x0001];
+                isa.gather(rows, portions, &sets, (&mut doubles, &mut ends));
+                isa.gather_codes(digits, portions, &sets, (&mut codes, &mut ends));
+                let (doubles, codes) = (&doubles[..ends[11] as usize], &codes[..ends[11] as usize]);
                 let listed = |mut it: Decimals| {
                     it.tidy();
                     Vec::from_iter(it.iter().map(|it| (it.0.to_bits(), it.1)))
@@ -493,22 +494,28 @@ fn each_lane_is_tested_and_computed_with_its_own_constant() {
 
 #[test]
 fn the_results_of_any_steps_lie_within_the_magnitudes_that_are_given_for_them() {
-    use Step::{Absolute, AtLeast, AtMost, Divide, Multiply};
+    use Step::{Absolute, Add, AtLeast, AtMost, Divide, Multiply};
     let mut rng = StdRng::seed_from_u64(5);
     for _ in 0..20_000 {
         let steps = [(); 3].map(|()| {
             let it = f64::from(rng.random_range(-20..20)) * 0.3;
-            *[Absolute, Multiply(it), Divide(it), AtLeast(it), AtMost(it)].choose(&mut rng).unwrap()
+            *[Absolute, Add(it), Multiply(it), Divide(it), AtLeast(it), AtMost(it)]
+                .choose(&mut rng)
+                .unwrap()
         });
         let Some(arithmetic) = steps.into_iter().try_fold(Arithmetic::default(), Arithmetic::then)
         else {
             continue;
         };
-        let Magnitudes { least, most } =
-            arithmetic.magnitudes(Magnitudes { least: 0.7, most: 3.1 }).unwrap();
-        for value in [-3.1, -0.7, 0.0, 0.7, rng.random_range(0.7..3.1), 3.1] {
+        let Some(Magnitudes { least, most }) =
+            arithmetic.magnitudes(Magnitudes { least: 0.7, most: 3.1 })
+        else {
+            assert!(steps[..2].iter().any(|it| matches!(it, Add(_))), "{steps:?}");
+            continue;
+        };
+        for value in [-3.1, -0.7, 0.0, 0.7, 0.9, rng.random_range(0.7..3.1), 3.1] {
             let size = Step::apply_all(&steps, value).abs();
-            assert!(size == 0.0 || (least..=most).contains(&size), "{steps:?} {value}");
+            assert!(size <= most && size % (least.next_up() - least) == 0.0, "{steps:?} {value}");
         }
     }
 }

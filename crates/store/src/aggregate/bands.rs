@@ -4,6 +4,7 @@
 //! group are a *set*. So a strip is added with at most one update of each state for each set of each band.
 
 use trefoil_kernels::lanes::{Band, Isa, LANES, Portions, Reduction, Row, lanes_in};
+use trefoil_kernels::prefetch::prefetch;
 use trefoil_model::TimeRange;
 
 use super::groups::Groups;
@@ -162,6 +163,32 @@ impl Bands {
         }
     }
 
+    /// The second half.
+    #[inline]
+    pub fn for_each_count(&self, totals: &[Row], mut visit: impl FnMut(usize, u64)) {
+        let &[group] = &self.set_groups[..] else {
+            return self.for_each_total(totals, |cell, [count]| visit(cell, count));
+        };
+        for (firsts, counts) in self.cuts.firsts.chunks(LANES).zip(totals) {
+            firsts.iter().zip(&counts.0).for_each(|(first, &it)| visit(first + group as usize, it));
+        }
+    }
+
+    /// Whether each lane is added to its cell by itself. Such a cell has few rows, and is mostly added to once.
+    #[inline]
+    pub fn are_by_lanes(&self) -> bool {
+        self.sets.len() > MAX_SETS
+    }
+
+    /// Begins to load its own of some cells into the processor's cache, if each lane has one and they lie together.
+    #[inline]
+    pub fn prefetch<T>(&self, cells: &[T]) {
+        let (start, end) = (self.groups[0] as usize, self.groups[LANES - 1] as usize + 1);
+        if self.are_by_lanes() && (start..=start + 2 * LANES).contains(&end) {
+            self.cuts.firsts.iter().for_each(|first| prefetch(&cells[first + start..first + end]));
+        }
+    }
+
     #[inline]
     fn reduce_lanes(&self, how: Reduction, totals: &mut [Row]) {
         if self.sets.len() <= MAX_SETS && !totals.is_empty() {
@@ -169,9 +196,8 @@ impl Bands {
         }
     }
 
-    /// The second half.
     #[inline]
-    pub fn for_each_total<const PARTS: usize>(
+    fn for_each_total<const PARTS: usize>(
         &self,
         totals: &[Row],
         mut visit: impl FnMut(usize, [u64; PARTS]),

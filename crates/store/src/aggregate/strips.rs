@@ -124,11 +124,18 @@ pub struct Room {
 
 impl AllSubtotals {
     fn settle(&mut self, bands: &Bands, sheet: &mut Sheet, moments: &mut [Vec<Moments>]) {
+        for column in &sheet.columns {
+            if let Column::Sums(all) = column {
+                bands.prefetch(all);
+            }
+        }
         bands.reduce_counts(&mut self.rows);
-        bands.for_each_total(&self.rows, |cell, [count]| sheet.rows[cell] += count);
+        let rows = &mut sheet.rows[..];
+        bands.for_each_count(&self.rows, |cell, count| rows[cell] += count);
         for &at in &self.counting_rows {
             if let Column::Counts(all) = &mut sheet.columns[at] {
-                bands.for_each_total(&self.rows, |cell, [count]| all[cell] += count);
+                let all = &mut all[..];
+                bands.for_each_count(&self.rows, |cell, count| all[cell] += count);
             }
         }
         self.rows.clear();

@@ -99,7 +99,14 @@ impl Subtotals {
         match column {
             Column::Counts(all) => {
                 bands.reduce_counts(integers);
-                bands.for_each_total(integers, |cell, [count]| all[cell] += count);
+                bands.for_each_count(integers, |cell, count| all[cell] += count);
+            }
+            Column::Sums(all) if bands.are_by_lanes() => {
+                self.sums.drain(Isa::chosen(), |rows, _| {
+                    bands.reduce(SumOfDoubles, rows, |cell, [high, low]| {
+                        all[cell].add_first_pair(f64::from_bits(high), f64::from_bits(low));
+                    });
+                })
             }
             Column::Sums(all) => self.sums.drain(Isa::chosen(), |rows, _| {
                 bands.reduce(SumOfDoubles, rows, |cell, [high, low]| {
@@ -119,7 +126,7 @@ impl Subtotals {
             }),
             Column::Calls(..) => {
                 bands.reduce_counts(integers);
-                bands.for_each_total(integers, |cell, [it]| moments[cell].add_count(it));
+                bands.for_each_count(integers, |cell, it| moments[cell].add_count(it));
                 drain(&mut self.sums, bands, |cell, part| moments[cell].add_to_sum(part));
                 drain(&mut self.squares, bands, |cell, part| moments[cell].add_to_squares(part));
             }
