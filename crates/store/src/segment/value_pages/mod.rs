@@ -18,6 +18,7 @@
 mod plan;
 mod rows;
 mod strips;
+mod times;
 mod write;
 
 use std::ops::Range;
