@@ -155,6 +155,8 @@ pub struct Skim {
     pub tier: Tier,
     pub rosters: Vec<usize>,
     pub periods: Range<usize>,
+    /// Whether it has all the rosters that are wanted for those periods.
+    pub is_whole: bool,
     /// Whether the sheet has counted their rows already, and wants only their extremes.
     pub is_counted: bool,
 }

@@ -36,6 +36,8 @@ const BATCH_ROWS: usize = 2048;
 const BATCH_BYTES: usize = 4 << 20;
 /// One series in so many is a small share.
 const NARROW: usize = 8;
+/// Once summaries have spared a segment of pages few of its blocks, so many more are read without a look at theirs.
+const UNSKIMMED: usize = 15;
 
 /// Something to read, for the rows that it has in a range of time.
 struct Task {
@@ -107,6 +109,8 @@ pub struct Sweep {
     reading: Option<Reading>,
     /// They are looked into last, when the sheet has all else that could make them harmless.
     doubts: Vec<Doubt>,
+    /// How many more segments of pages are read without a look at their summaries.
+    unskimmed: usize,
     blocks: u64,
     blocks_read: u64,
     /// Rows that have been read but not yet added.
@@ -132,6 +136,7 @@ impl Sweep {
             unnamed: 0,
             reading: None,
             doubts: Vec::new(),
+            unskimmed: 0,
             blocks: 0,
             blocks_read: 0,
             rows: RowSet::of(question.blank_values()),
@@ -342,8 +347,10 @@ impl Sweep {
                     };
                     let rosters = file.rosters_matching(tier, pruner.ranks_in(file));
                     for some in rosters.chunks(STEP_BLOCKS.div_ceil(periods.len())) {
+                        let is_whole = some.len() == rosters.len();
                         let (rosters, periods) = (some.into(), periods.clone());
-                        let skim = Skim { source, tier, rosters, periods, is_counted: false };
+                        let skim =
+                            Skim { source, tier, rosters, periods, is_whole, is_counted: false };
                         add(time, Work::Skim(skim, std::mem::take(&mut feared)));
                     }
                 }
@@ -498,8 +505,7 @@ impl Sweep {
             Work::Blocks(at, blocks) => self.open(at, blocks)?,
             Work::Skim(skim, feared) => {
                 self.blocks -= feared;
-                self.blocks_read += skim.pages();
-                self.skim(skim)?;
+                self.skim_or_read(skim, feared)?;
             }
             Work::Close => {
                 self.add_rows(false)?;
@@ -561,8 +567,32 @@ impl Sweep {
         Predicate { stamp: self.predicate.stamp, time, series: Some(series), ..Predicate::ALL }
     }
 
+    /// A strip of pages costs as much for one lane as for all. So summaries that leave a condition open for a few series in
+    /// most of the `feared` blocks have gained nothing, and those of the next segments most likely would not either.
+    fn skim_or_read(&mut self, skim: Skim, feared: u64) -> Result<()> {
+        let version = &*self.question.version;
+        let index = &skim.source.file(version).index;
+        let (Source::Segment(at), true) =
+            (skim.source, feared > 0 && skim.is_whole && 2 * index.paged_rows > index.rows)
+        else {
+            return self.skim(skim);
+        };
+        if let Some(fewer) = self.unskimmed.checked_sub(1) {
+            let predicate = self.narrower.as_ref().unwrap_or(&self.predicate);
+            let blocks = predicate.pruner(version).blocks_of(&version.segments[at].data);
+            (self.unskimmed, self.blocks) =
+                (fewer, self.blocks - skim.pages() + blocks.len() as u64);
+            return self.open(at, blocks);
+        }
+        let before = self.blocks;
+        self.skim(skim)?;
+        self.unskimmed = if 4 * (self.blocks - before) > 3 * feared { UNSKIMMED } else { 0 };
+        Ok(())
+    }
+
     /// Adds the summaries that will do, and plans to look more closely at the other series.
     fn skim(&mut self, mut skim: Skim) -> Result<()> {
+        self.blocks_read += skim.pages();
         let (version, predicate) =
             (&*self.question.version, self.narrower.as_ref().unwrap_or(&self.predicate));
         let (source, time, periods) = (skim.source, predicate.time, skim.tier.periods);
@@ -719,6 +749,7 @@ impl Sweep {
                     .rosters_matching(index.series, pruner.ranks_in(&segment.data)),
                 periods: index.series.periods.of(time.first)
                     ..index.series.periods.of(time.last) + 1,
+                is_whole: true,
                 is_counted: true,
             };
             self.blocks += skim.pages();

@@ -3,11 +3,14 @@
 use std::path::Path;
 
 use rand::prelude::*;
-use trefoil_model::{Filter, Grid, Tag, TagSet, TimeRange};
+use trefoil_exact::rank;
+use trefoil_model::{
+    Condition, Filter, Function, Grid, Grouping, Measure, Tag, TagSet, TimeRange, ValueSet,
+};
 use trefoil_store::{Cache, Options, Replica};
 
 use crate::aggregates::{aggregate, rows};
-use crate::groupings::{expected, panel};
+use crate::groupings::{by, expected, panel};
 use crate::histories::seeds;
 use crate::inspection::segments_in;
 use crate::model::{Cell, EPOCH, Model, SECOND, open, stage};
@@ -87,6 +90,43 @@ fn pages_give_the_rows_and_the_aggregates_of_any_stamp_through_flushes_merges_an
             }
         }
     }
+}
+
+#[test]
+fn summaries_are_passed_over_only_while_they_leave_a_condition_open_in_most_blocks() {
+    const SPELLS: i64 = 6;
+    let (mut model, dir) = (Model::new(&machines(1)), tempfile::tempdir().unwrap());
+    let replica = open(dir.path(), &model.table, BY_SENSOR, &Options::default()).unwrap();
+    for second in 0..SPELLS * 300 {
+        let row = |machine: i64| {
+            let keys = [EPOCH + second * SECOND, machine, 0].map(Cell::Integer);
+            [&keys[..], &[Cell::double((10 * (machine % 8) + second % 3) as f64)]].concat()
+        };
+        model.write(SECOND, &Vec::from_iter((0..32).map(row)));
+        if second % 300 == 299 {
+            model.catch_up(&replica);
+            replica.flush().unwrap();
+        }
+    }
+    assert_eq!(paged_share(dir.path()), 1.0);
+    let blocks = |least: f64, cache: Option<&Cache>| {
+        let on_values = vec![ValueSet { column: 3, keys: vec![[rank(least), i64::MAX]] }];
+        let grouping = Grouping {
+            condition: Condition { on_values, ..Condition::default() },
+            ..by(vec![1], None, vec![Measure::of(Function::Mean, 3)])
+        };
+        let (stamp, filter) = (model.stamp(), Filter::default());
+        let (totals, blocks) =
+            aggregate(&replica.view(), stamp, &filter, &grouping, cache).unwrap();
+        assert_eq!(
+            rows(totals, &model.table, &grouping),
+            expected(&model, stamp, &filter, &grouping)
+        );
+        blocks
+    };
+    let cache = &Cache::new(1 << 20).without_tiles();
+    let (of_rows, of_summaries) = (blocks(35.0, None), blocks(35.0, Some(cache)));
+    assert_eq!(blocks(31.0, Some(cache)), of_rows + of_summaries / SPELLS as u64);
 }
 
 #[test]
