@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, BooleanArray, Float64Array, LargeBinaryArray};
 use arrow::datatypes::{DataType, Float64Type};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
-use trefoil_exact::{Divisor, Moments, Sketch};
+use serde::{Deserialize, Serialize};
+use trefoil_exact::{Distinct, Divisor, Moments, Sketch};
 use trefoil_model::Result;
 use trefoil_store::{Accumulator, Arithmetic, Compiled, Outline, Step, declined};
 
@@ -65,8 +65,7 @@ impl State for Sketch {
     }
 
     fn merge(&mut self, others: &[&[u8]]) -> Option<()> {
-        let others = others.iter().map(|it| postcard::from_bytes(it).ok());
-        self.merge_all(&others.collect::<Option<Vec<_>>>()?)
+        self.merge_all(&decoded(others)?)
     }
 
     fn tidy(&mut self) {
@@ -80,6 +79,29 @@ impl State for Sketch {
     fn without(self, some: &Self) -> Option<Self> {
         self.without(some)
     }
+}
+
+impl State for Distinct {
+    fn add(&mut self, values: &[f64]) {
+        self.add_doubles(values);
+    }
+
+    fn merge(&mut self, others: &[&[u8]]) -> Option<()> {
+        self.merge_all(&decoded(others)?);
+        Some(())
+    }
+
+    fn without(self, _: &Self) -> Option<Self> {
+        None
+    }
+
+    fn result(&self) -> Option<f64> {
+        Some(self.clone().count() as f64)
+    }
+}
+
+fn decoded<'a, T: Deserialize<'a>>(states: &[&'a [u8]]) -> Option<Vec<T>> {
+    states.iter().map(|it| postcard::from_bytes(it).ok()).collect()
 }
 
 /// Arithmetic on the value, or a call of that which has states like `S`.

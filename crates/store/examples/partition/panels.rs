@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use trefoil_exact::{Moments, Sketch, rank};
+use trefoil_exact::{Distinct, Moments, Sketch, rank};
 use trefoil_fleet::data::Fleet;
 use trefoil_fleet::traffic::varied::{self, Expression, Guard, Key, Panel, Tag, Test, Top};
 use trefoil_model::{
@@ -140,6 +140,10 @@ impl Builder<'_> {
             (_, Function::Distinct) => Operand::Column(position("turbine")),
             (varied::Function::Deviation, _) => {
                 let call = OfValue::<Moments>::new(&steps, Some(Outline::Moments));
+                Operand::Formula(self.formula("value", text, call))
+            }
+            (varied::Function::DistinctValues, _) => {
+                let call = OfValue::<Distinct>::new(&steps, Some(|_| Outline::Distinct));
                 Operand::Formula(self.formula("value", text, call))
             }
             (_, Function::Call { .. }) => Operand::Formula(self.formula(

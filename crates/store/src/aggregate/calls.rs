@@ -15,6 +15,7 @@ use trefoil_model::{Result, TimeRange};
 
 use super::formulas::{Accumulator, Compiled, Outline};
 use super::names::Plain;
+use super::own_states;
 use crate::read::scan::bug;
 
 /// Cells are merged about so many bytes at a time, which stay near the processor, in memory that is used again.
@@ -238,6 +239,13 @@ pub fn compact(call: &dyn Compiled, all: &mut [States], which: Compaction) -> Re
         is_passed
     };
     let mut long = Vec::from_iter(all.iter_mut().filter(|it| it.all().len() > 1 && !is_passed(it)));
+    if let Some(outline) = call.outline() {
+        let mut bytes = Vec::new();
+        long.retain_mut(|cell| {
+            let merged = own_states::merge(outline, cell.all(), &mut bytes);
+            merged.map(|()| **cell = States::One(bytes[..].into())).is_none()
+        });
+    }
     let mut long = &mut long[..];
     while !long.is_empty() {
         let (merged, count) = merge_some(call, long.iter().map(|it| &**it))?;

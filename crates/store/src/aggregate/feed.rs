@@ -4,8 +4,7 @@
 
 use std::ops::Range;
 
-use serde::Serialize;
-use trefoil_exact::{Decimals, Distinct, Sketch, Step};
+use trefoil_exact::Decimals;
 use trefoil_kernels::lanes::{Arithmetic, Digits, Isa, Row};
 use trefoil_model::Result;
 
@@ -13,6 +12,7 @@ use super::backlog::{ALL_CELLS, Backlog};
 use super::bands::Bands;
 use super::calls::{self, Compaction};
 use super::formulas::Outline;
+use super::own_states::{Values, counted, set_of, sketch_of};
 use super::partial::Partial;
 use super::question::Question;
 use super::rows::Adder;
@@ -45,42 +45,6 @@ impl Purpose {
     fn needs_each(&self) -> bool {
         matches!(self, Self::Parts { ignore_repeats: false, .. })
     }
-}
-
-/// The state of a call, where the store knows what that is. It is made of what some steps make of values.
-trait OwnState: Default + Serialize {
-    fn add(&mut self, steps: &[Step], values: Values);
-}
-
-impl OwnState for Sketch {
-    fn add(&mut self, steps: &[Step], values: Values) {
-        match values {
-            Values::Doubles(values) => self.add_after(steps, values),
-            Values::Codes(places, codes) => self.add_decimals(steps, counted(places, codes)),
-        }
-        self.tidy();
-    }
-}
-
-impl OwnState for Distinct {
-    fn add(&mut self, _: &[Step], values: Values) {
-        match values {
-            Values::Doubles(values) => self.add_doubles(values),
-            Values::Codes(places, codes) => self.add_codes(places, codes),
-        }
-        self.tidy();
-    }
-}
-
-fn counted(places: u8, codes: &[i32]) -> Decimals {
-    Decimals::of_codes(places, codes).expect("they have few places")
-}
-
-/// Some values of one cell.
-enum Values<'a> {
-    Doubles(&'a [f64]),
-    /// Those of decimals that have so many places.
-    Codes(u8, &'a [i32]),
 }
 
 pub struct Feed {
@@ -169,31 +133,32 @@ impl Feed {
     /// Adds those of the cells below a bound. Says how many it gave to formulas.
     fn drain(&mut self, bound: usize, target: Target) -> Result<usize> {
         match self.purpose {
-            Purpose::Sketch(part, _) => self.drain_to_states::<Sketch>(part, bound, target),
-            Purpose::Distinct(part) => self.drain_to_states::<Distinct>(part, bound, target),
+            Purpose::Sketch(part, _) | Purpose::Distinct(part) => {
+                self.drain_to_states(part, bound, target)
+            }
             Purpose::Parts { .. } | Purpose::Question => self.drain_to_formulas(bound, target),
         }
     }
 
     /// Most cells get all their values at once. So each state is serialised while it is near the processor, and none is kept.
-    fn drain_to_states<S: OwnState>(
+    fn drain_to_states(
         &mut self,
         part: usize,
         bound: usize,
         (question, partial, _): Target,
     ) -> Result<usize> {
         let Self { purpose, backlog, codes, places, state_bytes, .. } = self;
-        let steps = if let Purpose::Sketch(_, it) = purpose { it.steps() } else { &[] };
         let (Column::Calls(call, cells), mut bytes) =
             (&mut partial.sheet.columns[part], Vec::new())
         else {
             unreachable!("only a call has such states")
         };
         let mut add = |cell: u32, values: Values| {
-            let (mut state, own) = (S::default(), &mut cells[cell as usize]);
-            state.add(steps, values);
-            bytes.clear();
-            postcard::to_io(&state, &mut bytes).expect("plain data serialises");
+            match &*purpose {
+                Purpose::Sketch(_, arithmetic) => sketch_of(arithmetic.steps(), values, &mut bytes),
+                _ => set_of(values, &mut bytes),
+            }
+            let own = &mut cells[cell as usize];
             let before = own.heap_bytes();
             own.push(&bytes);
             if own.all().len() >= MAX_STATES {

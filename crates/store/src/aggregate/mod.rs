@@ -45,6 +45,7 @@ mod members;
 mod names;
 mod needs;
 mod nested;
+mod own_states;
 mod packed;
 mod partial;
 mod parts;

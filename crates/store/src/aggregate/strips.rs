@@ -19,6 +19,7 @@ use super::feed::Feed;
 use super::formulas::Outline;
 use super::groups::{Groups, Resolved};
 use super::members::Members;
+use super::own_states;
 use super::partial::Partial;
 use super::parts::{Kind, Part};
 use super::question::Question;
@@ -532,8 +533,7 @@ impl StripAdder {
         for (all, column) in self.moments.drain(..).zip(&mut partial.sheet.columns) {
             let Column::Calls(_, cells) = column else { continue };
             for (moments, states) in all.iter().zip(cells).filter(|it| it.0.count() > 0) {
-                bytes.clear();
-                postcard::to_io(moments, &mut bytes).expect("plain data serialises");
+                own_states::encode(moments, &mut bytes);
                 states.push(&bytes);
             }
         }

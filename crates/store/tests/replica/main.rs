@@ -17,6 +17,7 @@ mod inspection;
 mod kept_text;
 mod layouts;
 mod model;
+mod own_states;
 mod packing;
 mod pages;
 mod parts;
