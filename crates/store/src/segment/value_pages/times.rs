@@ -2,11 +2,15 @@
 //!
 //! A row of a strip takes one time from each of 16 vectors, which are mostly neighbours in their page. End to end, each of those
 //! times would lie in another line of the processor's cache. So here a line has the same position of eight vectors.
+//! A vector also repeats its last time for each tick that it lacks, so that a time is found where it is first looked for.
 
+use crate::segment::beat::Beat;
 use crate::segment::cached::Part;
 use crate::segment::vectors::Page;
 
 const ABREAST: usize = 8;
+/// A vector is filled up only if it has a time in one of so many ticks.
+const MAX_SPARSENESS: usize = 2;
 
 #[derive(Clone, Copy, Default)]
 #[repr(align(64))]
@@ -19,7 +23,7 @@ pub struct Interleaved {
     lines: Box<[Line]>,
 }
 
-/// The times of one vector, which rise.
+/// The times of one vector, in order.
 #[derive(Clone, Copy, Default)]
 pub struct Vector<'a> {
     lines: &'a [Line],
@@ -29,16 +33,16 @@ pub struct Vector<'a> {
 impl Interleaved {
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let page = Page::decode(bytes, false)?;
-        let all = Vec::from_iter((0..).map_while(|at| Some(&page.times[page.positions_of(at)?])));
+        let own = |(at, beat): (usize, &Option<Beat>)| {
+            Some(filled(&page.times[page.positions_of(at)?], beat))
+        };
+        let all = page.beats.iter().enumerate().map(own).collect::<Option<Vec<_>>>()?;
         let (mut vectors, mut lines) = (Vec::with_capacity(all.len()), Vec::new());
         for some in all.chunks(ABREAST) {
             let start = lines.len();
             lines.resize(start + some.iter().map(|it| it.len()).max()?, Line::default());
             for (place, times) in some.iter().enumerate() {
-                lines[start..]
-                    .iter_mut()
-                    .zip(*times)
-                    .for_each(|(line, &time)| line.0[place] = time);
+                lines[start..].iter_mut().zip(times).for_each(|(line, &time)| line.0[place] = time);
                 vectors.push([start, start + times.len()].map(|it| it as u32));
             }
         }
@@ -51,6 +55,21 @@ impl Interleaved {
         let [start, end] = self.vectors.get(at)?.map(|it| it as usize);
         Some(Vector { lines: &self.lines[start..end], place: at % ABREAST })
     }
+}
+
+/// Some times with one for each tick of their beat, unless that would take too many.
+fn filled(times: &[i64], beat: &Option<Beat>) -> Vec<i64> {
+    let Some(Beat { step, first_tick, .. }) = *beat else { return times.into() };
+    let mut all = Vec::with_capacity(times.len());
+    for &time in times {
+        let tick = time.div_euclid(step).abs_diff(first_tick) as usize;
+        if tick > MAX_SPARSENESS * times.len() {
+            return times.into();
+        }
+        all.resize(all.len().max(tick), all.last().copied().unwrap_or(time));
+        all.push(time);
+    }
+    all
 }
 
 impl Part for Interleaved {
