@@ -19,21 +19,14 @@ const USUAL_BYTES: u64 = 8 << 10;
 /// What an entry takes besides its part.
 const ENTRY_BYTES: usize = 192;
 
-/// Parts by their file's name and their [keys](key_of).
+/// Parts by their file's name and their offset in it.
 static CACHE: LazyLock<Cache<(u64, u64), Arc<dyn Any + Send + Sync>>> =
     LazyLock::new(|| Cache::new("indexes", Share::Indexes, Share::Indexes.bytes(), USUAL_BYTES));
 
 /// A part of a file, decoded.
 pub trait Part: Any + Send + Sync {
-    /// Whether it is the second of two forms in which the same bytes may be cached.
-    const IS_SECOND: bool = false;
-
     /// The memory that it holds.
     fn bytes(&self) -> usize;
-}
-
-fn key_of(extent: Extent, is_second: bool) -> u64 {
-    extent.offset << 1 | u64::from(is_second)
 }
 
 /// One file's share of the cache, which is given up when this is dropped.
@@ -42,19 +35,19 @@ pub struct Cached {
     /// No other has had this name in this process.
     name: u64,
     /// Those of the parts that have ever been in the cache.
-    keys: Mutex<HashSet<u64>>,
+    offsets: Mutex<HashSet<u64>>,
 }
 
 impl Default for Cached {
     fn default() -> Self {
         static NEXT: AtomicU64 = AtomicU64::new(0);
-        Self { name: NEXT.fetch_add(1, Ordering::Relaxed), keys: Mutex::default() }
+        Self { name: NEXT.fetch_add(1, Ordering::Relaxed), offsets: Mutex::default() }
     }
 }
 
 impl Drop for Cached {
     fn drop(&mut self) {
-        self.keys.get_mut().drain().for_each(|key| _ = CACHE.remove(&(self.name, key)));
+        self.offsets.get_mut().drain().for_each(|offset| _ = CACHE.remove(&(self.name, offset)));
     }
 }
 
@@ -67,17 +60,16 @@ impl Cached {
         extents: &[Extent],
         decode: impl Fn(usize, &[u8]) -> Option<T>,
     ) -> Result<Vec<Arc<T>>> {
-        let find =
-            |&it: &Extent| CACHE.get(&(self.name, key_of(it, T::IS_SECOND)))?.downcast().ok();
+        let find = |extent: &Extent| CACHE.get(&(self.name, extent.offset))?.downcast().ok();
         let mut parts: Vec<Option<Arc<T>>> = extents.iter().map(find).collect();
         let mut missing: Vec<usize> = (0..parts.len()).filter(|&at| parts[at].is_none()).collect();
         if !missing.is_empty() {
             let file = super::opened::open(path)?;
             read_each((&file, path), extents, &mut missing, |at, bytes| {
-                let (part, key) = (Arc::new(decode(at, bytes)?), key_of(extents[at], T::IS_SECOND));
+                let (part, offset) = (Arc::new(decode(at, bytes)?), extents[at].offset);
                 let weight = (part.bytes() + ENTRY_BYTES) as u64;
-                self.keys.lock().insert(key);
-                CACHE.insert((self.name, key), Arc::clone(&part) as _, weight);
+                self.offsets.lock().insert(offset);
+                CACHE.insert((self.name, offset), Arc::clone(&part) as _, weight);
                 parts[at] = Some(part);
                 Some(())
             })?;
@@ -95,8 +87,8 @@ impl Cached {
         Ok(self.get_all(path, &[extent], |_, bytes| decode(bytes))?.remove(0))
     }
 
-    /// Whether a part is in the cache, in either form. Asking does not count as a use.
+    /// Whether a part is in the cache. Asking does not count as a use.
     pub fn has(&self, extent: Extent) -> bool {
-        [false, true].into_iter().any(|it| CACHE.peek(&(self.name, key_of(extent, it))).is_some())
+        CACHE.peek(&(self.name, extent.offset)).is_some()
     }
 }

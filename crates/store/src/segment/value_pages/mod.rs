@@ -18,7 +18,6 @@
 mod plan;
 mod rows;
 mod strips;
-mod times;
 mod write;
 
 use std::ops::Range;

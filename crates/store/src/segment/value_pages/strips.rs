@@ -8,12 +8,11 @@ use trefoil_kernels::lanes::{Excerpt, LANES, Row, lanes_in};
 use trefoil_kernels::prefetch::prefetch_one;
 use trefoil_model::{Error, Result};
 
-use super::times::{Interleaved, Vector};
 use super::{Directory, Head};
 use crate::predicate::Predicate;
 use crate::segment::clocks::{Axis, rows_within};
 use crate::segment::read::Source;
-use crate::segment::{Index, malformed};
+use crate::segment::{Index, malformed, vectors};
 use crate::strip::{Strip, Times, Visit};
 
 /// The block that a source has at hand.
@@ -121,7 +120,7 @@ impl<'a> PagedBlock<'a> {
 }
 
 /// The pages of time vectors that the blocks of one stripe may use, each once it has been wanted.
-pub type VectorPages = OnceCell<Box<[OnceCell<Arc<Interleaved>>]>>;
+pub type VectorPages = OnceCell<Box<[OnceCell<Arc<vectors::Page>>]>>;
 
 /// The times of a strip's readings. Most questions want none, so the vectors of uneven clocks are only read on demand.
 struct Ticks<'a> {
@@ -130,7 +129,7 @@ struct Ticks<'a> {
     /// The first of the stored strip's rows that is read.
     start: usize,
     /// After an error any time in the row's tick is given, and the strip's taker must fail.
-    vectors: OnceCell<Result<[Vector<'a>; LANES], Error>>,
+    vectors: OnceCell<Result<[&'a [i64]; LANES], Error>>,
     /// By how much the position of each lane's last time was ahead of its row.
     ahead: [Cell<isize>; LANES],
     last_row: Cell<usize>,
@@ -149,7 +148,7 @@ impl Times for Ticks<'_> {
         let [first, last] = phases.map(|phase| origin + step * row as i64 + phase);
         let vectors = (first < last).then(|| self.vectors.get_or_init(|| self.find_vectors()));
         let Some(Ok(vectors)) = vectors else { return out.0 = [first as u64; LANES] };
-        // The times are seldom near the processor. So nothing branches on one until all have been asked for, and
+        // Each time is in another line of memory. So nothing branches on one until all have been asked for, and
         // those of a later bucket are asked for meanwhile.
         let (later, mut misfits) = (2 * row.saturating_sub(self.last_row.replace(row)), 0u16);
         for lane in lanes_in(lanes) {
@@ -161,7 +160,7 @@ impl Times for Ticks<'_> {
         }
         for lane in lanes_in(misfits) {
             let (times, near) = (vectors[lane], row.wrapping_add_signed(self.ahead[lane].get()));
-            let position = times.search(near, (first - phases[0], step));
+            let position = search(times, near, (first - phases[0], step));
             self.ahead[lane].set(position.wrapping_sub(row) as isize);
             out.0[lane] = times.get(position).map_or(first, |&it| it.clamp(first, last)) as u64;
         }
@@ -170,9 +169,8 @@ impl Times for Ticks<'_> {
 
 impl<'a> Ticks<'a> {
     #[inline(never)]
-    fn find_vectors(&self) -> Result<[Vector<'a>; LANES]> {
-        let (&PagedBlock { index, source, pages, .. }, mut all) =
-            (self.block, [Vector::default(); LANES]);
+    fn find_vectors(&self) -> Result<[&'a [i64]; LANES]> {
+        let (&PagedBlock { index, source, pages, .. }, mut all) = (self.block, [&[][..]; LANES]);
         let (places, malformed, mut at) = (source.pages(), || malformed(&source.path), 0);
         let pages = pages.get_or_init(|| vec![OnceCell::new(); places.len()].into());
         for (own, number) in
@@ -186,13 +184,27 @@ impl<'a> Ticks<'a> {
             let page = match pages[at].get() {
                 Some(page) => page,
                 None => {
-                    let page =
-                        index.cached.get(&source.path, places[at].extent, Interleaved::decode)?;
+                    let decode = |bytes: &[u8]| vectors::Page::decode(bytes, false);
+                    let page = index.cached.get(&source.path, places[at].extent, decode)?;
                     pages[at].get_or_init(|| page)
                 }
             };
-            *own = page.vector((number - places[at].first) as usize).ok_or_else(malformed)?;
+            let positions = page.positions_of((number - places[at].first) as usize);
+            *own = &page.times[positions.ok_or_else(malformed)?];
         }
         Ok(all)
+    }
+}
+
+/// The position of the time that a vector has in a tick, given one that is near.
+#[inline]
+fn search(times: &[i64], near: usize, (tick, step): (i64, i64)) -> usize {
+    let near = near.min(times.len().saturating_sub(1));
+    let Some(&time) = times.get(near) else { return 0 };
+    // Unless a gap lies between, it is as many positions away as it is ticks.
+    let guess = (near as i64).wrapping_sub(time.wrapping_sub(tick).div_euclid(step)) as usize;
+    match times.get(guess) {
+        Some(time) if (tick..tick + step).contains(time) => guess,
+        _ => times.partition_point(|&it| it < tick),
     }
 }
