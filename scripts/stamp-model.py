@@ -3,7 +3,8 @@
 
 The model has nodes, two tiers of proxies, leaders of the catalog that do not know of their successors, a
 ledger of writes, and a table of two shards to which windows are added. Each partition's log is taken as
-given. Any request may be sent to two proxies at once, or to the leader directly.
+given. Any request may be sent to two proxies at once, or to the leader directly. Each queue has two requests
+under way, which end in any order.
 
 It runs the proxies with all their rules and without each, and then a design in which a query of one shard
 asks only that shard's leaders. It exits 0 if the whole protocol never fails, and every other one does.
@@ -122,7 +123,7 @@ class World:
         top = [Batcher(self, [])]
         self.tiers = [[Batcher(self, top), Batcher(self, top)], top]
         self.nodes = [Batcher(self, self.tiers[0]) for _ in range(3)]
-        self.tasks = [batcher.run() for batcher in self.nodes + self.tiers[0] + top]
+        self.tasks = [batcher.run() for batcher in 2 * (self.nodes + self.tiers[0] + top)]
         self.sent, self.acked, self.answers = {}, {}, []
 
     def partition(self, key):

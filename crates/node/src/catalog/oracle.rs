@@ -2,7 +2,8 @@
 //!
 //! One task does both, a batch of requests at a time. For each batch it first confirms with a
 //! quorum that it still leads, so no other leader can have issued a later stamp before the requests
-//! arrived, unless all who ask make a [term check](super::term_check) of their own.
+//! arrived. Requests for stamps seldom need that: each is confirmed before it is queued, or by its asker's
+//! [term check](super::term_check).
 //!
 //! A change gets a stamp too, and no further stamp is issued until it has been applied: whoever is
 //! given a stamp is given every change below it. Whoever is given one to read at is also told of the
@@ -122,7 +123,7 @@ type Reply = oneshot::Sender<Result<CatalogResponse, LeaderError>>;
 
 struct Request {
     op: CatalogOp,
-    /// The term that the asker will have confirmed, if it sees to that itself.
+    /// The term that has been confirmed since the request arrived, or that its asker will have confirmed.
     claimed: Option<Term>,
     reply: Reply,
 }
@@ -168,7 +169,7 @@ impl Oracle {
         self: Arc<Self>,
         catalog_request: CatalogRequest,
     ) -> Result<(CatalogResponse, Update), LeaderError> {
-        self.check_leading()?;
+        let term = self.check_leading()?;
         // The node that passed the request on has looked too, but it may have been trying for seconds since,
         // and an empty disk may have given way to the real one meanwhile.
         if let CatalogOp::Change(_, Change::Join(applicant)) = &catalog_request.op
@@ -197,6 +198,7 @@ impl Oracle {
             {
                 return Err(LeaderError::NotLeader(None));
             }
+            op @ CatalogOp::Stamps(_) => self.submit(op, self.confirm(term).await).await?,
             op => self.submit(op, None).await?,
         };
         let update = self.update_since(catalog_request.version);
@@ -208,6 +210,12 @@ impl Oracle {
                 LeaderError::Deposed
             })?,
         ))
+    }
+
+    /// The term, if a quorum confirms after this call that this node leads in it. The task that issues stamps would keep
+    /// every other request waiting for that round trip.
+    async fn confirm(&self, term: Term) -> Option<Term> {
+        self.voter.group()?.fence(term).await.ok().map(|_| term)
     }
 
     /// What goes with a response. By then a true leader has applied all that any node has, so one that is behind

@@ -4,7 +4,8 @@
 //! have had the votes of a majority. So it is enough that a majority of the voters, each at some
 //! moment after that, has seen no later term, and it does not matter who asks them. The asker does,
 //! while it asks the leader, and it asks only as many as it needs: the leader is one, and it may be
-//! one itself. A stamp that fails this *term check* is thrown away, and the leader is asked to confirm.
+//! one itself. If one of those *witnesses* is late it asks all the others too, and begins with the quickest the next time.
+//! A stamp that fails this *term check* is thrown away, and the leader is asked to confirm.
 //!
 //! A machine that is resumed from a snapshot may still lead in the latest term. The log's packets would give it away,
 //! so these calls carry what those do: each witness's memory of the asker, and the asker's of the leader.
@@ -12,8 +13,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::FutureExt;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout_at};
 use trefoil_catalog::Catalog;
 use trefoil_log::{Recollection, Status};
 use trefoil_model::{MemberId, NodeId, Term};
@@ -24,9 +27,14 @@ use super::voter::{Seat, Voter};
 use crate::net::call::{Call, Handlers};
 use crate::net::connection::TrafficClass;
 use crate::net::leaders::{LeaderError, Leaders};
+use crate::net::under_way::UnderWay;
 
-/// How much later than the leader another voter may answer.
+/// How much later than usual the last voters that are asked may answer.
 const PATIENCE: Duration = Duration::from_millis(10);
+/// Witnesses are late once they have taken twice as long as usual, and at least this long.
+const LEAST_LATENESS: Duration = Duration::from_millis(2);
+/// No check is expected to take longer than this.
+const LONGEST_USUAL: Duration = Duration::from_millis(100);
 
 /// A request for stamps, which the leader answers without confirming that it leads, unless the asker's
 /// recollection gives it away.
@@ -84,70 +92,130 @@ pub(crate) fn latest_term(status: &Status) -> Option<Term> {
     (status.doubt.is_none() && status.stopped.is_none()).then_some(status.term)
 }
 
-/// One task's way to stamps.
+/// Stamps, with what brings the copy of the catalog up to them.
+pub(super) struct Answer {
+    pub response: CatalogResponse,
+    pub update: Update,
+    /// The leader and the voters that have borne it out, if this node has asked them itself.
+    pub by: Vec<NodeId>,
+}
+
+impl From<(CatalogResponse, Update)> for Answer {
+    fn from((response, update): (CatalogResponse, Update)) -> Self {
+        Self { response, update, by: Vec::new() }
+    }
+}
+
+/// One queue's way to stamps.
 pub(super) struct TermCheck {
     leaders: Arc<Leaders>,
     seat: Seat,
     traffic_class: TrafficClass,
-    /// Where among the voters it begins to look. It moves on whenever they have let it down.
-    turn: usize,
-    /// The leader and the voters that have borne it out, until this is taken.
-    pub answered: Vec<NodeId>,
+    experience: Mutex<Experience>,
+}
+
+/// What earlier checks have shown. It decides only whom to ask, and when.
+#[derive(Default)]
+struct Experience {
+    /// The witnesses that last bore a leader out.
+    quickest: Vec<NodeId>,
+    /// About the median time of a check.
+    usual: Duration,
+}
+
+impl Experience {
+    fn note_time(&mut self, took: Duration) {
+        let step = self.usual / 8 + Duration::from_micros(20);
+        self.usual =
+            took.clamp(self.usual.saturating_sub(step), self.usual + step).min(LONGEST_USUAL);
+    }
 }
 
 impl TermCheck {
     pub fn new(leaders: Arc<Leaders>, seat: Seat, traffic_class: TrafficClass) -> Self {
-        Self {
-            turn: leaders.peers.me.node.0 as usize,
-            leaders,
-            seat,
-            traffic_class,
-            answered: Vec::new(),
-        }
+        Self { leaders, seat, traffic_class, experience: Mutex::default() }
     }
 
     /// Asks once, of the node that is thought to be the `leader`.
     pub async fn ask(
-        &mut self,
+        &self,
         catalog: &Catalog,
         leader: NodeId,
         catalog_request: CatalogRequest,
-    ) -> Option<(CatalogResponse, Update)> {
+    ) -> Option<Answer> {
         let (peers, traffic_class) = (&self.leaders.peers, self.traffic_class);
-        let voters: Vec<_> = catalog.voters.iter().map(|voter| voter.node).collect();
-        let chosen = choose(&voters, leader, peers.me.node, self.turn, |it| peers.is_suspect(it));
+        let (me, voters) = (peers.me.node, Vec::from_iter(catalog.voters.iter().map(|it| it.node)));
+        let mut candidates =
+            Vec::from_iter(in_turn(&voters, leader, me, me.0 as usize, |it| peers.is_suspect(it)));
+        let usual = {
+            let Experience { quickest, usual } = &*self.experience.lock();
+            candidates.sort_by_key(|node| (*node != me, !quickest.contains(node)));
+            *usual
+        };
 
         let (group, question) = (self.seat.lock().clone(), GetTerm(peers.me));
         let known = group.as_ref().zip(catalog.nodes.get(&leader));
         let catalog_request =
             OnTrust(catalog_request, known.map(|(group, leader)| group.recall(leader.member)));
-        let voters_terms =
-            join_all(chosen.map(|node| peers.call_on(traffic_class, node, &question)));
-        let mut voters_terms = std::pin::pin!(futures::future::maybe_done(voters_terms));
-        let hearing = async {
-            voters_terms.as_mut().await;
-            std::future::pending().await
+        let stamps = peers.call_on(traffic_class, leader, &catalog_request);
+        let ask = |node| peers.call_on(traffic_class, node, &question).map(|it| it.ok().flatten());
+        let is_borne_out = |(claim, ..): &(Claim, _, _), heard: &[(Recollection, Term)]| {
+            claim
+                .is_borne_out_by(&Vec::from_iter(heard.iter().map(|(said, term)| (said.by, *term))))
         };
-        let (claim, response, update) = tokio::select! {
-            biased;
-            reply = peers.call_on(traffic_class, leader, &catalog_request) => reply.ok()?.ok()?,
-            never = hearing => never,
-        };
-        let _ = tokio::time::timeout(PATIENCE, voters_terms.as_mut()).await;
-        let voters_terms = voters_terms.take_output().into_iter().flatten().flatten().flatten();
-        let is_damning =
-            |it: &Recollection| group.as_ref().is_some_and(|own| own.is_given_away_by(it));
-        let terms =
-            voters_terms.map(|(said, term)| (!is_damning(&said)).then_some((said.by, term)));
-        let terms = terms.collect::<Option<Vec<_>>>().filter(|terms| claim.is_borne_out_by(terms));
-        self.turn += usize::from(terms.is_none());
-        self.answered = terms?.iter().map(|(by, _)| by.node).chain([leader]).collect();
-        Some((response, update))
+        let (began, stamps) = (Instant::now(), stamps.map(|reply| reply.ok()?.ok()));
+        let witnesses = (candidates.into_iter().map(ask), voters.len() / 2);
+        let outcome = hear(stamps, witnesses, usual, is_borne_out).await;
+        self.experience.lock().note_time(began.elapsed());
+        let ((_, response, update), heard) = outcome?;
+
+        if group.is_some_and(|own| heard.iter().any(|(said, _)| own.is_given_away_by(said))) {
+            return None;
+        }
+        let mut by = Vec::from_iter(heard.iter().map(|(said, _)| said.by.node));
+        self.experience.lock().quickest.clone_from(&by);
+        by.push(leader);
+        Some(Answer { response, update, by })
     }
 }
 
-/// Just enough voters to make a majority with the leader: this node, and then others in turn.
-pub(crate) fn choose(
+/// The leader's `reply` and what witnesses have said, if that bears it out. The `first` few are asked beside the leader,
+/// and the others only if those are late or do not suffice.
+async fn hear<Reply, Said>(
+    reply: impl Future<Output = Option<Reply>>,
+    (mut witnesses, first): (impl Iterator<Item = impl Future<Output = Option<Said>>>, usize),
+    usual: Duration,
+    is_borne_out: impl Fn(&Reply, &[Said]) -> bool,
+) -> Option<(Reply, Vec<Said>)> {
+    let (began, mut reply) = (Instant::now(), std::pin::pin!(reply));
+    let (mut asked, mut heard) = (UnderWay::default(), Vec::new());
+    asked.extend(witnesses.by_ref().take(first));
+    let reply = loop {
+        tokio::select! {
+            biased;
+            reply = &mut reply => break reply?,
+            said = asked.next() => heard.extend(said),
+        }
+    };
+    let late_at = began + LEAST_LATENESS.max(2 * usual);
+    while !asked.is_empty()
+        && let Ok(said) = timeout_at(late_at, asked.next()).await
+    {
+        heard.extend(said);
+    }
+    let given_up_at = Instant::now() + 2 * usual + PATIENCE;
+    while !is_borne_out(&reply, &heard) {
+        asked.extend(witnesses.by_ref());
+        if asked.is_empty() {
+            return None;
+        }
+        heard.extend(timeout_at(given_up_at, asked.next()).await.ok()?);
+    }
+    Some((reply, heard))
+}
+
+/// The voters that may make a majority with the leader: this node, and then others in turn.
+fn in_turn(
     voters: &[NodeId],
     leader: NodeId,
     me: NodeId,
@@ -157,7 +225,18 @@ pub(crate) fn choose(
     let in_turn = voters.iter().cycle().skip(turn % voters.len().max(1)).take(voters.len());
     let others = in_turn.filter(move |&&node| node != me && !is_suspect(node));
     let candidates = voters.iter().filter(move |&&node| node == me).chain(others).copied();
-    candidates.filter(move |&node| node != leader).take(voters.len() / 2)
+    candidates.filter(move |&node| node != leader)
+}
+
+/// Just enough of them.
+pub(crate) fn choose(
+    voters: &[NodeId],
+    leader: NodeId,
+    me: NodeId,
+    turn: usize,
+    is_suspect: impl Fn(NodeId) -> bool,
+) -> impl Iterator<Item = NodeId> {
+    in_turn(voters, leader, me, turn, is_suspect).take(voters.len() / 2)
 }
 
 #[cfg(test)]
@@ -183,6 +262,34 @@ mod tests {
             let voters_terms: Vec<_> =
                 voters_terms.into_iter().map(|(by, t)| (by, Term(t))).collect();
             assert_eq!(claim.is_borne_out_by(&voters_terms), holds, "{voters_terms:?}");
+        }
+    }
+
+    #[tokio::test]
+    async fn other_witnesses_are_asked_only_if_the_first_are_late_or_do_not_suffice() {
+        // Two must say yes. The others say no, fail, or stay silent.
+        let (long, short) = (Duration::from_secs(3600), Duration::ZERO);
+        for (witnesses, usual, asked, is_borne_out) in [
+            ("yyyy", long, 2, true),
+            ("yssy", short, 4, true),
+            ("fnyy", long, 4, true),
+            ("ynnf", long, 4, false),
+            ("ysss", short, 4, false),
+        ] {
+            let count = std::cell::Cell::new(0);
+            let ask = |witness| {
+                count.set(count.get() + 1);
+                async move {
+                    match witness {
+                        's' => std::future::pending().await,
+                        _ => (witness != 'f').then_some(witness == 'y'),
+                    }
+                }
+            };
+            let agree = |(): &(), heard: &[bool]| heard.iter().filter(|&&it| it).count() >= 2;
+            let all = (witnesses.chars().map(ask), 2);
+            let outcome = hear(async { Some(()) }, all, usual, agree).await;
+            assert_eq!((count.get(), outcome.is_some()), (asked, is_borne_out), "{witnesses}");
         }
     }
 

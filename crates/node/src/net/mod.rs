@@ -18,4 +18,5 @@ mod peer;
 pub(crate) mod peers;
 pub(crate) mod ping_schedule;
 pub(crate) mod slow_links;
+pub(crate) mod under_way;
 pub(crate) mod versions;
