@@ -348,13 +348,24 @@ impl Request {
         &self,
         work: Work,
     ) -> impl Future<Output = Result<T>> + use<T, Work> {
+        let task = self.spawn_then(work, std::convert::identity);
+        task.fallible().map(|outcome| outcome.unwrap_or_else(pools::stopping))
+    }
+
+    /// The same, but the thread that ends the work `then` passes its outcome on. The meter has all of the work by then.
+    pub fn spawn_then<T: 'static, U: Send + 'static>(
+        &self,
+        work: impl Future<Output = Result<T>> + Send + 'static,
+        then: impl FnOnce(Result<T>) -> U + Send + 'static,
+    ) -> async_task::Task<U> {
         let (scheduler, id, meter) = (self.scheduler.clone(), self.id, self.meter.clone());
         scheduler.tasks.fetch_add(1, Relaxed);
         let (alive, runtime) = (Alive(scheduler.tasks.clone()), Handle::current());
-        let (own, mut work) = (meter.clone(), (Box::pin(contain(work)), alive));
+        let (own, mut work) = (meter.clone(), (Box::pin(contain(work)), Some(then), alive));
         let work = poll_fn(move |context| {
-            let (_entered, (work, _alive)) = (runtime.enter(), &mut work);
-            own.measure(|| work.as_mut().poll(context))
+            let (_entered, (work, then, _alive)) = (runtime.enter(), &mut work);
+            let outcome = own.measure(|| work.as_mut().poll(context));
+            outcome.map(|outcome| then.take().expect("it ends only once")(outcome))
         });
         let schedule = move |runnable, info: async_task::ScheduleInfo| {
             match info.woken_while_running {
@@ -365,7 +376,7 @@ impl Request {
         };
         let (runnable, task) = async_task::spawn(work, async_task::WithInfo(schedule));
         runnable.schedule();
-        task.fallible().map(|outcome| outcome.unwrap_or_else(pools::stopping))
+        task
     }
 
     /// Runs some pieces of work side by side, and gives their outcomes in any order.

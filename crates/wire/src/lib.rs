@@ -24,7 +24,7 @@ use std::pin::Pin;
 pub use caller::{Broken, Caller, Replies};
 pub use frame::MAX_MESSAGE_BYTES;
 pub use grants::Inflow;
-pub use server::{Service, serve};
+pub use server::{Answering, Replier, Service, serve};
 use tokio::io::{AsyncRead, AsyncWrite};
 
 /// The two directions of a connection.

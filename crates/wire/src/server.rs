@@ -1,4 +1,4 @@
-//! The end of a connection that answers calls, each in a task of its own.
+//! The end of a connection that answers calls, each in a task of its own unless its service has threads for that.
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
@@ -32,8 +32,23 @@ pub trait Service: Send + Sync + 'static {
     /// The replies to a request: none, if it makes no sense. They are dropped if the caller goes away.
     fn answer(self: Arc<Self>, request: Bytes) -> BoxStream<'static, Bytes>;
 
+    /// Sets about a request, on the task that reads the connection. By default a new task sends [`Self::answer`].
+    fn begin(self: Arc<Self>, request: Bytes, replier: Replier) -> Answering {
+        replier.send_all(move || self.answer(request))
+    }
+
     /// Takes a note, on the task that reads the connection.
     fn take_note(&self, _note: Bytes) {}
+}
+
+/// What keeps the work on a request going. It is dropped when the call ends, or its caller goes away.
+pub type Answering = Box<dyn Send>;
+
+/// The way back to whoever has made a call, from any thread. The call ends when it is dropped.
+pub struct Replier {
+    shared: Arc<Shared>,
+    call: u64,
+    flow: Arc<Flow>,
 }
 
 /// Serves one connection until it ends, and says why it did.
@@ -54,7 +69,7 @@ struct Shared {
 
 struct Served {
     flow: Arc<Flow>,
-    _task: AbortOnDropHandle<()>,
+    answering: Option<Answering>,
 }
 
 /// What holds back a call's replies: their reader, and the way to it.
@@ -80,7 +95,7 @@ impl End for Server {
                 self.shared.send(call, &flow, |backlog| backlog.grant(end, call, self.outlet()));
             }
             Kind::Note => self.service.take_note(body),
-            Kind::Cancel => _ = calls.lock().remove(&call),
+            Kind::Cancel => drop(self.shared.remove(call)),
             Kind::Credit => match calls.lock().get(&call) {
                 Some(call) if call.flow.credit.available_permits() > WINDOW / 2 => {
                     return Err(nonsense("credit for replies that it never had"));
@@ -107,8 +122,17 @@ impl Server {
         };
         let backlog = Mutex::new(Backlog::new(is_paced));
         let flow = Arc::new(Flow { credit: Semaphore::new(WINDOW), backlog });
-        let answer = self.shared.clone().answer(call, self.service.clone(), request, flow.clone());
-        entry.insert(Served { flow, _task: AbortOnDropHandle::new(tokio::spawn(answer)) });
+        entry.insert(Served { flow: flow.clone(), answering: None });
+        drop(calls);
+
+        let (replier, service) =
+            (Replier { shared: self.shared.clone(), call, flow }, &self.service);
+        let begin = AssertUnwindSafe(|| service.clone().begin(request, replier));
+        let mut answering = std::panic::catch_unwind(begin).ok();
+        // Another thread may have ended the call already.
+        if let Some(served) = self.shared.calls.lock().get_mut(&call) {
+            served.answering = answering.take();
+        }
         Ok(())
     }
 }
@@ -121,22 +145,33 @@ impl Drop for Server {
     }
 }
 
-impl Shared {
-    async fn answer(
-        self: Arc<Self>,
-        call: u64,
-        service: Arc<dyn Service>,
-        request: Bytes,
-        flow: Arc<Flow>,
-    ) {
+impl Replier {
+    /// Sends the call's only reply, at once and from this thread.
+    pub fn send_only(self, reply: Bytes) {
+        if reply.len() <= MAX_MESSAGE_BYTES {
+            self.flow.backlog.lock().add(reply, self.call, &self.shared.outlet);
+        }
+    }
+
+    /// Has a new task make a stream of replies, and send them as their reader takes them.
+    pub fn send_all(
+        self,
+        replies: impl FnOnce() -> BoxStream<'static, Bytes> + Send + 'static,
+    ) -> Answering {
+        let task = async move { self.keep_sending(replies).await };
+        Box::new(AbortOnDropHandle::new(tokio::spawn(task)))
+    }
+
+    async fn keep_sending(&self, replies: impl FnOnce() -> BoxStream<'static, Bytes>) {
+        let (flow, outlet) = (&self.flow, &self.shared.outlet);
         let replying = async {
-            let mut replies = service.answer(request);
+            let mut replies = replies();
             while let Some(reply) = replies.next().await.filter(|it| it.len() <= MAX_MESSAGE_BYTES)
             {
                 let granted = flow.credit.acquire_many(weight(&reply) as u32).await;
                 granted.expect("it is never closed").forget();
-                self.outlet.room().await;
-                flow.backlog.lock().add(reply, call, &self.outlet);
+                outlet.room().await;
+                flow.backlog.lock().add(reply, self.call, outlet);
             }
         };
         let mut replying = pin!(AssertUnwindSafe(replying).catch_unwind());
@@ -144,12 +179,24 @@ impl Shared {
         let _ = poll_fn(|context| {
             let progress = replying.poll_unpin(context);
             if progress.is_pending() {
-                self.outlet.flush();
+                outlet.flush();
             }
             progress
         })
         .await;
-        self.send(call, &flow, |backlog| backlog.is_complete = true);
+    }
+}
+
+impl Drop for Replier {
+    fn drop(&mut self) {
+        self.shared.send(self.call, &self.flow, |backlog| backlog.is_complete = true);
+    }
+}
+
+impl Shared {
+    /// Takes a call off the list. To drop it may drop its [`Replier`], so the list must not be locked by then.
+    fn remove(&self, call: u64) -> Option<Served> {
+        self.calls.lock().remove(&call)
     }
 
     /// Sends what a `change` to a call's backlog lets go, and ends the call if that was the last of it.
@@ -159,7 +206,7 @@ impl Shared {
             change(&mut backlog);
             backlog.is_complete && backlog.is_empty()
         };
-        let ended = is_over.then(|| self.calls.lock().remove(&call)).flatten();
+        let ended = is_over.then(|| self.remove(call)).flatten();
         match ended {
             Some(_) => self.outlet.signal(Kind::End, call),
             None => self.outlet.flush(),

@@ -14,7 +14,7 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex, split};
 use tokio::runtime::Handle;
-use trefoil_wire::{Caller, Inflow, Replies, Service, serve};
+use trefoil_wire::{Answering, Caller, Inflow, Replier, Replies, Service, serve};
 
 const MIB: usize = 1 << 20;
 const NEVER: Duration = Duration::from_secs(3600);
@@ -294,4 +294,47 @@ async fn garbage_ends_the_connection_at_either_end_without_a_panic() {
         let caller = caller.paced_by((seed % 2 == 0).then(|| Inflow::new(1000, TICK)));
         caller.call(b"x", Bytes::new()).count().await;
     }
+}
+
+/// Answers without a task: at once, from another thread, or never.
+#[derive(Default)]
+struct Direct {
+    /// Each call that is never answered holds a clone.
+    held: Arc<()>,
+}
+
+impl Service for Direct {
+    fn answer(self: Arc<Self>, _: Bytes) -> BoxStream<'static, Bytes> {
+        unreachable!("it begins every request itself")
+    }
+
+    fn begin(self: Arc<Self>, request: Bytes, replier: Replier) -> Answering {
+        match &request[..] {
+            b"panic" => panic!("a service has a bug"),
+            b"hold" => return Box::new((replier, self.held.clone())),
+            b"give up" => drop(replier),
+            b"at once" => replier.send_only(request),
+            _ => drop(std::thread::spawn(move || replier.send_only(request))),
+        }
+        Box::new(())
+    }
+}
+
+#[tokio::test]
+async fn any_thread_can_send_a_calls_only_reply_and_a_call_ends_with_its_replier() {
+    let service = Arc::new(Direct::default());
+    let served = service.clone();
+    let caller = caller(move |far| _ = tokio::spawn(serve(split(far).into(), served.clone())));
+    let caller = caller.paced_by(Some(Inflow::new(100_000, TICK)));
+
+    let held = caller.call(b"hold", Bytes::new());
+    for request in [&b"panic"[..], b"give up"] {
+        assert_eq!(all(caller.call(request, Bytes::new())).await, Ok(Vec::new()));
+    }
+    for request in ["at once".into(), "short".into(), Bytes::from(vec![7; 5 * MIB])] {
+        assert!(all(caller.call(&[], request.clone())).await == Ok(vec![request]));
+    }
+    assert_eq!(Arc::strong_count(&service.held), 2);
+    drop(held);
+    until(|| Arc::strong_count(&service.held) == 1).await;
 }

@@ -16,17 +16,19 @@ use trefoil_model::{
 use trefoil_router::Quote;
 use trefoil_sql::failure::{contain, from_arrow};
 use trefoil_store::Totals;
-use trefoil_wire::Service;
+use trefoil_wire::{Answering, Replier, Service};
 
 use super::batches;
 use super::cancellation::CancellationId;
 use super::dispatcher::Dispatcher;
 use super::stats::{Reading, StatsId};
-use crate::messages::{Answers, Failure, Listed, Piece, Read, Summary};
+use crate::messages::{Answers, Failure, Listed, Piece, Read, Summary, Work};
 use crate::{advice, pools};
 
 /// Most messages are shorter than this.
 const USUAL_BYTES: usize = 512;
+/// A longer request would keep its connection's other calls waiting while it is decoded.
+const DECODED_AT_ONCE: usize = 128 << 10;
 /// The message before a batch is padded to this, so that its arrays can be used where they lie.
 const HEAD_BYTES: usize = 16;
 
@@ -195,12 +197,38 @@ impl Reply {
 /// The server's end.
 impl Service for Dispatcher {
     fn answer(self: Arc<Self>, request: Bytes) -> BoxStream<'static, Bytes> {
-        let Ok(call) = postcard::from_bytes(&request) else { return stream::empty().boxed() };
-        self.reply_to(call).flatten_stream().map(|reply| reply.to_bytes()).boxed()
+        postcard::from_bytes(&request).map_or(stream::empty().boxed(), |call| self.replies(call))
+    }
+
+    fn begin(self: Arc<Self>, request: Bytes, replier: Replier) -> Answering {
+        let call = (request.len() <= DECODED_AT_ONCE).then(|| postcard::from_bytes(&request).ok());
+        match call.flatten() {
+            Some(Call::Read(read)) if !matches!(read.scan.work, Work::Fragment(_)) => {
+                self.reply_from_scan(read, replier)
+            }
+            Some(call) => replier.send_all(move || self.replies(call)),
+            None => replier.send_all(move || self.answer(request)),
+        }
     }
 }
 
 impl Dispatcher {
+    fn replies(self: Arc<Self>, call: Call) -> BoxStream<'static, Bytes> {
+        self.reply_to(call).flatten_stream().map(|reply| reply.to_bytes()).boxed()
+    }
+
+    /// Has the thread that ends a scan without batches send its reply. To hand that back would wake two more threads.
+    fn reply_from_scan(&self, read: Read, replier: Replier) -> Answering {
+        Box::new(self.scanner.clone().read_then(read, |end, is_large| {
+            let reply = Reply::End(end).to_bytes();
+            // A thread of a low priority could lose its core while it has the connection locked.
+            match is_large {
+                true => drop(tokio::spawn(async move { replier.send_only(reply) })),
+                false => replier.send_only(reply),
+            }
+        }))
+    }
+
     async fn reply_to(self: Arc<Self>, call: Call) -> BoxStream<'static, Reply> {
         let scanner = self.scanner.clone();
         match call {

@@ -4,6 +4,7 @@
 //! waited for its replicas and been priced. However many scans there are, the threads that serve sockets stay free.
 
 use std::future::pending;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -102,20 +103,41 @@ impl Scanner {
     /// Runs a scan, until it ends or the stream is dropped.
     pub(crate) fn read(self: Arc<Self>, read: Read) -> BoxStream<'static, Piece> {
         let has_batches = matches!(read.scan.work, Work::Fragment(_));
-        let account = Account { user: read.scan.user, class: pools::class() };
-        let request = Arc::new(self.pools.scheduler.request(account, Duration::ZERO));
+        let request = self.request(&read);
         let (scanner, own) = (self.clone(), request.clone());
         let start = move |pieces| {
             let work = async move { Ok(scanner.work(&read, &own, pieces).await) };
             let (work, began) = (request.spawn(work), Instant::now());
             // The task holds the request too, and may be far back in the queue.
             let request = Finishing(request);
-            async move { self.end(&request.0, work.await, began) }
+            async move { Piece::End(self.end(&request.0, work.await, began).0) }
         };
         match has_batches {
             true => pools::produce(|pieces| start(Some(pieces)).map(Some)),
             false => stream::once(start(None)).boxed(),
         }
+    }
+
+    /// Runs a scan that has no batches, until it ends or what this returns is dropped. Its last thread is to `reply`,
+    /// and is told whether the scan was large.
+    pub(crate) fn read_then(
+        self: Arc<Self>,
+        read: Read,
+        reply: impl FnOnce(Result<Summary, Failure>, bool) + Send + 'static,
+    ) -> impl Send + 'static {
+        let (request, began) = (self.request(&read), Instant::now());
+        let (scanner, own, ending) = (self.clone(), request.clone(), request.clone());
+        let work = async move { Ok(scanner.work(&read, &own, None).await) };
+        let task = request.spawn_then(work, move |outcome| {
+            let (end, is_large) = self.end(&ending, outcome, began);
+            drop(catch_unwind(AssertUnwindSafe(|| reply(end, is_large))));
+        });
+        (task, Finishing(request))
+    }
+
+    fn request(&self, read: &Read) -> Arc<Request> {
+        let account = Account { user: read.scan.user, class: pools::class() };
+        Arc::new(self.pools.scheduler.request(account, Duration::ZERO))
     }
 
     async fn work(
@@ -148,19 +170,19 @@ impl Scanner {
         FuturesUnordered::from_iter(replicas.into_iter().map(reach)).boxed()
     }
 
-    /// The last piece of a reply, with what its work cost.
+    /// The end of a reply, with what its work cost, and whether that was large.
     fn end(
         &self,
         request: &Request,
         end: Result<Result<Summary, Failure>>,
         began: Instant,
-    ) -> Piece {
+    ) -> (Result<Summary, Failure>, bool) {
         let ((queued, is_large), load) = (request.finish(), self.load());
         let (work, reads) = (request.meter.total(), request.meter.reads());
         // What has given way by design does not show that its replicas would keep others waiting.
         let fair_wait = if is_large { began.elapsed() } else { queued.min(work * FAIR_STRETCH) };
         let end = end.unwrap_or_else(|panic| Err(panic.into()));
-        Piece::End(end.map(|summary| Summary { work, reads, fair_wait, load, ..summary }))
+        (end.map(|summary| Summary { work, reads, fair_wait, load, ..summary }), is_large)
     }
 
     async fn total(
