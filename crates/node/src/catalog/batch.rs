@@ -18,6 +18,7 @@ use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
+use tokio::task::yield_now;
 use tokio::time::{Instant, sleep, sleep_until};
 use trefoil_catalog::{Catalog, Revision, StampRoute, WatermarkDelta};
 use trefoil_model::{ErrorKind, NodeId, Result, Stamp};
@@ -35,9 +36,6 @@ use crate::net::under_way::UnderWay;
 
 /// The requests that a queue may have under way. With so many, its next one gathers all who come until one has ended.
 const MOST_UNDER_WAY: usize = 4;
-/// A request leaves beside another only once that is so old. A near leader has answered by then, so that a busy node
-/// shares its requests as much as if it sent one at a time.
-const GAP: Duration = Duration::from_micros(700);
 /// How long a proxy may take, beyond its pauses, before the next one is asked too.
 const PROXY_TIMEOUT: Duration = Duration::from_millis(40);
 /// A proxy may be this far ahead of its pauses. So it makes none while it is asked less often than it may ask.
@@ -184,32 +182,35 @@ fn raise<T: Ord>(value: &Mutex<T>, new: T) -> bool {
 }
 
 /// Has a request sent for each batch of a queue, until that is closed. `send` also says what pause the request costs.
+///
+/// A page's panels come together. So beside another request, one leaves only once its thread has had nothing else to do.
 async fn keep_sending<T, Request: Future<Output = ()>>(
     mut waiting: mpsc::Receiver<T>,
     send: impl Fn(Vec<T>) -> (Duration, Request),
 ) {
     let (mut batch, mut under_way) = (Vec::new(), UnderWay::default());
-    let (mut paid_until, mut gap_until) = (Instant::now(), Instant::now());
+    let mut paid_until = Instant::now();
     loop {
-        let now = Instant::now();
-        let rested_at = now + paid_until.saturating_duration_since(now + BURST);
-        let leaves_at = if under_way.is_empty() { rested_at } else { rested_at.max(gap_until) };
+        let (room, is_alone) = (QUEUE - batch.len(), under_way.is_empty());
         let has_place = !batch.is_empty() && under_way.len() < MOST_UNDER_WAY;
-        if has_place && leaves_at <= now {
-            batch.extend(std::iter::from_fn(|| waiting.try_recv().ok()).take(QUEUE));
-            let (pause, request) = send(std::mem::take(&mut batch));
-            under_way.extend([request]);
-            (paid_until, gap_until) = (paid_until.max(now) + pause, now + GAP);
-            continue;
-        }
-        let room = QUEUE - batch.len();
+        let is_due = async {
+            if paid_until > Instant::now() + BURST {
+                sleep_until(paid_until - BURST).await;
+            } else if !is_alone {
+                yield_now().await;
+            }
+        };
         tokio::select! {
             biased;
             () = under_way.next() => {}
             count = waiting.recv_many(&mut batch, room), if room > 0 => if count == 0 {
                 return;
             },
-            () = async { sleep_until(leaves_at).await }, if has_place => {}
+            () = is_due, if has_place => {
+                let (pause, request) = send(std::mem::take(&mut batch));
+                under_way.extend([request]);
+                paid_until = paid_until.max(Instant::now()) + pause;
+            }
         }
     }
 }
@@ -286,7 +287,7 @@ mod tests {
         }
         for asker in [7, 8] {
             queue.try_send(asker).unwrap();
-            sleep(4 * GAP).await;
+            sleep(Duration::from_millis(5)).await;
         }
         assert!(left.is_empty());
         under_way.remove(2);
