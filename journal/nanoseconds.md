@@ -30,3 +30,6 @@ The server gets the same two writes from both. The first client needs the first 
 So only the user can say which client a table has, and [`on_duplicate`](duplicate-keys.md) is where that is said. With `'match'`, which is now the default, the second
 request is refused and nothing is lost. That is all that the value column could give, without its fourfold room. With `'replace'`, the second request is the correction
 that the table has asked for.
+
+One bit for "was rounded" would take less room, and so would a note of the series that have had rounded times. Neither changes that argument: both refuse the correction that the manual describes, in order to keep a reading
+that comes within half a microsecond of another. A source that fast has all but a thousandth of its collisions refused already, so it does not go unnoticed.

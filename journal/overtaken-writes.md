@@ -26,6 +26,21 @@ The first version gave a write a new deadline each time that it was refused. A n
 The catalog's leader cannot stop all stamps to ask, and knows no keys of plain writes. So it refuses a commit if any of its partitions has been written since it was sent, unless by commits of other keys. The coordinator sends it again if its client is there.
 Beside steady writers that would never end, so the tries pass over the first 0, 5, 25, 125 and 625 ms, and the sixth has only its deadline. Partitions with guards need none of this.
 
+## What it costs
+
+Nothing that these runs can show. f24d2f5e and the new build ran side by side on three shared cores of a busy host, with three nodes each. The new build also had some other changes of the write path.
+The fleet had 4,000 turbines on 100 sites in two shards, and so 50 writes a second for each partition. Each cell is old / new.
+
+| seed | CPU of the threads of writes in 25 s, ms | the fleet's writes, median ms | six clients on one key, median ms | a commit beside five writers, median ms |
+| --- | --- | --- | --- | --- |
+| 94102 | 3,299 / 3,296 | 8.8 / 9.1 | 10.6 / 10.5 | 23.0 / 23.9 |
+| 94103 | 3,027 / 2,958 | 7.5 / 7.5 | 10.5 / 9.2 | 25.6 / 20.8 |
+| 94104 | 2,961 / 2,919 | 7.3 / 7.3 | 7.0 / 7.1 | 12.5 / 11.8 |
+| 94105 | 3,191 / 3,216 | 8.1 / 8.5 | 10.8 / 9.9 | 20.0 / 19.5 |
+
+The first and the last run had `strace` on the new nodes for some seconds. How often a leader asks was not counted. On one host a round trip is nearly free, so across zones a busy key and a commit will each pay one or two.
+A node that does not answer holds up an overtaken write's partition for 200 ms.
+
 ## What is left
 
 - A commit that others have overtaken, and whose next try is stuck, can undo a correction that came within that try's grace, if nothing else is written to its partitions afterwards.

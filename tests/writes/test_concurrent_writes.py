@@ -7,6 +7,7 @@ import struct
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from http.client import HTTPConnection
 
 import pytest
 from psycopg import errors
@@ -350,9 +351,10 @@ def test_repeatable_read_takes_no_change_of_its_own_for_anothers(one, other, ste
 
 
 SET_V = "INSERT INTO t VALUES ('2026-03-01', '{}')".format
-#: What a client sends first, the statement that gets stuck, and some bytes of its call.
+#: What a client sends first (`None` if it speaks HTTP), the statement that gets stuck, and some bytes of its call.
 LATE_WRITES = {
     "write": ("", SET_V("stuck"), b"stuck"),
+    "line": (None, 't v="stuck" 1772323200', b"stuck"),
     "deletion": ("", "DELETE FROM t", b"\x0adelete-for"),
     "commit": (f"BEGIN; {SET_V('late')}; COMMENT ON TABLE t IS 'stuck'", "COMMIT", b"stuck"),
 }
@@ -365,11 +367,11 @@ def test_a_write_whose_client_has_hung_up_undoes_no_correction(unstarted, kind):
     with Relays(cluster) as relays:
         until_whole(cluster)
         leader, sender = leader_and_sender(cluster)
-        with Wire(sender) as wire:
-            wire.send(query(first))
+        with Wire(sender) as wire, contextlib.closing(HTTPConnection("127.0.0.1", sender.http_port)) as http:
+            wire.send(query(first or ""))
             assert b"E" not in wire.tags()
             relays.held_from = mark
-            wire.send(query(late))
+            http.request("POST", "/api/v2/write?precision=s", late) if first is None else wire.send(query(late))
             assert relays.has_held.wait(PATIENCE)
         eventually(lambda: leader.sql(SET_V("corrected")))
         relays.goes_on.set()

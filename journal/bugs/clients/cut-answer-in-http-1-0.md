@@ -10,6 +10,6 @@
 
 **Cost.** A system call for each write of a long answer in HTTP/1.0.
 
-**Not done.** Holding the answer back to give its length would have limited its size, and let a stalled client keep that memory. A TCP relay that turns a reset into an orderly close still hides the failure from an HTTP/1.0 client.
+**Not done.** Holding the answer back to give its length would have limited its size, and let a stalled client keep that memory. A TCP relay that turns a reset into an orderly close still hides the failure from an HTTP/1.0 client. No mark in the body can mend that: a node that is killed writes none, and every prefix of a CSV that ends with a line is a CSV.
 
 **Review.** An independent review tried CSV and JSON over TLS, with `Connection: keep-alive`. A whole answer ended in order, and one that failed late did not.

@@ -212,18 +212,9 @@ impl Writer {
         let (partition, group_members) = (write.partition.id, self.members(&write.partition));
         let (saved, recovered) = loop {
             let own = self.in_flight.begin(origin.sender.clone());
-            // Replicas then ignore it if it comes after this node's next write.
-            let giving_up = async {
-                abandoned.cancelled().await;
-                self.in_flight.settle(own);
-                std::future::pending().await
-            };
-            let outcome = tokio::select! {
-                biased;
-                never = giving_up => never,
-                outcome = self.save_as(own, &mut write, origin, &group_members, abandoned) => outcome,
-            };
-            self.in_flight.settle(own);
+            let saving = self.save_as(own, &mut write, origin, &group_members, abandoned);
+            let outcome =
+                self.in_flight.settle_after(own, Some(abandoned), std::pin::pin!(saving)).await;
             match outcome? {
                 (Verdict::Applied { added }, recovered) => {
                     let rows = if write.counts_new_rows { added as usize } else { write.count };
@@ -344,7 +335,8 @@ impl Writer {
         (write, bytes): (WriteId, usize),
         deadlines: &mut Deadlines,
     ) -> Result<Premise, Unconfirmed> {
-        let now = match origin.seen_at.is_some_and(|it| it.elapsed() < STAMP_LASTS) {
+        let is_fresh = origin.seen_at.is_some_and(|it| it.elapsed() < STAMP_LASTS);
+        let now = match is_fresh && !deadlines.was_overtaken() {
             true => Ok(origin.premise.seen),
             false => self.catalog.write_stamps(None, 1).await,
         };
@@ -380,29 +372,30 @@ impl Writer {
         let origin = &Origin::of(partition.table, counted.0, sender);
         let (members, mut deadlines) = (&self.members(partition), Deadlines::default());
         let id = self.in_flight.begin(origin.sender.clone());
-        let outcome = loop {
-            let delete = trefoil_store::Delete { id, rows: rows.clone(), counted };
-            let outcome = match self.premise_now(origin, (id, 0), &mut deadlines).await {
-                Ok(premise) => {
-                    let call = LogDelete { premise, partition: partition.id, delete };
-                    match call.premise.waiter {
-                        Some(waiter) => {
-                            self.leaders
-                                .ask_unless(abandoned, members, &ForWaiter(waiter, call))
-                                .await
+        let logging = async {
+            loop {
+                let delete = trefoil_store::Delete { id, rows: rows.clone(), counted };
+                let outcome = match self.premise_now(origin, (id, 0), &mut deadlines).await {
+                    Ok(premise) => {
+                        let call = LogDelete { premise, partition: partition.id, delete };
+                        match call.premise.waiter {
+                            Some(waiter) => {
+                                self.leaders
+                                    .ask_unless(abandoned, members, &ForWaiter(waiter, call))
+                                    .await
+                            }
+                            None => self.leaders.ask_unless(abandoned, members, &call).await,
                         }
-                        None => self.leaders.ask_unless(abandoned, members, &call).await,
                     }
+                    Err(failure) => Err(failure),
+                };
+                let Err(failure) = outcome else { break outcome };
+                if !deadlines.extend_after(&failure) {
+                    break Err(deadlines.give_up(failure).await);
                 }
-                Err(failure) => Err(failure),
-            };
-            let Err(failure) = outcome else { break outcome };
-            if !deadlines.extend_after(&failure) {
-                break Err(deadlines.give_up(failure).await);
             }
         };
-        self.in_flight.settle(id);
-        outcome
+        self.in_flight.settle_after(id, abandoned, std::pin::pin!(logging)).await
     }
 
     /// Asks a partition's replicas what came of a write that is committed.

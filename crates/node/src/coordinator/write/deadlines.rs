@@ -59,6 +59,11 @@ impl Deadlines {
         self.has_missed_one
     }
 
+    /// Whether the next copy needs a fresh stamp, so that the same writes do not count as overtaking it again.
+    pub fn was_overtaken(&self) -> bool {
+        self.overtakings > 0
+    }
+
     /// Whether the leader should ask after the client of the next copy, if that is overtaken.
     pub fn names_waiter(&self) -> bool {
         self.overtakings < MOST_OVERTAKINGS

@@ -1,9 +1,11 @@
 //! Numbers this node's writes, and knows which of them it is still waiting for.
 
 use std::collections::BTreeMap;
+use std::pin::Pin;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
 use trefoil_model::{Sender, WriteId};
 
 use crate::net::call::Handlers;
@@ -39,7 +41,26 @@ impl InFlightWrites {
         WriteId { writer: self.writer, sequence, settled_below }
     }
 
-    pub(super) fn settle(&self, id: WriteId) {
+    /// Settles a write once its `sending` has ended, or as soon as its statement is `abandoned`. Replicas then ignore it if it
+    /// comes after this node's next write, and so do leaders if it is overtaken.
+    pub(super) async fn settle_after<T>(
+        &self,
+        id: WriteId,
+        abandoned: Option<&CancellationToken>,
+        mut sending: Pin<&mut impl Future<Output = T>>,
+    ) -> T {
+        let ended = match abandoned {
+            Some(abandoned) => abandoned.run_until_cancelled(&mut sending).await,
+            None => Some((&mut sending).await),
+        };
+        self.settle(id);
+        match ended {
+            Some(outcome) => outcome,
+            None => sending.await,
+        }
+    }
+
+    fn settle(&self, id: WriteId) {
         self.state.lock().waiting.remove(&id.sequence);
     }
 
