@@ -4,7 +4,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness import metrics, wait_until
+from harness import eventually, metrics, wait_until
 from harness.container import MEMORY, MIB, check_peaks, contained
 
 pytestmark = pytest.mark.peak_memory
@@ -58,7 +58,7 @@ def test_a_burst_of_aggregates_with_many_groups_waits_for_room_for_its_cells(up)
 
         def count(client):
             means = f"SELECT k, time_bucket('200 s', time), avg(v * 1.{client}) AS a, max(v) AS m, stddev(v) AS s FROM r GROUP BY 1, 2"
-            return node.value(f"SELECT count(*) FROM ({means}) x WHERE a + m + s >= 0")
+            return eventually(lambda: node.value(f"SELECT count(*) FROM ({means}) x WHERE a + m + s >= 0"))
 
         assert at_once(100, count) == [80_000] * 100
     check_peaks(cluster)

@@ -8,8 +8,9 @@
 //! A long window has hundreds of dormant replicas. Those that it takes in whole have their totals remembered. Any
 //! other may have to read files even to be planned, and then holds a dictionary, for which it takes a loan.
 //!
-//! A burst of requests may wait in the queue, each with its plans. So a plan with many cells keeps them only if it has room
-//! in the account [`CELLS`]. Otherwise it waits for that room without them, and is planned again.
+//! A burst of requests may wait in the queue, each with its plans. So a plan with many cells keeps them only if its request has
+//! room in the account [`CELLS`]. Otherwise it waits for that without them, and is planned again. A request takes room once,
+//! for all its lanes, so those that have begun end first.
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use std::time::{Duration, Instant};
 
 use datafusion::execution::memory_pool::MemoryReservation;
 use parking_lot::Mutex;
+use tokio::sync::OnceCell;
 use trefoil_model::{Cost, Error, PartitionId, Result};
 use trefoil_resources::accounts::CELLS;
 use trefoil_resources::{Charge, is_short};
@@ -44,11 +46,37 @@ pub(super) struct Question {
     pub single_flight: Arc<SingleFlight>,
     pub memory: Arc<MemoryReservation>,
     pub request: Arc<Request>,
+    pub cells: Cells,
+}
+
+/// One request's room in [`CELLS`].
+#[derive(Default)]
+pub(super) struct Cells {
+    /// The most shares that it works on at once.
+    lanes: usize,
+    charge: OnceCell<Charge>,
+}
+
+impl Cells {
+    /// The bytes that it must wait for before it may keep an aggregation, if any.
+    fn lack_for(&self, aggregation: &Aggregation) -> Option<usize> {
+        let bytes = aggregation.bytes();
+        if bytes < CHARGED_FROM && !is_short() || self.charge.initialized() {
+            return None;
+        }
+        let (bytes, mut charge) = ((bytes * self.lanes).min(CELLS.limit()), CELLS.open());
+        let has_room = charge.try_raise_to(bytes) && self.charge.set(charge).is_ok();
+        (!has_room).then_some(bytes)
+    }
+
+    async fn wait_for(&self, bytes: usize) {
+        self.charge.get_or_init(|| CELLS.take(bytes)).await;
+    }
 }
 
 enum Share {
-    Planned(Box<Aggregation>, Option<Charge>),
-    /// It has been priced, and its cells take so many bytes.
+    Planned(Box<Aggregation>),
+    /// It has been priced, and must wait for so much room for cells.
     Large(View, usize),
     /// Planning it will be quick.
     AtHand(View),
@@ -67,7 +95,8 @@ pub(super) fn blame(partition: PartitionId) -> impl Fn(Error) -> Failure {
 
 impl Question {
     /// The totals of some replicas together.
-    pub async fn answer(self, views: Vec<(PartitionId, View)>) -> Result<Done, Failure> {
+    pub async fn answer(mut self, views: Vec<(PartitionId, View)>) -> Result<Done, Failure> {
+        self.cells.lanes = views.len().min(self.request.most_threads());
         let (Scan { stamp, filter, .. }, cache) = (&*self.scan, self.cache.as_ref());
         let (mut waiting, mut done) = (Vec::with_capacity(views.len()), Vec::new());
         let (mut cost, [mut planned, mut at_hand, mut put_off, mut on_disk]) =
@@ -90,11 +119,9 @@ impl Question {
             {
                 let aggregation = aggregation.map_err(blame(partition))?;
                 (planned, cost) = (planned + 1, cost + aggregation.cost());
-                // A lane must not wait for room that a later share holds.
-                let is_next = waiting.iter().all(|it| matches!(it, (_, Share::Planned(..))));
-                match try_charge(&aggregation, is_next) {
-                    Ok(charge) => Share::Planned(aggregation.into(), charge),
-                    Err(bytes) => Share::Large(view, bytes),
+                match self.cells.lack_for(&aggregation) {
+                    None => Share::Planned(aggregation.into()),
+                    Some(bytes) => Share::Large(view, bytes),
                 }
             } else {
                 Share::PutOff(view, None)
@@ -155,13 +182,12 @@ impl Question {
         share: Share,
         of_all: Option<Duration>,
     ) -> Result<Done, Failure> {
-        let mut charge = None;
         let (view, whole, _loan) = match share {
-            Share::Planned(aggregation, _charge) => {
+            Share::Planned(aggregation) => {
                 return self.job(partition, *aggregation).finish(of_all).await;
             }
             Share::Large(view, bytes) => {
-                charge = Some(CELLS.take(bytes).await);
+                self.cells.wait_for(bytes).await;
                 (view, None, None)
             }
             Share::AtHand(view) => (view, None, None),
@@ -171,16 +197,12 @@ impl Question {
             }
         };
         let plan = || self.plan(partition, &view, whole.is_some());
-        let (aggregation, _charge) = loop {
+        let aggregation = loop {
             let aggregation = ReadAhead::new(view.has_buffered_rows()).plan(plan).await;
             let aggregation = aggregation.map_err(blame(partition))?;
-            match charge.map_or_else(|| try_charge(&aggregation, true), |it| Ok(Some(it))) {
-                Ok(charge) => break (aggregation, charge),
-                Err(bytes) => {
-                    drop(aggregation);
-                    charge = Some(CELLS.take(bytes).await);
-                }
-            }
+            let Some(bytes) = self.cells.lack_for(&aggregation) else { break aggregation };
+            drop(aggregation);
+            self.cells.wait_for(bytes).await;
         };
         let (totals, blocks) = self.job(partition, aggregation).finish(of_all).await?;
         let Some((cache, whole)) = self.cache.as_ref().zip(whole) else {
@@ -216,16 +238,6 @@ impl Question {
         totals.changed = view.changed_since(self.aggregate.known.as_ref());
         totals.shortened(self.aggregate.shortening)
     }
-}
-
-/// Room for an aggregation's cells, if they need any. Gives the bytes to wait for if there is none, or it `may` not be taken.
-fn try_charge(aggregation: &Aggregation, may: bool) -> Result<Option<Charge>, usize> {
-    let bytes = aggregation.bytes();
-    if bytes < CHARGED_FROM && !is_short() {
-        return Ok(None);
-    }
-    let (bytes, mut charge) = (bytes.min(CELLS.limit()), CELLS.open());
-    if may && charge.try_raise_to(bytes) { Ok(Some(charge)) } else { Err(bytes) }
 }
 
 fn next_share(waiting: &Waiting) -> Option<(PartitionId, Share)> {
