@@ -11,6 +11,7 @@ use trefoil_model::{
     EncodedRows, Error, ErrorKind, LogIndex, LogPosition, PART_BYTES, Parts, Result, Rows, Stamp,
     WriteId,
 };
+use trefoil_resources::Charge;
 use trefoil_store::{Publish, Write};
 
 use super::backup::Installation;
@@ -21,7 +22,6 @@ use super::retry::Backoff;
 use super::salvage::Salvager;
 use super::{Command, Replica};
 use crate::net::leaders::why_stopped;
-use crate::runtime::account::Charge;
 use crate::runtime::executor::in_place;
 use crate::runtime::threads::blocking;
 

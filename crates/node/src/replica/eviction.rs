@@ -13,7 +13,7 @@
 //! Only replicas that are in service give way, so nobody waits for memory that cannot come back.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -36,8 +36,6 @@ const PAUSE: Duration = Duration::from_millis(10);
 #[derive(Default)]
 pub(super) struct Eviction {
     replicas: Mutex<BTreeMap<PartitionId, Weak<Replica>>>,
-    /// How many of those were left when the ones that had gone were last taken out.
-    last_alive: AtomicUsize,
     /// Replicas get room for their series in the order in which they ask.
     queue: tokio::sync::Mutex<()>,
     /// The series of those that have got it, and do not count as awake yet.
@@ -59,19 +57,17 @@ impl Drop for Waking<'_> {
 
 impl Eviction {
     pub fn register(&self, replica: &Arc<Replica>) {
-        let mut replicas = self.replicas.lock();
-        replicas.insert(replica.id, Arc::downgrade(replica));
-        // A weak reference keeps its replica's allocation.
-        if replicas.len() > 2 * self.last_alive.load(Relaxed) {
-            replicas.retain(|_, replica| replica.strong_count() > 0);
-            self.last_alive.store(replicas.len(), Relaxed);
-        }
+        self.replicas.lock().insert(replica.id, Arc::downgrade(replica));
+    }
+
+    /// For a replica that is being stopped. A weak reference would keep its allocation.
+    pub fn unregister(&self, id: PartitionId) {
+        self.replicas.lock().remove(&id);
     }
 
     /// The replicas that are in service, but for some. To hold one delays its removal.
     fn candidates(&self, tried: &BTreeSet<PartitionId>) -> impl Iterator<Item = Arc<Replica>> {
-        let mut replicas = self.replicas.lock();
-        replicas.retain(|_, replica| replica.strong_count() > 0);
+        let replicas = self.replicas.lock();
         let untried = replicas.iter().filter(|(id, _)| !tried.contains(id));
         let all = Vec::from_iter(untried.filter_map(|(_, replica)| replica.upgrade()));
         all.into_iter().filter(|replica| replica.progress.borrow().setback.is_none())

@@ -45,7 +45,8 @@ const STARTING_AT_ONCE: usize = 16;
 /// After starting so many replicas it looks at the catalog again, so that a new window does not wait for
 /// all the old ones after a restart.
 const HOSTED_IN_A_ROUND: usize = 256;
-const REMOVALS_AT_ONCE: usize = 4;
+/// Each waits for a round of the log, as a start does. With fewer, replicas would be made faster than they go.
+const REMOVALS_AT_ONCE: usize = 64;
 /// The pause before a replica that could not be started, or removed, is tried again.
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// After so many failures to open a store, it counts as damaged whatever the error.
@@ -376,7 +377,7 @@ impl LocalReplicas {
         let (mut stops, mut stopping) = (FuturesUnordered::new(), BTreeSet::new());
         let (mut awaiting_stop, mut awaiting_retry) = (BTreeSet::new(), BTreeSet::new());
         let (mut has_strays, mut retry_at) = (true, None);
-        let mut left_at = BTreeMap::new();
+        let (mut left_at, mut stopped) = (BTreeMap::new(), Vec::<(PartitionId, Result<()>)>::new());
         loop {
             let before = std::mem::replace(&mut catalog, latest.borrow_and_update().clone());
             due.extend(
@@ -406,7 +407,25 @@ impl LocalReplicas {
                 }
             }
             let hosted = futures::stream::iter(postings).map(|posting| self.clone().host(posting));
-            let failed = hosted.buffer_unordered(STARTING_AT_ONCE).collect::<Vec<_>>().await;
+            let mut hosted =
+                std::pin::pin!(hosted.buffer_unordered(STARTING_AT_ONCE).collect::<Vec<_>>());
+            // Removals go on meanwhile, or tables that are made and purged in a loop would pile up.
+            let failed = loop {
+                tokio::select! {
+                    biased;
+                    Some(stop) = stops.next() => stopped.push(stop),
+                    failed = &mut hosted => break failed,
+                }
+            };
+            for (id, outcome) in stopped.drain(..) {
+                stopping.remove(&id);
+                due.append(&mut awaiting_stop);
+                has_strays |= stopping.is_empty();
+                if let Err(error) = outcome {
+                    tracing::warn!("cannot remove the replica of partition {id}: {error}");
+                    has_strays = true;
+                }
+            }
             awaiting_retry.extend(failed.into_iter().flatten());
             if !due.is_empty() {
                 tokio::task::yield_now().await;
@@ -439,15 +458,7 @@ impl LocalReplicas {
             tokio::select! {
                 _ = latest.changed() => {}
                 _ = settled.changed() => {}
-                Some((id, outcome)) = stops.next() => {
-                    stopping.remove(&id);
-                    due.append(&mut awaiting_stop);
-                    has_strays |= stopping.is_empty();
-                    if let Err(error) = outcome {
-                        tracing::warn!("cannot remove the replica of partition {id}: {error}");
-                        has_strays = true;
-                    }
-                }
+                Some(stop) = stops.next() => stopped.push(stop),
                 () = sleep_until(retry_at.unwrap_or_else(Instant::now)), if retry_at.is_some() => {
                     retry_at = None;
                     due.append(&mut awaiting_retry);
@@ -675,6 +686,7 @@ impl LocalReplicas {
         let mut slot = None;
         self.slots.send_modify(|slots| slot = slots.remove(&id));
         slot.iter().for_each(|slot| slot.stop.cancel());
+        self.context.eviction.unregister(id);
         async move {
             let mut spare = self.context.spares.pending.lock().remove(&id);
             if let Some(Slot { replica: Ok(replica), layout, .. }) = slot {

@@ -176,7 +176,7 @@ pub(crate) struct Replica {
     unfinished: Mutex<Option<trefoil_log::Entry>>,
     read_ahead: Mutex<read_ahead::ReadAhead>,
     /// Its memtable's part of the node's account.
-    charge: Mutex<crate::runtime::account::Charge>,
+    charge: Mutex<trefoil_resources::Charge>,
     /// Whether applying is waiting for a flush, be it its own or another replica's.
     awaits_flush: AtomicBool,
     /// The last entry that a query needs, and that no flush has made room for in time.

@@ -1,8 +1,5 @@
 //! What a node runs on: its threads, its clocks, and the tasks that it cannot do without.
 
-pub(crate) mod account {
-    pub(crate) use trefoil_resources::Charge;
-}
 pub(crate) mod activity;
 pub(crate) mod clock;
 pub(crate) mod executor;
