@@ -74,7 +74,8 @@ pub async fn serve(
     intake: Handle,
 ) -> Result<()> {
     let [loads, messages] = [Share::Loads, Share::Messages].map(|share| {
-        let budget = Arc::new(Budget::new(share.bytes() as usize));
+        let budget = Budget::new(share.bytes() as usize);
+        let budget = Arc::new(if share == Share::Loads { budget.guarded() } else { budget });
         share.count(&budget, Budget::used);
         budget
     });

@@ -12,6 +12,7 @@ use trefoil_cluster::{Phase, Settings, Snapshot};
 use trefoil_model::{Error, ErrorKind, Filter, Grouping, PartitionId, Result, Stamp};
 use trefoil_plan::scope::narrowed;
 use trefoil_plan::system::SystemTables;
+use trefoil_resources::{OVERFULL, is_overfull, stays_overfull};
 use trefoil_router::{Class, Kind};
 use trefoil_scan::route::Route;
 
@@ -185,6 +186,10 @@ impl Host for Statement {
     ) -> BoxFuture<'a, Result<Class>> {
         Box::pin(async move {
             let Some((running, permit)) = &self.run else { return Ok(Class::Panel) };
+            // A query of only system tables has no route.
+            if is_overfull() && !routes.is_empty() && stays_overfull().await {
+                return Err(ErrorKind::Overloaded.error(OVERFULL));
+            }
             let catalog = self.engine.cluster().catalog();
             running.note_plan(stamp.map(|stamp| catalog.snapshot_id(stamp)), routes);
             let class = match kind {

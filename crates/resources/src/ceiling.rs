@@ -63,9 +63,7 @@ extern "C" fn look(_signal: libc::c_int) {
 fn private_pages(statm: &File) -> Option<u64> {
     let mut text = [0; 64];
     let length = rustix::io::pread(statm, &mut text, 0).ok()?;
-    let mut fields = str::from_utf8(&text[..length]).ok()?.split_ascii_whitespace();
-    let resident: u64 = fields.nth(1)?.parse().ok()?;
-    resident.checked_sub(fields.next()?.parse().ok()?)
+    crate::machine::anonymous_pages(str::from_utf8(&text[..length]).ok()?)
 }
 
 /// Frees the memory of a process that has been killed, which otherwise stays until each of its threads has had a

@@ -15,6 +15,7 @@ mod budget;
 mod cache;
 #[cfg(target_os = "linux")]
 mod ceiling;
+mod guard;
 mod machine;
 pub mod metrics;
 mod pressure;
@@ -27,6 +28,7 @@ pub use budget::{Budget, Share};
 pub use cache::{Cache, CacheReport, cache_reports};
 #[cfg(target_os = "linux")]
 pub use ceiling::{exit_above, free_memory_of_killed};
+pub use guard::{OVERFULL, is_overfull, stays_overfull};
 pub use machine::{available_memory, open_files_limit, page_bytes, resident_memory};
 pub use pressure::{Governor, is_exhausted, is_short, note_worker_bytes};
 pub use priority::{Priority, before_stepping_aside};

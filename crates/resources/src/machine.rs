@@ -14,6 +14,18 @@ pub fn resident_memory() -> Option<u64> {
     Some(pages * page_bytes())
 }
 
+/// The part of that which no file backs, and so the kernel cannot take back.
+pub(crate) fn anonymous_memory() -> Option<u64> {
+    Some(anonymous_pages(&std::fs::read_to_string("/proc/self/statm").ok()?)? * page_bytes())
+}
+
+/// The same in pages, given the text of `/proc/self/statm`. It does not allocate.
+pub(crate) fn anonymous_pages(statm: &str) -> Option<u64> {
+    let mut fields = statm.split_ascii_whitespace();
+    let resident: u64 = fields.nth(1)?.parse().ok()?;
+    resident.checked_sub(fields.next()?.parse().ok()?)
+}
+
 /// How many files the process may have open, if there is a limit.
 pub fn open_files_limit() -> Option<u64> {
     rustix::process::getrlimit(rustix::process::Resource::Nofile).current

@@ -9,7 +9,7 @@
 //! 3. it shrinks every cache, and lets them grow again slowly once there is room;
 //! 4. it declares memory [exhausted](is_exhausted), so that large queries and analysts' scans get no more.
 //!
-//! Until then a large budget's heap is [kept whole](Governor::keeps_heap_whole).
+//! If it passes its budget all the same, the [guard](crate::is_overfull) trips. While it has room, a large budget's heap is [kept whole](Governor::keeps_heap_whole).
 
 use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -110,6 +110,8 @@ impl Governor {
     ) -> Duration {
         let pressure = self.decide(|| resident() + WORKER_BYTES.load(Relaxed), free, purge);
         PRESSURE.store(pressure as u8, Relaxed);
+        let own = is_exhausted().then(crate::machine::anonymous_memory).flatten();
+        crate::guard::note(self.total, own.map_or(0, |own| own + WORKER_BYTES.load(Relaxed)));
         crate::cache::scale_caches(self.scale, self.lent);
         crate::metrics::MEMORY_SHORT.inc_by(if is_short() {
             self.pause.as_secs_f64()

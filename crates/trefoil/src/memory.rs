@@ -51,6 +51,9 @@ pub fn start_governor() -> std::io::Result<()> {
                 for (state, bytes) in states {
                     metrics::HEAP.with([state]).set(bytes as f64);
                 }
+                for (name, account) in trefoil_resources::accounts::all() {
+                    metrics::ACCOUNT_USED.with([name]).set(account.used() as f64);
+                }
                 (heap, free) = (live + kept, kept);
             }
             let pause = governor.step(

@@ -102,6 +102,8 @@ metrics! {
     HEAP: Gauge[state] = "heap_bytes", "The node's heap, without buffers of 32 MiB or more: live, holes between those, free, or metadata";
     MEMORY_BUDGET: Gauge = "memory_budget_bytes", "The setting --memory";
     MEMORY_SHORT: Seconds = "memory_short_seconds", "The time for which the node has been close to its budget";
+    MEMORY_GUARD_TRIPS: Counter = "memory_guard_trips", "The times that the node has passed its budget so far that it stopped taking loads and queries";
+    ACCOUNT_USED: Gauge[account] = "memory_account_bytes", "What is charged to each account";
     SHARE_SIZE: Gauge[share] = "memory_share_bytes", "The size of each share of the budget";
     SHARE_USED: Gauge[share] = "memory_share_used_bytes", "What is in use of each share";
     CACHE_HITS: Counter[cache] = "cache_hits", "Lookups that found their entry";

@@ -146,6 +146,10 @@ impl Scanner {
         request: &Arc<Request>,
         pieces: Option<mpsc::Sender<Piece>>,
     ) -> Result<Summary, Failure> {
+        if trefoil_resources::is_overfull() {
+            // The asker tries another replica, which it does not for `Overloaded`.
+            return Err(ErrorKind::Unavailable.error(trefoil_resources::OVERFULL).into());
+        }
         tag_tests::prepare(&read.scan.filter, &self.states);
         match read.scan.work.clone() {
             Work::Totals { grouping, shortcuts, tiles, known, shortening } => {
@@ -198,7 +202,16 @@ impl Scanner {
         let (scan, loans) = (read.scan.clone(), self.loans.clone());
         let single_flight = self.single_flight[pools::class() as usize].clone();
         let request = request.clone();
-        let question = Question { scan, aggregate, cache, loans, single_flight, memory, request };
+        let question = Question {
+            scan,
+            aggregate,
+            cache,
+            loans,
+            single_flight,
+            memory,
+            request,
+            cells: Default::default(),
+        };
         let views = self.open(read).await?;
         let (totals, blocks) = question.answer(views).await?;
         Ok(Summary { blocks, totals: Some(totals), ..Summary::default() })

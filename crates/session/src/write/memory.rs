@@ -9,7 +9,7 @@
 //! - when its pool is empty, one load at a time may overdraw until its batch is saved. That one
 //!   always makes progress, and gives back what it holds.
 //!
-//! While the node is short of memory, the larger pool counts as empty.
+//! While the node is short of memory, the larger pool counts as empty. While it is [overfull](is_overfull), no load begins a batch.
 //!
 //! The holder of the overdraft, if its client has all but stopped sending, is [given up](Reservation::unless_stalled) once others wait.
 
@@ -20,6 +20,7 @@ use std::time::Duration;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 use trefoil_model::{ErrorKind, Result};
+use trefoil_resources::{OVERFULL, is_overfull, stays_overfull};
 
 const SMALL_LOAD: usize = 1 << 20;
 const MAX_WAIT: Duration = Duration::from_secs(10);
@@ -56,6 +57,7 @@ pub struct Budget {
     overdraft: Arc<Semaphore>,
     waiting: Arc<AtomicUsize>,
     bytes: usize,
+    is_guarded: bool,
 }
 
 /// Part of a [`Budget`], given back when it is dropped.
@@ -89,7 +91,12 @@ impl Budget {
     pub fn new(bytes: usize) -> Self {
         let pool = |permits| Arc::new(Semaphore::new(permits));
         let (small, large) = (pool(bytes / 4), pool(bytes - bytes / 4));
-        Self { small, large, overdraft: pool(1), waiting: Arc::default(), bytes }
+        Self { small, large, overdraft: pool(1), waiting: Arc::default(), bytes, is_guarded: false }
+    }
+
+    /// The same, but it gives nothing while the node is overfull. That suits rows, and not messages, one of which may be a `DROP`.
+    pub fn guarded(self) -> Self {
+        Self { is_guarded: true, ..self }
     }
 
     /// The bytes that are reserved, apart from any overdraft.
@@ -147,6 +154,10 @@ impl Reservation {
             return Ok(false);
         }
         let began = Instant::now();
+        if is_overfull() && self.budget.is_guarded && self.bytes == 0 && stays_overfull().await {
+            trefoil_resources::metrics::WRITES.with(["refused"]).inc();
+            return Err(ErrorKind::Overloaded.error(OVERFULL));
+        }
         let bytes = bytes.next_multiple_of(STEP);
         let pool = if bytes <= SMALL_LOAD { &self.budget.small } else { &self.budget.large };
         let more = u32::try_from(bytes - self.bytes).unwrap_or(u32::MAX);
