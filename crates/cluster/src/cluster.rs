@@ -167,6 +167,9 @@ pub trait Cluster: Send + Sync + 'static {
     /// For how long that replica has held a committed write that it has yet to apply.
     fn lag(&self, partition: PartitionId) -> Duration;
 
+    /// For the next second or two, this node hands its leads to voters that are in no trouble, and is handed none.
+    fn give_up_leads(&self) {}
+
     /// Sends a request to the [`QueryService::leaf_service`](crate::QueryService::leaf_service) of a node. The
     /// replies end in an error if it stops answering, and dropping them cancels the call.
     ///

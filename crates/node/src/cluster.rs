@@ -163,6 +163,10 @@ impl Cluster for ClusterHandle {
         self.local.lag(partition)
     }
 
+    fn give_up_leads(&self) {
+        self.local.log.note_choked();
+    }
+
     fn call(&self, node: NodeId, class: Class, call: Bytes) -> BoxStream<'static, Result<Bytes>> {
         let traffic_class =
             if class == Class::Panel { TrafficClass::Panels } else { TrafficClass::Analysts };

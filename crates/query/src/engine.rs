@@ -119,7 +119,7 @@ impl Engine {
             clearance,
         };
         let (admission, plans) =
-            (Arc::new(Admission::new(states.threads, &dispatcher)), PlanCache::new());
+            (Arc::new(Admission::new(states.threads, &dispatcher, &workers)), PlanCache::new());
         Ok(Arc::new(Self {
             spill_dir: options.spill_dir.as_path().into(),
             cluster,

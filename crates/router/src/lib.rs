@@ -32,4 +32,4 @@ pub use queue::{Account, Queue, RequestId, SMALL, Tier, Turn};
 pub use rank::{BUSY_PATIENCE, Candidate, Policy, Reason, rank};
 pub use shedding::{Demand, Magnitude, QueryId, Shedder};
 pub use starvation::Starvation;
-pub use toll::{Backlog, Load, Toll, TollController};
+pub use toll::{Backlog, Load, Shortage, Toll, TollController};

@@ -13,7 +13,9 @@ use serde::{Deserialize, Serialize};
 use crate::ScanFingerprint;
 
 /// A node with a greater backlog than this is short of processors.
-const SHORT: f32 = 4.0;
+const SHORT: f32 = 2.5;
+/// With a greater one than this, it does not keep up. Sound nodes have up to half as much in bursts.
+const OVERWORKED: f32 = 8.0;
 /// Nodes that are all nearly full differ widely in their backlogs. Only one with so many times the usual gets a toll.
 const TIMES_USUAL: f32 = 3.0;
 /// Backlogs are averaged over about this long.
@@ -39,6 +41,11 @@ impl Backlog {
     /// Whether its node is short of processors.
     pub fn is_short(self) -> bool {
         self.0 > SHORT
+    }
+
+    /// Whether its node does not keep up.
+    pub fn is_overworked(self) -> bool {
+        self.0 > OVERWORKED
     }
 
     /// The median, or the lower of the middle two.
@@ -91,6 +98,33 @@ pub struct Load {
     pub backlog: Option<Backlog>,
 }
 
+/// What nodes' loads say of refusing queries, for one of those nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shortage {
+    /// Most nodes do not keep up, or one does not for all its toll. Only refusing helps.
+    Lasting,
+    /// This node has a toll, which is about to move its excess to others.
+    Passing,
+    /// The loads show nothing that needs refusals. A large node can be saturated by so few scans that it has no backlog.
+    Unknown,
+}
+
+impl Shortage {
+    /// That which a node with its `own` toll sees in `all` the loads that it knows, with its own.
+    pub fn of(own: Toll, all: impl Iterator<Item = Load> + Clone) -> Self {
+        let is_beyond_tolls =
+            |it: Load| it.toll.0 >= MOST.0 && it.backlog.is_some_and(Backlog::is_overworked);
+        let usual = Backlog::usual(all.clone().filter_map(|it| it.backlog).collect());
+        if usual.is_some_and(Backlog::is_overworked) || all.into_iter().any(is_beyond_tolls) {
+            Self::Lasting
+        } else if own > Toll::NONE {
+            Self::Passing
+        } else {
+            Self::Unknown
+        }
+    }
+}
+
 /// Releases without tolls send twelve waits, in rising order, and never read the first. So a load is all in the first
 /// word, and the zeros after it tell it from theirs.
 type Words = [u32; 12];
@@ -126,6 +160,7 @@ pub struct TollController {
     smoothed: f32,
     /// In doublings.
     lasting: f32,
+    is_unfit_to_lead: bool,
 }
 
 impl TollController {
@@ -140,8 +175,14 @@ impl TollController {
         let rise = excess.clamp(0.0, 1.0) * share_of(DOUBLING);
         let fall = (-excess - 1.0).clamp(0.0, 1.0) * share_of(HALVING);
         self.lasting = (self.lasting + rise - fall).clamp(0.0, MOST.0.log2());
+        self.is_unfit_to_lead = self.lasting > if self.is_unfit_to_lead { 0.0 } else { 1.0 };
         let toll = Toll::of(self.lasting.exp2() * excess.exp2().clamp(1.0, MOST.1));
         Load { toll, backlog: Some(Backlog(backlog)) }
+    }
+
+    /// Whether the node should leave its groups' leads to others: from when its lasting toll has passed 2, until it has none.
+    pub fn is_unfit_to_lead(&self) -> bool {
+        self.is_unfit_to_lead
     }
 }
 

@@ -180,9 +180,15 @@ impl Scheduler {
         state.queue.is_saturated(class, now) || state.starvation.holds(now)
     }
 
-    /// Whether panels have more work than processors, and that work is being done.
+    /// Whether panels have more work than this node has threads, and that work is being done.
     pub fn is_overworked(&self) -> bool {
-        self.is_saturated(Class::Panel) && self.state.lock().queue.is_moving(Instant::now())
+        let (queue, now) = (&mut self.state.lock().queue, Instant::now());
+        queue.is_saturated(Class::Panel, now) && queue.is_moving(now)
+    }
+
+    /// Whether any work is being done.
+    pub fn is_moving(&self) -> bool {
+        self.state.lock().queue.is_moving(Instant::now())
     }
 
     fn push(self: &Arc<Self>, id: RequestId, task: Task) {

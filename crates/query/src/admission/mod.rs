@@ -24,6 +24,7 @@ use self::analysts::{Analysts, Place};
 use self::dashboards::Dashboards;
 use self::shedding::Shedding;
 use crate::Running;
+use crate::worker::Pool;
 
 /// About what a query that scans takes besides its scans.
 const SMALL_QUERY: Duration = Duration::from_micros(500);
@@ -78,10 +79,10 @@ struct PermitState {
 }
 
 impl Admission {
-    pub fn new(threads: usize, dispatcher: &Arc<Dispatcher>) -> Self {
+    pub fn new(threads: usize, dispatcher: &Arc<Dispatcher>, workers: &Arc<Pool>) -> Self {
         let bytes = MAX_FINGERPRINTS * FINGERPRINT_BYTES;
         Self {
-            shedding: Shedding::new(threads, dispatcher.clone()),
+            shedding: Shedding::new(threads, dispatcher.clone(), workers.clone()),
             analysts: Analysts::new(threads, dispatcher.clone()),
             dashboards: Dashboards::new(),
             expectations: Cache::new("expected_costs", Share::Plans, bytes, FINGERPRINT_BYTES),

@@ -6,15 +6,16 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
-use trefoil_router::{Demand, QueryId, Shedder};
+use trefoil_router::{Class, Demand, QueryId, Shedder, Shortage};
 use trefoil_scan::route::Dispatcher;
 
+use crate::worker::Pool;
+
 const TICK: Duration = Duration::from_millis(25);
-/// Timers are good to a millisecond or two. A tick that is later than this has had to wait for a thread, or its thread for a core.
-const LATE: Duration = Duration::from_millis(3);
 
 pub(super) struct Shedding {
     dispatcher: Arc<Dispatcher>,
+    workers: Arc<Pool>,
     state: Mutex<State>,
 }
 
@@ -27,13 +28,13 @@ struct State {
 }
 
 impl Shedding {
-    pub fn new(threads: usize, dispatcher: Arc<Dispatcher>) -> Arc<Self> {
+    pub fn new(threads: usize, dispatcher: Arc<Dispatcher>, workers: Arc<Pool>) -> Arc<Self> {
         let state = State {
             shedder: Shedder::new(threads, Instant::now()),
             refusals: HashMap::new(),
             is_ticking: false,
         };
-        Arc::new(Self { dispatcher, state: Mutex::new(state) })
+        Arc::new(Self { dispatcher, workers, state: Mutex::new(state) })
     }
 
     /// Adds a query, unless it is refused. If it is refused later for being slow, `refusal` is cancelled.
@@ -59,12 +60,24 @@ impl Shedding {
         state.shedder.leave(id, is_answered, Instant::now());
     }
 
+    /// Whether queries wait for processors: to scan, where no toll is about to end that, or on this node to be planned,
+    /// or to be served at all. The last shows as a tick that `took` twice its time. Any host makes ticks a little late.
+    fn is_busy(&self, took: Duration) -> bool {
+        let do_scans_wait = match self.dispatcher.shortage() {
+            Shortage::Lasting => true,
+            Shortage::Passing => false,
+            Shortage::Unknown => self.dispatcher.is_overworked(),
+        };
+        do_scans_wait
+            || self.workers.waiting() > 0 && self.dispatcher.is_saturated(Class::Panel)
+            || took > 2 * TICK
+    }
+
     async fn keep_ticking(self: Arc<Self>) {
         loop {
             let began = Instant::now();
             tokio::time::sleep(TICK).await;
-            // Partitions are spread evenly, so this node's load stands for that of the others.
-            let is_busy = self.dispatcher.is_overworked() || began.elapsed() > TICK + LATE;
+            let is_busy = self.is_busy(began.elapsed());
             let State { shedder, refusals, is_ticking } = &mut *self.state.lock();
             let refused = shedder.tick(TICK, is_busy, Instant::now());
             refused.iter().filter_map(|id| refusals.get(id)).for_each(CancellationToken::cancel);

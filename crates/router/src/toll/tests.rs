@@ -237,15 +237,45 @@ fn a_node_that_recovers_gets_its_work_back_without_a_surge() {
 }
 
 #[test]
+fn a_node_gives_up_its_leads_after_seconds_of_backlog_and_takes_them_back_once_it_has_no_toll() {
+    let mut controller = TollController::default();
+    let mut is_unfit_after = |seconds: usize, backlog| {
+        let (usual, period) = (Some(Backlog(1.0)), STEP * REVIEW as u32);
+        (0..4 * seconds).for_each(|_| _ = controller.review(Backlog(backlog), usual, period));
+        controller.is_unfit_to_lead()
+    };
+    let steps = [(2, 50.0), (30, 0.0), (8, 50.0), (60, 2.0), (30, 0.0), (30, 0.0)];
+    let found = steps.map(|(seconds, backlog)| is_unfit_after(seconds, backlog));
+    assert_eq!(found, [false, false, true, true, true, false]);
+}
+
+#[test]
 fn a_pause_or_a_node_without_peers_leaves_no_toll() {
     let (quarter, idle) = (Duration::from_millis(250), Backlog(0.0));
     let mut paused = TollController::default();
     paused.review(Backlog(50.0), Some(idle), 20 * quarter);
-    let later = [(); 12].map(|()| paused.review(idle, Some(idle), quarter));
-    assert_eq!(later[11].toll, Toll::NONE);
+    let later = [(); 24].map(|()| paused.review(idle, Some(idle), quarter));
+    assert_eq!(later[23].toll, Toll::NONE);
 
     let mut alone = TollController::default();
     assert!((0..100).all(|_| alone.review(Backlog(500.0), None, quarter).toll == Toll::NONE));
+}
+
+#[test]
+fn queries_are_to_be_refused_only_for_a_shortage_that_tolls_cannot_end() {
+    let (idle, full) = ((1.0, 1.0), (1.0, 30.0));
+    for (case, all, expected) in [
+        ("all keep up", &[idle, (1.0, 5.0), (1.0, 5.0)][..], Shortage::Unknown),
+        ("a peer has just been slowed", &[idle, idle, (9.0, 70.0)], Shortage::Unknown),
+        ("this node has", &[(9.0, 70.0), idle, idle], Shortage::Passing),
+        ("a peer's scans cannot leave", &[idle, idle, (40.0, 70.0)], Shortage::Lasting),
+        ("they have left at last", &[idle, idle, (32.0, 2.0)], Shortage::Unknown),
+        ("most are full", &[idle, full, full], Shortage::Lasting),
+        ("a node alone is full", &[full], Shortage::Lasting),
+    ] {
+        let load = |&(toll, it): &(f32, f32)| Load { toll: Toll(toll), backlog: Some(Backlog(it)) };
+        assert_eq!(Shortage::of(Toll(all[0].0), all.iter().map(load)), expected, "{case}");
+    }
 }
 
 #[test]

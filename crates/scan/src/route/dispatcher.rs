@@ -88,7 +88,7 @@ impl Dispatcher {
         self.scanner.is_saturated(class)
     }
 
-    /// Whether this node's panels wait for its processors, and not for a disk that hangs.
+    /// Whether this node's panels wait for its threads, and not for a disk that hangs.
     pub fn is_overworked(&self) -> bool {
         self.scanner.pools().scheduler.is_overworked()
     }

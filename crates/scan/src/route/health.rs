@@ -11,7 +11,8 @@ use parking_lot::Mutex;
 use trefoil_cluster::EngineOptions;
 use trefoil_model::{NodeId, PartitionId};
 use trefoil_router::{
-    Allowance, BUSY_PATIENCE, Backlog, Candidate, Load, RecentWait, Toll, UsualWait, hedge_delay,
+    Allowance, BUSY_PATIENCE, Backlog, Candidate, Load, RecentWait, Shortage, Toll, UsualWait,
+    hedge_delay,
 };
 
 /// A load that matters is [asked for](super::tolls) once it is so old. Any is forgotten after the second time.
@@ -92,10 +93,15 @@ impl ReplicaHealth {
         let peers = loads.iter().filter(|&(&node, _)| node != own);
         let backlogs = Vec::from_iter(peers.filter_map(|(_, (load, _))| load.backlog));
         let (count, usual) = (backlogs.len(), Backlog::usual(backlogs));
-        if count > 1 && usual.is_some_and(Backlog::is_short) {
+        if count > 1 && usual.is_some_and(Backlog::is_overworked) {
             *was_busy = Some(now);
         }
         usual
+    }
+
+    /// That which a node with this toll sees in the loads that it has lately heard.
+    pub fn shortage(&self, own: Toll) -> Shortage {
+        Shortage::of(own, self.0.lock().loads.values().map(|it| it.0))
     }
 
     /// Those of some `nodes`, and of all that have a toll, whose load is due to be asked for.
@@ -106,7 +112,7 @@ impl ReplicaHealth {
         nodes
     }
 
-    /// Whether this node is saturated, or most of its peers are short of processors, or that has lately been so.
+    /// Whether this node is saturated, or most of its peers do not keep up, or that has lately been so.
     pub fn is_busy(&self, is_saturated: bool) -> bool {
         if is_saturated {
             self.0.lock().was_busy = Some(Instant::now());

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use trefoil_model::{Filter, NodeId};
 use trefoil_resources::metrics;
-use trefoil_router::{Backlog, Load, Toll, TollController};
+use trefoil_router::{Backlog, Load, Shortage, Toll, TollController};
 
 use super::calls;
 use super::dispatcher::Dispatcher;
@@ -30,6 +30,11 @@ impl Dispatcher {
             drop(dispatcher);
             tokio::time::sleep(REVIEW_EVERY).await;
         }
+    }
+
+    /// What the loads of this node, and of those that it reads from, say of refusing queries.
+    pub fn shortage(&self) -> Shortage {
+        self.health.shortage(self.scanner.load().toll)
     }
 
     /// The tolls of all nodes that answer.
@@ -53,14 +58,22 @@ impl Dispatcher {
 
     fn review_toll(self: &Arc<Self>, controller: &mut TollController, period: Duration) {
         let own = self.cluster.node();
-        let backlog = self.scanner.pools().scheduler.take_backlog(period);
-        let load = controller.review(backlog, self.health.review_peers(own), period);
+        let scheduler = &self.scanner.pools().scheduler;
+        let backlog = scheduler.take_backlog(period);
+        let mut load = controller.review(backlog, self.health.review_peers(own), period);
+        let must_compare = load.toll > Toll::NONE || load.backlog.is_some_and(Backlog::is_short);
+        if !scheduler.is_moving() {
+            // Scans should leave a node whose disk hangs, but no query should be refused for its sake.
+            load.backlog = Some(Backlog::default());
+        }
+        if controller.is_unfit_to_lead() {
+            self.cluster.give_up_leads();
+        }
         self.scanner.set_load(load);
         self.health.note_load(own, load);
         metrics::TOLL.set(load.toll.factor().into());
         metrics::BACKLOG.set(load.backlog.unwrap_or_default().0.into());
 
-        let must_compare = load.toll > Toll::NONE || load.backlog.is_some_and(Backlog::is_short);
         let witnesses = if must_compare { self.witnesses() } else { Vec::new() };
         for node in self.health.unheard(witnesses).into_iter().filter(|&it| !self.is_suspect(it)) {
             let dispatcher = self.clone();
