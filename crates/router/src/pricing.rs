@@ -357,8 +357,11 @@ impl Scan<'_> {
         // A run is decoded from its start.
         let decoded =
             wanted(stretch.time.share_in(TimeRange { first: around.first, ..time }).min(in_files));
-        tally.values = (decoded + cost::RUN * wanted(in_periods) / run) * of_value
-            + cost::KEY * in_blocks / run;
+        // Strips decode a run's values more quickly, but take as long to set out. Only files have summaries, and the memtable has
+        // no runs until it has become one.
+        let of_run = if stretch.series_period > 0 { 1.0 } else { of_value };
+        tally.values = decoded * of_value
+            + (cost::RUN * of_run * wanted(in_periods) + cost::KEY * in_blocks) / run;
         if self.wish.reads_strips {
             let of_pages = cost::PAGED_VALUE * wanted(stretch.time.share_in(time));
             tally.values += stretch.paged * (of_pages - tally.values);
@@ -455,6 +458,15 @@ mod tests {
 
     /// An hour in files of five minutes, by time, by region and by sensor.
     fn quotes(seconds: i64, tags: &[usize], grouping: Option<&Grouping>) -> [Quote; 3] {
+        quotes_of(|stretch| stretch, (seconds, tags), grouping)
+    }
+
+    /// The same, with some change to each layout's files.
+    fn quotes_of(
+        change: fn(Stretch) -> Stretch,
+        (seconds, tags): (i64, &[usize]),
+        grouping: Option<&Grouping>,
+    ) -> [Quote; 3] {
         let (table, counts) = (table(), counts());
         let time = TimeRange { first: 3_590 * SECOND - seconds * SECOND, last: 3_590 * SECOND - 1 };
         let wish = Wish::new(&table, &Filter { time, ..Filter::default() }, grouping, true);
@@ -477,7 +489,8 @@ mod tests {
                 ..Stretch::default()
             };
             let orders = vec![order.to_vec()];
-            let profile = Profile { orders, stretches: vec![stretch], ..Profile::default() };
+            let profile =
+                Profile { orders, stretches: vec![change(stretch)], ..Profile::default() };
             Pricer::new(&table, &profile, &counts, Duration::ZERO).quote(
                 &wish,
                 &Selectivity::new(&shares, &counts),
@@ -499,6 +512,20 @@ mod tests {
             let all = quotes(seconds, tags, None);
             assert_eq!((0..3).min_by_key(|&at| all[at].cold), Some(best), "{tags:?}: {all:?}");
         }
+    }
+
+    #[test]
+    fn minutes_of_all_sensors_are_cheaper_from_pages_than_from_short_runs() {
+        let recent = |it: Stretch| match it.grain > 30 * SECOND {
+            true => Stretch { paged: 1.0, bytes: 1.05 * it.rows, blocks: it.rows / 12_000.0, ..it },
+            false => it,
+        };
+        let grid = Some(Grid { width: 7 * SECOND, origin: 0 });
+        let chart = Grouping { grid, measures: vec![Measure::ROWS], ..Grouping::default() };
+        let prices = |seconds| quotes_of(recent, (seconds, &[]), Some(&chart)).map(|it| it.cold);
+        let ([short_runs, pages, _], [for_seconds, in_pages, _]) = (prices(300), prices(5));
+        assert!(3 * pages < 2 * short_runs, "{pages:?} {short_runs:?}");
+        assert!(for_seconds < in_pages);
     }
 
     #[test]
