@@ -361,7 +361,8 @@ impl Aggregation {
         self.sweep.step()?;
         let cells = &self.sweep.partial;
         if cells.sheet.len() as u64 > most_cells(cells) || self.sweep.call_bytes() > MAX_BYTES {
-            return Err(declined("its states are too large"));
+            *self = self.without_tiles().ok_or_else(|| declined("its states are too large"))??;
+            return Ok(None);
         }
         self.search_further();
         if !self.sweep.is_done() {
@@ -385,6 +386,17 @@ impl Aggregation {
             return Ok(None);
         }
         Ok(Some(Totals { changed, ..nested.finish()? }))
+    }
+
+    /// The same from its start, if it then has far fewer states. Without buckets, each tile has a state for every group. A scan
+    /// would keep no tiles either, and take ten times as long.
+    fn without_tiles(&self) -> Option<Result<Self>> {
+        let (question, _) = self.tiling()?;
+        (question.grouping().grid.is_none() && !question.aggregate.has_walk()).then(|| {
+            let cache = question.cache.as_ref().map(Cache::without_tiles);
+            let again = Self::new(&Arc::new(Question { cache, ..Question::clone(question) }))?;
+            Ok(Self { blocks_before: self.blocks_read(), ..again })
+        })
     }
 
     /// Gives a search that has run out of work its next round, unless it is over.

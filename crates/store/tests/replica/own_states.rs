@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use arrow::array::AsArray;
 use arrow::datatypes::Float64Type;
 use rand::prelude::*;
+use serde::{Deserialize, Serialize};
 use trefoil_exact::{Distinct, Moments, Sketch, rank};
 use trefoil_model::ColumnType::{Float64, Int32, Timestamp};
 use trefoil_model::{
@@ -13,6 +14,7 @@ use trefoil_model::{
 use trefoil_store::{Aggregate, Cache, Compiled, Options, Outline, Step};
 
 use self::formulas::{OfValue, State};
+use crate::groupings::by;
 use crate::histories::seeds;
 use crate::model::{Cell, EPOCH, Model, SECOND, open, table};
 use crate::strips::time_of;
@@ -53,6 +55,7 @@ fn states_made_from_strips_are_those_of_each_cells_values() {
         let (rng, mut model) = (&mut StdRng::seed_from_u64(seed), Model::new(&table));
         let dir = tempfile::tempdir().unwrap();
         let replica = open(dir.path(), &table, 0, &Options::default()).unwrap();
+        replica.set_time_offset(EPOCH - model.stamp().0);
         let mut live = BTreeMap::new();
         for second in 0..SECONDS {
             let mut batch = Vec::new();
@@ -166,4 +169,60 @@ fn states_made_from_strips_are_those_of_each_cells_values() {
             }
         }
     }
+}
+
+/// A count that takes 64 KiB.
+#[derive(Default, Serialize, Deserialize)]
+struct Bulky(usize, #[serde(skip)] [[[u64; 32]; 32]; 8]);
+
+impl State for Bulky {
+    fn add(&mut self, values: &[f64]) {
+        self.0 += values.len();
+    }
+
+    fn merge(&mut self, others: &[&[u8]]) -> Option<()> {
+        others.iter().try_for_each(|it| postcard::from_bytes(it).ok().map(|it: usize| self.0 += it))
+    }
+
+    fn without(self, _: &Self) -> Option<Self> {
+        None
+    }
+
+    fn result(&self) -> Option<f64> {
+        Some((self.0 + self.1[0][0][0] as usize) as f64)
+    }
+}
+
+#[test]
+fn states_that_are_too_large_for_each_tile_are_made_once_for_the_whole_window() {
+    const SERIES: i64 = 200;
+    let table = table(&[("time", Timestamp), ("machine", Int32), ("value", Float64)], 2, &[]);
+    let (mut model, dir) = (Model::new(&table), tempfile::tempdir().unwrap());
+    let replica = open(dir.path(), &table, 0, &Options::default()).unwrap();
+    replica.set_time_offset(EPOCH - model.stamp().0);
+    for second in 0..300 {
+        let row = |machine| crate::aggregates::reading(second, machine, 1.0);
+        model.write(SECOND, &Vec::from_iter((0..SERIES).map(row)));
+    }
+    model.catch_up(&replica);
+    let (code, zone, text, constants) = Default::default();
+    let function = Function::Call { needs_only_latest: false };
+    let grouping = Grouping {
+        formulas: vec![Formula { columns: vec![2], constants, code, zone, text }],
+        ..by(vec![1], None, vec![Measure { function, of: Operand::Formula(0), only: None }])
+    };
+    let call: Box<dyn Compiled> = Box::new(OfValue::<Bulky>::new(&[], None));
+    let aggregate = Aggregate { formulas: [call].into(), ..grouping.into() };
+    let time = TimeRange { first: EPOCH, last: EPOCH + 300 * SECOND };
+    let (filter, cache) = (Filter { time, ..Filter::default() }, Cache::new(64 << 20));
+    let mut work =
+        replica.view().aggregate(model.stamp(), &filter, &aggregate, Some(&cache)).unwrap();
+    assert!(work.kin().is_some(), "it sets out to make tiles");
+    let totals = std::iter::repeat_with(|| work.step().unwrap()).flatten().next();
+    assert!(work.kin().is_none());
+    let batch = totals.unwrap().into_batch(&table, &aggregate).unwrap();
+    assert_eq!(
+        batch.column(1).as_primitive::<Float64Type>().values()[..],
+        [300.0; SERIES as usize]
+    );
 }
