@@ -141,3 +141,5 @@ higher. The leader's bound is 4,000 requests a second. Each proxy has one under 
 | now | 3.2 | 4.9 | 1.7 |
 
 What is left is the proxy's own round trip, on a busy host. By arithmetic, a proxy of 240 or of 1,000 nodes now adds nothing below 500 requests a second, and 1 ms on average above that. A site's panel [has since taken](scale.md#a-second-look) 0.7 to 0.8 ms on six nodes, 1.9 on 240 and 1.7 on 1,000.
+
+A queue has [since](stamps-in-one-trip.md) had up to four requests under way. A proxy's pauses, and so the leader's bound, are the same.
