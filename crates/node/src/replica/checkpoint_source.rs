@@ -11,6 +11,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use trefoil_model::{ErrorKind, LogIndex, PartitionId, Result};
+use trefoil_resources::Share;
 use trefoil_store::Checkpoint;
 
 use super::local::LocalReplicas;
@@ -20,6 +21,8 @@ use crate::runtime::threads::blocking;
 
 /// Files stay pinned for this long after the copying peer was last heard from.
 pub(super) const LEASE_LAPSES_AFTER: Duration = Duration::from_secs(20);
+/// A checkpoint's packed rows take at most this part of the buffers' share. The peer takes several checkpoints at once.
+const PACKED_SHARE: usize = 16;
 const CATCH_UP_PATIENCE: Duration = Duration::from_secs(5);
 
 /// What the disk is asked for at a time, after it has failed to read a whole chunk.
@@ -114,7 +117,8 @@ impl CheckpointSource {
         };
         let pin = move || -> Result<_> {
             let store = &replica.store;
-            let checkpoint = if is_damaged { store.pin_files() } else { store.checkpoint() }?;
+            let most_packed = Share::Buffers.bytes() as usize / PACKED_SHARE;
+            let checkpoint = if is_damaged { store.pin_files() } else { store.lend(most_packed) }?;
             replica.flushes.send_replace(());
             let sized = |(name, path)| match fs::metadata::<PathBuf>(path) {
                 Err(_) if is_damaged => Ok((name, 0)),

@@ -137,6 +137,15 @@ impl Replica {
         pool.run(pack).await
     }
 
+    /// Counts the packed chunks that a copy has brought, and settles them if the node has too many. The copy keeps
+    /// its turn meanwhile, so copies cannot bring them faster than that. A failure is left to [`Self::keep_settling`].
+    pub(super) async fn settle_copied_packs(self: &Arc<Self>, context: &ReplicaContext) {
+        context.memtables.note_packed(self.id, self.store.packed_bytes());
+        while context.memtables.is_packing_closed()
+            && let Ok(true) = self.settle(None, &context.flushes, context).await
+        {}
+    }
+
     /// Writes each packed spell to a segment when its time has come, and all of them once rows have stopped coming.
     pub(super) async fn keep_settling(self: &Arc<Self>, context: &ReplicaContext) -> Result<()> {
         let (mut flushes, mut backoff) = (self.flushes.subscribe(), Backoff::default());

@@ -1,6 +1,6 @@
 //! Replacing the store by a peer's checkpoint: to catch up, to rebuild, or to repair.
 //!
-//! The peer flushes, pins its files and [sends](super::checkpoint_source) them as they are, in its own order,
+//! The peer saves its memtable, pins its files and [sends](super::checkpoint_source) them as they are, in its own order,
 //! which costs it no sorting. They are usable as soon as they are installed, and merging then rewrites
 //! them into this replica's layout. A replica that is only behind keeps its own files wherever the two do not differ.
 //!
@@ -138,6 +138,7 @@ impl Replica {
                     metrics::REBUILDS.inc();
                     let index = position.index;
                     tracing::info!("copied partition {id} from node {peer}, up to entry {index}");
+                    self.settle_copied_packs(context).await;
                     return Ok(position);
                 }
                 Err(error) if error.kind == ErrorKind::DiskFull => return Err(error),

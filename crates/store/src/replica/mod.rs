@@ -992,10 +992,21 @@ impl Replica {
         self.commit(None, |version, _| version.add_rollup(Arc::clone(&data), plan))
     }
 
-    /// Flushes, and pins the files that make up the replica, for a peer to copy.
+    /// Flushes, and pins the files that make up the replica.
     pub fn checkpoint(&self) -> Result<Checkpoint> {
         self.flush()?;
         self.pin_files()
+    }
+
+    /// Makes all that has been applied durable, and pins the files, for a peer to copy. Packed chunks suit every
+    /// layout, so they go as they are, if they take at most so many bytes and their files are sound. A flush would
+    /// write them in this replica's order, only for the peer to sort them again.
+    pub fn lend(&self, most_packed_bytes: usize) -> Result<Checkpoint> {
+        self.pack()?;
+        match self.packed_bytes() <= most_packed_bytes && self.version().check_packs().is_ok() {
+            true => self.pin_files(),
+            false => self.checkpoint(),
+        }
     }
 
     /// Pins the files as they are, without a flush, which a damaged replica must not attempt.

@@ -14,7 +14,7 @@ const HOUR: i64 = 3600 * SECOND;
 
 /// Returns how many of the peer's segments it has done without. `None` if it had to take them all after all.
 pub fn take_what_differs(replica: &Replica, peer: &Replica) -> Option<usize> {
-    let checkpoint = peer.checkpoint().unwrap();
+    let checkpoint = peer.lend(usize::MAX).unwrap();
     let (own, staging) = (replica.checkpoint().unwrap(), stage(&checkpoint));
     let (own, mut spared) = (Predecessor::Behind(own.into()), 0);
     let place = |name: &str| staging.path().join(name);

@@ -11,9 +11,10 @@ use trefoil_model::ColumnType::{Float32, Float64, Int32, Int64, Timestamp};
 use trefoil_model::{
     Deletion, ErrorKind, Filter, Function, Grouping, Measure, Stamp, Table, Tag, TagSet, TimeRange,
 };
-use trefoil_store::{Cache, MANIFEST_NAME, Options, Replica, View};
+use trefoil_store::{Cache, MANIFEST_NAME, Options, Predecessor, Replica, View};
 
 use crate::aggregates::{aggregate, rows};
+use crate::differences::take_what_differs;
 use crate::groupings::{expected, panel};
 use crate::histories::seeds;
 use crate::inspection::{inspected, live_rows, segments_in};
@@ -434,6 +435,67 @@ fn an_inspection_shows_the_flushed_rows_wherever_they_lie_and_names_what_it_cann
         assert_eq!(inspected(dir.path(), 0).unwrap_err().kind, ErrorKind::Corrupt);
     }
     assert!(with_packs >= 3, "only {with_packs} histories ended with a pack");
+}
+
+#[test]
+fn packed_rows_are_lent_as_they_are_to_a_new_replica_and_to_one_that_is_behind() {
+    for seed in seeds(0..6) {
+        let mut site = Site::new(seed, 8, false);
+        let (dirs, table) = ([(); 3].map(|()| tempfile::tempdir().unwrap()), readings());
+        let [donor, behind, new] =
+            [0, 1, 2].map(|at| open(dirs[at].path(), &table, at, &options()).unwrap());
+        for round in 0..24 {
+            site.report(30);
+            for replica in [&donor, &behind].into_iter().take(if round < 16 { 2 } else { 1 }) {
+                site.model.catch_up(replica);
+                replica.pack().unwrap();
+                replica.settle(PATIENCE).unwrap();
+            }
+        }
+        site.delete();
+        site.report(30);
+        site.model.catch_up(&donor);
+        let (packs, lent) = (files(&donor, "pack"), donor.lend(usize::MAX).unwrap());
+        assert!(!packs.is_empty() && packs.iter().all(|it| files(&donor, "pack").contains(it)));
+        assert_eq!(lent.position(), donor.applied());
+        new.install_over(&Predecessor::Nothing, stage(&lent).path(), &drop).unwrap();
+        assert!(take_what_differs(&behind, &donor).is_some());
+        assert!(new.packed_bytes() > 0 && behind.packed_bytes() > 0);
+
+        site.report(30);
+        site.model.catch_up(&donor);
+        for replica in [new, behind] {
+            site.model.catch_up(&replica);
+            site.model.check_all(&replica.view());
+            while replica.settle(None).unwrap() || replica.merge().unwrap() {}
+            assert_eq!((replica.packed_bytes(), replica.stats().foreign_segments), (0, 0));
+            assert_eq!(replica.view().audit().unwrap(), donor.view().audit().unwrap());
+        }
+    }
+}
+
+#[test]
+fn packed_rows_are_lent_in_segments_if_they_are_many_or_their_file_is_damaged() {
+    for (most_bytes, is_damaged, is_packed) in
+        [(1 << 20, false, true), (1000, false, false), (1 << 20, true, false)]
+    {
+        let (mut site, dirs) =
+            (Site::new(2, 8, false), [(); 2].map(|()| tempfile::tempdir().unwrap()));
+        let [donor, new] =
+            [0, 1].map(|at| open(dirs[at].path(), &readings(), at, &options()).unwrap());
+        (0..20).for_each(|_| site.report(30));
+        site.model.catch_up(&donor);
+        donor.pack().unwrap();
+        if is_damaged {
+            let path = &files(&donor, "pack")[0];
+            let mut bytes = fs::read(path).unwrap();
+            bytes[100] ^= 1;
+            fs::write(path, bytes).unwrap();
+        }
+        new.install(stage(&donor.lend(most_bytes).unwrap()).path()).unwrap();
+        assert_eq!(new.packed_bytes() > 0, is_packed);
+        site.model.check_all(&new.view());
+    }
 }
 
 #[test]
