@@ -3,7 +3,7 @@
 //! A low priority is not enough. The kernel wakes a short task beside other short tasks if no core is idle, and moves it only
 //! much later. So a long job keeps a core nearly to itself while scans queue on the others. See journal/cheap-panels-in-a-loss.md.
 
-use std::cell::RefCell;
+use std::cell::Cell;
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -22,14 +22,8 @@ static START: LazyLock<Instant> = LazyLock::new(Instant::now);
 static WANTED_UNTIL: AtomicU64 = AtomicU64::new(0);
 
 thread_local! {
-    static JOB: RefCell<Option<Job>> = const { RefCell::new(None) };
-}
-
-/// This thread's job for spare time.
-struct Job {
-    /// The thread's processor time when the job began, or last looked up.
-    looked_up: Duration,
-    is_urgent: Box<dyn Fn() -> bool>,
+    /// While this thread has a job for spare time: its processor time when that began, or last looked up.
+    static LOOKED_UP: Cell<Option<Duration>> = const { Cell::new(None) };
 }
 
 /// Notes that a panel's scan has had to wait for a core.
@@ -37,31 +31,27 @@ pub fn note_cores_wanted() {
     WANTED_UNTIL.store((START.elapsed() + WANTED_FOR).as_micros() as u64, Relaxed);
 }
 
-/// Runs a job that sleeps wherever it calls [`give_way`], while panels want the cores, unless it `is_urgent` by then.
-pub fn in_spare_time<T>(is_urgent: impl Fn() -> bool + 'static, job: impl FnOnce() -> T) -> T {
-    struct Restore(Option<Job>);
+/// Runs a job that sleeps wherever it calls [`give_way`], while panels want the cores.
+pub fn in_spare_time<T>(job: impl FnOnce() -> T) -> T {
+    struct Restore(Option<Duration>);
     impl Drop for Restore {
         fn drop(&mut self) {
-            JOB.set(self.0.take());
+            LOOKED_UP.set(self.0);
         }
     }
-    let is_urgent = Box::new(is_urgent);
-    let _restore = Restore(JOB.replace(Some(Job { looked_up: thread_time(), is_urgent })));
+    let _restore = Restore(LOOKED_UP.replace(Some(thread_time())));
     job()
 }
 
-/// Marks a point in long work that holds no lock which a query or a write needs, unless the job is then urgent.
-/// It does nothing outside [`in_spare_time`].
+/// Marks a point in long work at which no lock is held that a query or a write needs. It does nothing outside [`in_spare_time`].
 pub fn give_way() {
-    JOB.with_borrow_mut(|job| {
-        let Some(job) = job.as_mut().filter(|_| WANTED_UNTIL.load(Relaxed) > 0) else { return };
-        let work = thread_time().saturating_sub(job.looked_up);
-        if work >= STEP {
-            let are_wanted = || (START.elapsed().as_micros() as u64) < WANTED_UNTIL.load(Relaxed);
-            rest_after(work, || are_wanted() && !(job.is_urgent)(), std::thread::sleep);
-            job.looked_up = thread_time();
-        }
-    });
+    let Some(last) = LOOKED_UP.get().filter(|_| WANTED_UNTIL.load(Relaxed) > 0) else { return };
+    let work = thread_time().saturating_sub(last);
+    if work >= STEP {
+        let are_wanted = || (START.elapsed().as_micros() as u64) < WANTED_UNTIL.load(Relaxed);
+        rest_after(work, are_wanted, std::thread::sleep);
+        LOOKED_UP.set(Some(thread_time()));
+    }
 }
 
 fn rest_after(work: Duration, mut are_wanted: impl FnMut() -> bool, sleep: impl FnMut(Duration)) {
@@ -91,10 +81,7 @@ mod tests {
 
     #[test]
     fn only_a_job_for_spare_time_gives_way_and_its_thread_does_not_afterwards() {
-        let is_spare = || JOB.with_borrow(Option::is_some);
-        assert_eq!(
-            [is_spare(), in_spare_time(|| false, is_spare), is_spare()],
-            [false, true, false]
-        );
+        let is_spare = || LOOKED_UP.get().is_some();
+        assert_eq!([is_spare(), in_spare_time(is_spare), is_spare()], [false, true, false]);
     }
 }

@@ -11,7 +11,6 @@ use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use trefoil_model::{ErrorKind, Fence, LogPosition, PartitionId, Result};
-use trefoil_resources::in_spare_time;
 
 use super::Replica;
 use super::compaction_throttle::{LONGEST_WAIT, SortOrder, sort_order};
@@ -176,7 +175,7 @@ impl Replica {
         }
     }
 
-    /// Says whether any spell was due. It gives way to panels, unless memory or a flush of the replica waits for it.
+    /// Says whether any spell was due.
     async fn settle(
         self: &Arc<Self>,
         patience: Option<Duration>,
@@ -186,13 +185,8 @@ impl Replica {
         if !self.store.wants_settling(patience) {
             return Ok(false);
         }
-        let (replica, own, memtables) = (self.clone(), self.clone(), context.memtables.clone());
-        let is_urgent = move || {
-            own.store.is_flushing()
-                || !matches!(memtables.crowding(&own.store), Crowding::Roomy | Crowding::Tight)
-        };
-        let settle = move || replica.writing(|store| store.settle(patience));
-        let settled = pool.run(|| in_spare_time(is_urgent, settle)).await?;
+        let replica = self.clone();
+        let settled = pool.run(move || replica.writing(|store| store.settle(patience))).await?;
         context.memtables.note_packed(self.id, self.store.packed_bytes());
         self.flushes.send_replace(());
         Ok(settled)
@@ -312,7 +306,7 @@ impl Replica {
     ) -> Result<bool> {
         let sort = |_| {
             let (replica, turn) = (self.clone(), turn());
-            let job = move || in_spare_time(|| false, || replica.store.sort());
+            let job = move || trefoil_resources::in_spare_time(|| replica.store.sort());
             async move { pool.run_in_turn(turn.await, job).await }
         };
         let unsorted = self.store.stats().foreign_segments as usize;

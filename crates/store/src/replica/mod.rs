@@ -763,11 +763,6 @@ impl Replica {
         self.buffer_bytes() >= self.options.buffer_bytes
     }
 
-    /// Whether a flush or a packing has begun. It may be waiting for a spell to be [settled](Self::settle).
-    pub fn is_flushing(&self) -> bool {
-        self.flushing.is_locked()
-    }
-
     /// Whether flushing is so far behind that applying should wait for it.
     pub fn is_full(&self) -> bool {
         self.buffer_bytes() >= self.full_bytes()
