@@ -173,9 +173,8 @@ impl Reel<'_> {
             (vec![Row::default(); width.max(1) * len], vec![Columns::default(); width.max(1)]);
         let mut tile = Tile { first_slot: 0, masks: vec![0; len], cells, columns };
         let (mut rest, mut scratch) = (&ended[..], Scratch::new(len, width));
-        for (at, &(strip, lanes)) in strips.iter().enumerate() {
+        for &(strip, lanes) in strips {
             self.fill(strip, &mut tile);
-            strips.get(at + 1).inspect(|next| self.prefetch(next.0));
             let end = roster.slots_of(strip).end as u32;
             while let Some(&Ended { slot, row, until }) = rest.first().filter(|it| it.slot < end) {
                 let (row, lane) = (row as usize, slot as usize - tile.first_slot);
@@ -210,15 +209,6 @@ impl Reel<'_> {
         }
         all.sort_unstable();
         Ok(all)
-    }
-
-    /// Begins to load a strip's pages, which lie in as many places as there are chunks.
-    fn prefetch(&self, strip: usize) {
-        for (chunk, _) in &self.chunks {
-            if let Keys::Packed(packed) = &chunk.data.keys {
-                (0..chunk.data.values.len()).for_each(|at| packed.prefetch(at, strip..strip + 1));
-            }
-        }
     }
 
     fn fill(&self, strip: usize, tile: &mut Tile) {

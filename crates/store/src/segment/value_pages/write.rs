@@ -150,19 +150,13 @@ impl PageEncoder {
     fn fill<'a>(
         &mut self,
         (all, plan): (&Runs, &Plan),
-        lanes: impl Iterator<Item = &'a Planned> + Clone,
+        lanes: impl Iterator<Item = &'a Planned>,
         value: usize,
     ) -> Result<()> {
         let Self { places, present, rows, masks, integers, cells, .. } = self;
         let (column, mut places) = (&all.rows.values[value], places.iter());
         masks.clone_from(present);
-        let mut later = lanes.clone().skip(1);
         for (lane, run) in (0..LANES).zip(lanes) {
-            if let Some((run, scaled)) =
-                later.next().and_then(|it| Some((it, plan.scaled(it, value)?)))
-            {
-                all.stock.prefetch(scaled.integers, run.len as usize);
-            }
             let (len, loose) = (run.len as usize, plan.loose_rows(run));
             cells.clear();
             let cells: &[u64] = match plan.scaled(run, value) {
