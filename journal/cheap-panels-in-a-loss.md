@@ -60,8 +60,30 @@ The second row shows how far two runs can differ. So the lending may yet win the
 | Lower priorities for large scans, huge ones and merges: 12, 16, 16; 9, 14, 16; and 13, 13, 16 | They took turns with 9, 14, 10 every 2 s. A turbine's p90 was 54, 50 and 70 ms, against 49. |
 | The same 32 places whether overloaded or not | In the model, cheap panels that wait for something else then pushed out the dear ones, the processors idled, and the overload kept ending. [Places that shrink with the share that is refused](prices-before-planning.md) were taken out too. |
 
+## Lending packed rows, again
+
+The lending lost above on nodes of 2.5 GiB, which had no room for the rows. It is back, with three bounds:
+
+- A donor lends them only if they take at most a sixteenth of its `buffers` share, since a node makes four copies at once. A small node flushes as before.
+- It first checks its packs' checksums. If one is damaged it flushes from memory, so a sound copy does not depend on a file that nobody has read.
+- A copy keeps its turn while its node has so many packed rows that packing is closed, and settles its own meanwhile.
+
+These are six nodes of 8 GiB on four cores, with 3,750 turbines in six partitions, 12 minutes of history and 300 varied panels a second. One program ran both ways, once each, on seed 4411. No answer was wrong, and no panel was missed.
+
+| | donors' flushes, CPU-seconds | sorting | from the rebuild's start to its end, s | p99 before and in the loss, ms |
+| --- | ---: | ---: | ---: | --- |
+| flushing | 2.3 | 6.1 | 5.1 | 38, 54 |
+| lending | 0.1 | 2.8 | 3.1 | 37, **89** |
+
+The lent rows are still settled, once and in their own order, when their time comes. **The second run's tail is worse, and says little:** a round of settling fell in its loss, with 8 CPU-seconds, and none in the first's.
+It was not run on the whole fleet again, whose nodes of 8 GiB have little room for more packed rows.
+
+## The sort's rests
+
+We took the stand-ins for far dearer than the sort, and meant to shorten its rests. On that slice with 25 minutes and 560 panels a second, scans took 0.85 cores before the loss, 1.3 to 1.5 for the 10 s in which the stand-ins filled their tiles, and 0.88 while the
+copies were sorted. So the price is paid before any sort can begin, and a quicker one would only take cores from panels. The run with rests of twice the work was spoilt by other load on the host. **The rests are as they were, and an hour on a full host still takes minutes.**
+
 ## What is left
 
-- A donor's flush runs ahead of all scans, and takes 1.3 to 1.6 of the slice's cores for 4 s. At a lower priority it would delay the third copy.
-- Settling spells and merging keep cores to themselves as the sort did. Our one run with settling in spare time had five cores stolen, and says nothing.
+- Settling spells and merging keep cores to themselves as the sort did. [Settling in spare time](a-live-row.md#what-lost) gained nothing that shows.
 - [The distance to the roofline](partners.md#the-distance-to-the-roofline).

@@ -58,6 +58,18 @@ That falls to 0.3 ms if the [`dictionaries`](../docs/memory.md) share has 1.2 MB
 **Measured.** Once it is merged, a row of the benchmark takes [1.9 bytes](../docs/performance.md) in all three replicas together, and about 2.8 in its first day, while it is in [pages](../docs/storage-format.md). Noisier data takes more:
 load a day of your own, and divide `bytes` by `rows` in `system.replicas`.
 
+**Measured again** at f24d2f5e, on one partition in each layout, before and after its rows are 26 hours old: `partition --uneven-clocks --load-only --aged`. The figures have the summaries and rollups, and no log.
+
+| bytes a row | `by_time` | `by_region` | `by_sensor` | all three |
+| --- | ---: | ---: | ---: | ---: |
+| an hour of a full partition, 254 million rows (`--turbines 625 --sites 6 --seconds 3600 --seed 7702`): recent | 0.683 | 1.110 | 1.109 | 2.90 |
+| old | 0.683 | 0.601 | 0.604 | **1.89** |
+| a day of a small one, 312 million (`--turbines 32 --sites 1 --seconds 86400 --write-seconds 10 --seed 7703`): recent | 0.665 | 1.055 | 1.055 | 2.78 |
+| old | 0.665 | 0.567 | 0.556 | **1.79** |
+
+With the dearer pair, 26 hours at 2.90 and the rest of 90 days at 1.89 make **1.90 bytes a row, so the target of 2 holds.** Counting the window that is expiring and a day of trash, which hold no row that counts, it is 1.94.
+The 2.8 that every run of the benchmark prints is that of recent rows. A retention under ten days misses the target. Packing the old pages takes 15 to 21 ns a row in each of two replicas, or 0.16 cores for the whole fleet.
+
 **Extrapolated.** 4.6 million rows a second for 90 days are 36 trillion, and at 1.9 bytes 68 TB. Add a day for the window that is expiring and one for [the trash](../docs/trash.md). That is 23 TB for each zone.
 
 A lost node is rebuilt [within its own zone](../docs/membership.md), and repairs stop at 90% of a disk. So with *n* equal nodes in a zone, keep them under 90% × (*n* − 1) / *n*:

@@ -1,6 +1,7 @@
 """Frames that are packed, and in no segment yet, are as safe as any other saved rows."""
 
 import errno
+import shutil
 import signal
 
 import pytest
@@ -8,6 +9,7 @@ import pytest
 from harness import readings, wait_until
 from harness.fsync import Power
 from harness.readings import LAYOUTS, grid
+from harness.releases import current, previous
 from harness.steps.backup import backup, restore
 from harness.steps.corruption import flip
 from harness.steps.failing_calls import pytestmark, rows_served  # noqa: F401
@@ -98,6 +100,26 @@ def test_a_replica_whose_pack_is_damaged_copies_a_peer(up):
     wait_until(lambda: "copied partition" in node.log(), "it is replaced")
     assert_whole(cluster, rows)
     assert {replica.layout for replica in cluster.replicas()} == set(LAYOUTS)
+
+
+@pytest.mark.parametrize("release", [current, previous])
+def test_an_emptied_node_gets_the_packed_rows_without_its_peers_writing_a_segment(unstarted, fsyncs, release):
+    with release():
+        cluster = unstarted(**SIZES).start()
+    rows, (*donors, emptied) = packed(cluster), cluster.nodes
+    for node in donors:
+        node.kill(signal.SIGTERM)
+        node.start(env=fsyncs.env)
+        cluster.settle()
+    with fsyncs.hanging("*.segment"):
+        emptied.kill()
+        shutil.rmtree(emptied.data)
+        with release():
+            emptied.start()
+        wait_until(lambda: "copied partition" in emptied.log(), "it has a copy")
+    wait_until(lambda: len(cluster.replicas()) == 3 and {it.state for it in cluster.replicas()} == {"ready"}, "it counts")
+    assert_whole(cluster, sorted(rows + write(cluster, range(320, 325))))
+    cluster.verify()
 
 
 def test_a_backup_and_a_transaction_have_the_packed_rows(up, tmp_path):
