@@ -148,7 +148,8 @@ impl Cache {
     pub(super) fn put(&self, key: Key, window: Window) {
         let before = self.peek(&key).unwrap_or_default();
         let stays = |old: &&Arc<Window>| {
-            !window.follows(old) && window.now.saturating_sub(old.now) < MAX_IDLE
+            !old.is_followed_by(window.wanted, window.now)
+                && window.now.saturating_sub(old.now) < MAX_IDLE
         };
         let mut windows: Vec<_> =
             before.iter().filter(stays).take(MAX_WINDOWS - 1).cloned().collect();
@@ -246,11 +247,12 @@ pub struct Window {
 }
 
 impl Window {
-    /// Whether it looks like a later refresh of the dashboard that asked for `other`.
-    fn follows(&self, other: &Self) -> bool {
+    /// Whether a question of the times `wanted` at `now` looks like a later refresh of its dashboard.
+    pub fn is_followed_by(&self, wanted: TimeRange, now: i64) -> bool {
         let keeps = |end: fn(TimeRange) -> i64| {
-            let age = |it: &Self| it.now.saturating_sub(end(it.wanted).min(it.now));
-            end(self.wanted) == end(other.wanted) || age(self).abs_diff(age(other)) <= DRIFT
+            let age = |time, now: i64| now.saturating_sub(end(time).min(now));
+            end(self.wanted) == end(wanted)
+                || age(self.wanted, self.now).abs_diff(age(wanted, now)) <= DRIFT
         };
         keeps(|time| time.first) && keeps(|time| time.last)
     }

@@ -55,10 +55,12 @@ pub struct KeptCore {
 fn time_of(tiles: &[Tile], now: i64) -> Option<TimeRange> {
     let lasting = || tiles.iter().filter(|it| it.lasts && it.time.last < now.saturating_sub(LATE));
     let length = |tile: &Tile| tile.time.last - tile.time.first + 1;
+    // Tiles that are in step with the refreshes have only about the same length.
     let longest = lasting().map(length).max()?;
     let earliest = tiles[0].time.first.saturating_add(HEAD_START);
-    let first = lasting().find(|it| length(it) == longest && it.time.first >= earliest)?;
-    let time = span([*first, *lasting().rfind(|it| length(it) >= longest.min(STEP))?].into_iter());
+    let first = lasting().find(|it| length(it) > longest / 2 && it.time.first >= earliest)?;
+    let time =
+        span([*first, *lasting().rfind(|it| length(it) > longest.min(STEP) / 2)?].into_iter());
     (lasting().filter(|it| it.time.overlaps(time)).count() >= MIN_TILES).then_some(time)
 }
 

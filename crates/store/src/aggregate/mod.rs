@@ -95,7 +95,7 @@ use reuse::Reusable;
 use scope::Scope;
 pub use shortening::{Best, Shortening};
 use sweep::Sweep;
-use tiles::{PHASES, SECOND};
+use tiles::{PHASES, SECOND, Tile};
 use tiling::Tiling;
 pub use totals::Totals;
 pub use wholes::Whole;
@@ -198,8 +198,7 @@ impl Start {
 
 /// The work for a question that has no outer aggregate.
 fn plan(question: &Arc<Question>, searches: bool) -> Result<(Sweep, Strategy)> {
-    let Question { version, stamp, filter, aggregate, .. } = &**question;
-    let (now, grid) = (version.time_of(*stamp), aggregate.grouping.grid);
+    let grid = question.grouping().grid;
     let Start { resolved, time, cached } = Start::of(question)?;
     // If there are tiles, an earlier search has failed, and this one would most likely fail too.
     let searches = searches && cached.as_ref().is_none_or(|(_, found)| found.is_none());
@@ -211,11 +210,7 @@ fn plan(question: &Arc<Question>, searches: bool) -> Result<(Sweep, Strategy)> {
         return Err(declined("it has too many groups"));
     }
     if let Some((key, found)) = cached.filter(|_| !searches)
-        && let asked = found.as_ref().and_then(|it| it.first()).map(|window| window.now)
-        && let is_crowded = tiles::is_crowded(resolved.len(), groups, asked.map(|it| now - it))
-        && let tiles = tiles::cover((is_crowded, phase(question, &key)), filter.time, time, now)
-        && let has_large_groups = tiles::has_large_groups(resolved.len(), groups)
-        && let tiles = if has_large_groups { tiles::up_to_settled(tiles, now) } else { tiles }
+        && let tiles = tiles_of((question, &resolved), (&key, found.as_ref()), time)
         && count_intervals(tiles::span(tiles.iter().copied()), grid)
             .saturating_add(tiles.len() as u64)
             <= most_intervals
@@ -234,6 +229,31 @@ fn plan(question: &Arc<Question>, searches: bool) -> Result<(Sweep, Strategy)> {
     }
     sweep.cover(&[time]);
     Ok((sweep, Strategy::Whole))
+}
+
+/// The tiles of a question that has no outer aggregate, given its entry in the cache and the time that may have rows.
+fn tiles_of(
+    (question, resolved): (&Question, &Resolved),
+    (key, found): (&Key, Option<&Entry>),
+    held: TimeRange,
+) -> Vec<Tile> {
+    let (wanted, now, origin) = (question.filter.time, question.now(), phase(question, key));
+    let (series, groups) = (resolved.len(), resolved.groups.len());
+    let windows = || found.into_iter().flat_map(|entry| entry.iter());
+    let is_crowded = tiles::is_crowded(series, groups, windows().next().map(|it| now - it.now));
+    let tiles = tiles::cover((is_crowded, origin), wanted, held, now);
+    if !tiles::has_large_groups(series, groups) {
+        return tiles;
+    }
+    let tiles = tiles::up_to_settled(tiles, now);
+    // A chart's tiles share only the bucket in which they meet, so those are cheap to complete.
+    let may_step = !is_crowded && question.grouping().grid.is_none();
+    match windows().find(|it| may_step && it.is_followed_by(wanted, now)) {
+        Some(last) => {
+            tiles::in_step(tiles, last.slabs.iter().map(|it| it.time), (origin, wanted, now))
+        }
+        None => tiles,
+    }
 }
 
 /// How many cells like its own a partial aggregate may have.

@@ -10,8 +10,11 @@
 //! So a window has a few dozen tiles however long it is, and what is left over at each end is
 //! shorter than the finest.
 
+use std::ops::RangeInclusive;
+
 use trefoil_model::{Grid, TimeRange};
 
+use super::partial::intervals;
 use crate::rowset::range_of;
 
 pub const SECOND: i64 = 1_000_000;
@@ -28,6 +31,8 @@ pub const PHASES: u64 = 360;
 const OFTEN: i64 = 3 * SECOND;
 const CROWD: usize = 512;
 const CROWDED_GROUP: usize = 8;
+/// A tile that is [in step](in_step) with the refreshes has about the length of the finest that others have.
+const IN_STEP: RangeInclusive<i64> = 5 * SECOND..=15 * SECOND;
 /// The coarsest tile is at most this share of its window. As the window leaves one, the rest of it
 /// has to be worked out again in finer tiles.
 const COARSEST_SHARE: u64 = 9;
@@ -71,15 +76,19 @@ pub fn cover_buckets(grid: Grid, wanted: TimeRange, held: TimeRange, now: i64) -
     cover_by((&ladder, grid.origin), wanted, held, now)
 }
 
+/// Whether a window is long enough for tiles of some width.
+fn suits(width: i64, wanted: TimeRange, now: i64) -> bool {
+    let length = wanted.last.min(now).saturating_sub(wanted.first).max(0) as u64;
+    (width as u64).saturating_mul(COARSEST_SHARE) <= length
+}
+
 fn cover_by(
     (ladder, origin): (&[i64], i64),
     wanted: TimeRange,
     held: TimeRange,
     now: i64,
 ) -> Vec<Tile> {
-    let length = wanted.last.min(now).saturating_sub(wanted.first).max(0) as u64;
-    let suits = |&&width: &&i64| (width as u64).saturating_mul(COARSEST_SHARE) <= length;
-    let ladder = &ladder[..ladder.iter().take_while(suits).count().max(1)];
+    let ladder = &ladder[..ladder.iter().take_while(|&&it| suits(it, wanted, now)).count().max(1)];
     let grid = |width: i64| Grid { width, origin };
     let coarsest = grid(ladder[ladder.len() - 1]);
 
@@ -129,6 +138,63 @@ pub fn up_to_settled(mut tiles: Vec<Tile>, now: i64) -> Vec<Tile> {
         rest.first = start.last + 1;
     }
     tiles.extend((!rest.is_empty()).then_some(Tile { time: rest, lasts: false }));
+    tiles
+}
+
+/// The same time as some tiles, in which the last fine ones are cut where earlier refreshes ended, as the times of
+/// their `cached` tiles show.
+///
+/// A refresh seldom ends on the grid. It would then complete the tile that the last one began, and begin another. Now it
+/// adds one tile, and merges none. Those are still cut where a longer tile of the window, which is `wanted` at `now`, will be.
+pub fn in_step(
+    mut tiles: Vec<Tile>,
+    cached: impl Iterator<Item = TimeRange>,
+    (origin, wanted, now): (i64, TimeRange, i64),
+) -> Vec<Tile> {
+    let length = |time: TimeRange| time.last.saturating_sub(time.first).saturating_add(1);
+    let end = tiles.iter().rposition(|it| it.lasts).map_or(0, |at| at + 1);
+    let is_fine = |it: &&Tile| length(it.time) <= LADDER[1] * SECOND;
+    let start = end - tiles[..end].iter().rev().take_while(is_fine).count();
+    let fine = Vec::from_iter(tiles.splice(start..end, []));
+    let (all, mut own) = (span(fine.iter().copied()), Vec::with_capacity(fine.len() + 4));
+    let longer = Some(Grid { width: LADDER[2] * SECOND, origin });
+    let longer = longer.filter(|it| suits(it.width, wanted, now));
+    let fill = |gap: TimeRange, own: &mut Vec<Tile>| match length(gap) {
+        _ if gap.is_empty() => {}
+        // The window's start has entered a tile, the rest of which will be of no use again.
+        long if long <= *IN_STEP.end() && start == 0 && own.is_empty() && gap.last < all.last => {
+            own.push(Tile { time: gap, lasts: false });
+        }
+        long if long <= *IN_STEP.end() && fine[0].lasts | !own.is_empty() => {
+            own.extend(intervals(gap, longer).map(|time| Tile { time, lasts: true }));
+        }
+        _ => {
+            // Only the first of them all may fail to last, since a core must have a slab of each tile within it.
+            let cut = |it: &Tile| Tile {
+                time: it.time.intersect(gap),
+                lasts: it.lasts || gap.first > all.first,
+            };
+            let cut = fine.iter().map(cut);
+            own.extend(cut.filter(|it| !it.time.is_empty()));
+        }
+    };
+    let mut next = all.first;
+    for time in cached.filter(|&time| !all.is_empty() && time.intersect(all) == time) {
+        let meets_longer = |grid: Grid| {
+            time.first == grid.bucket(time.last).first || time.last == grid.bucket(time.first).last
+        };
+        let is_short = length(time) < *IN_STEP.start();
+        let is_within = longer.is_none_or(|it| time.last <= it.bucket(time.first).last);
+        if is_within
+            && (IN_STEP.contains(&length(time)) || is_short && longer.is_some_and(meets_longer))
+        {
+            fill(TimeRange { first: next, last: time.first - 1 }, &mut own);
+            own.push(Tile { time, lasts: true });
+            next = time.last + 1;
+        }
+    }
+    fill(TimeRange { first: next, ..all }, &mut own);
+    tiles.splice(start..start, own);
     tiles
 }
 
@@ -189,6 +255,44 @@ mod tests {
             tiles.iter().rfind(|tile| tile.lasts).unwrap().time
         };
         assert_eq!([last(47), last(41)], [seconds(40, 45), seconds(30, 39)]);
+    }
+
+    /// The tiles of some refreshes in turn, each given those that the one before has left.
+    fn refreshes(length: i64, ends: impl Iterator<Item = i64>) -> Vec<Vec<Tile>> {
+        let mut all = vec![Vec::<Tile>::new()];
+        for end in ends {
+            let window = TimeRange { first: (end - length) * SECOND + 1, last: end * SECOND };
+            let tiles = up_to_settled(cover((false, 0), window, window, window.last), window.last);
+            let cached = all[all.len() - 1].iter().filter(|it| it.lasts).map(|it| it.time);
+            let tiles = in_step(tiles, cached, (0, window, window.last));
+            assert!(tiles.iter().all(|it| !it.time.is_empty()) && tiles.len() < 70);
+            assert!(tiles.is_sorted_by(|a, b| a.time.last + 1 == b.time.first));
+            assert_eq!(span(tiles.iter().copied()), window);
+            all.push(tiles);
+        }
+        all.split_off(1)
+    }
+
+    #[test]
+    fn a_refresh_adds_to_the_fine_tiles_of_the_last_and_replaces_none() {
+        for (length, period) in [(300, 10), (300, 7), (3_600, 10), (3_600, 13)] {
+            let all = refreshes(length, (0..90).map(|it| 9_007 + it * period));
+            for [before, after] in all[1..].array_windows() {
+                let last = before.iter().rfind(|it| it.lasts).unwrap();
+                assert!(after.contains(last), "{length} {period} {before:?} {after:?}");
+                let new = after.iter().filter(|it| it.lasts && it.time.first > last.time.last);
+                assert!(new.count() <= 1 + usize::from(length > 300));
+            }
+        }
+    }
+
+    #[test]
+    fn tiles_stay_few_and_cover_the_window_at_any_pace() {
+        for length in [1, 9, 25, 300, 700, 3_600] {
+            for period in [0, 1, 2, 4, 16, 45, 400] {
+                refreshes(length, (0..200).map(|it| 9_007 + it * period));
+            }
+        }
     }
 
     #[test]
