@@ -14,7 +14,7 @@ use trefoil_fleet::traffic::varied::{Function, Grammar, Key, Panel, Tag, Top};
 use trefoil_fleet::traffic::{Class, Dashboard, Layout, REFRESH};
 use trefoil_model::{Filter, LogIndex, LogPosition, Stamp, Term, TimeRange, WriteId};
 use trefoil_resources::cache_reports;
-use trefoil_store::{Aggregate, Cache, Known, Options, Replica, Write};
+use trefoil_store::{Aggregate, Cache, Known, Options, Replica, Totals, Write};
 
 use crate::workload::{SECOND, START, rows, table};
 use crate::{Arguments, panels, timed};
@@ -169,8 +169,8 @@ impl Live<'_> {
             let aggregate = Aggregate { known, ..aggregate };
             let (mut time, before) = (Duration::ZERO, bytes_of_tiles());
             let answer = if is_new || due < opened + REFRESH { first_sight } else { answer };
-            let ask = |replica| answer(replica, Stamp(due), (&filter, &aggregate), cache);
-            let outcome = timed(&mut time, || replicas.iter().map(ask).sum::<Result<u64>>());
+            let outcome =
+                timed(&mut time, || answer(replicas, Stamp(due), (&filter, &aggregate), cache));
             // A node would scan the rows of one that is declined.
             let (kind, blocks) =
                 outcome.map_or_else(|error| (error.to_string(), 0), |it| (kind, it));
@@ -217,28 +217,37 @@ fn bytes_of_tiles() -> f64 {
     cache_reports().iter().filter(|it| it.name == "tiles").map(|it| it.bytes as f64).sum()
 }
 
-/// Returns the blocks that it read. It has a frame of its own, for profiles.
+/// Merges the totals of some replicas as a node does, and returns the blocks that they read. It has a frame of its own, for profiles.
 #[inline(never)]
 fn answer(
-    replica: &Replica,
+    replicas: &[Replica],
     stamp: Stamp,
     (filter, aggregate): (&Filter, &Aggregate),
     cache: &Cache,
 ) -> Result<u64> {
-    let mut aggregation = replica.view().aggregate(stamp, filter, aggregate, Some(cache))?;
-    while aggregation.step()?.is_none() {}
-    Ok(aggregation.blocks_read())
+    let (mut all, mut blocks) = (Vec::new(), 0);
+    for replica in replicas {
+        let mut aggregation = replica.view().aggregate(stamp, filter, aggregate, Some(cache))?;
+        all.extend(
+            std::iter::repeat_with(|| aggregation.step())
+                .find_map(Result::transpose)
+                .transpose()?,
+        );
+        blocks += aggregation.blocks_read();
+    }
+    Totals::merge(all).compacted(aggregate)?;
+    Ok(blocks)
 }
 
 /// The same, in a frame that tells it from a refresh.
 #[inline(never)]
 fn first_sight(
-    replica: &Replica,
+    replicas: &[Replica],
     stamp: Stamp,
     asked: (&Filter, &Aggregate),
     cache: &Cache,
 ) -> Result<u64> {
-    std::hint::black_box(answer(replica, stamp, asked, cache))
+    std::hint::black_box(answer(replicas, stamp, asked, cache))
 }
 
 fn kind(panel: &Panel) -> String {
