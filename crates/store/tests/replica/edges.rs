@@ -313,6 +313,58 @@ fn long_windows_stay_right_as_they_slide_over_corrections_and_late_rows() {
     }
 }
 
+/// A table's last tiles end where its refreshes did, so their lengths follow the pace of those.
+#[test]
+fn tables_stay_right_at_any_pace_of_refreshes() {
+    for seed in seeds(0..4) {
+        println!("seed {seed}");
+        let (mut random, mut model, dir) =
+            (Random::new(seed), model(0), tempfile::tempdir().unwrap());
+        let (table, cache) = (model.table.clone(), Cache::new(256 << 20));
+        let replica = open(dir.path(), &table, seed as usize, &Options::default()).unwrap();
+        let mut panels = [(); 4].map(|()| Grouping { grid: None, ..panel(&mut random, &table).1 });
+        panels[0] = total_of(4);
+        panels[1] = Grouping { tags: vec![2, 3], ..total_of(4) };
+        let (mut sent, mut late, mut due, rng) =
+            (Vec::<Row>::new(), Vec::new(), 560, &mut random.rng);
+        for second in 0..1_000 {
+            let mut fresh = batch(second, (2 * (seed % 2), 0, false), rng);
+            fresh.retain(|row| row[2] < Cell::Integer(4));
+            sent.extend(fresh.iter().cloned());
+            if rng.random_bool(0.03) {
+                std::mem::swap(&mut fresh, &mut late);
+            }
+            model.write(SECOND, &fresh);
+            let recent = &sent[sent.len().saturating_sub(20 * 300)..];
+            let (row, other) = (recent.choose(rng).unwrap(), recent.choose(rng).unwrap());
+            model.write(
+                1,
+                &Vec::from_iter(rng.random_bool(0.2).then(|| [&row[..4], &other[4..]].concat())),
+            );
+            if second < due {
+                continue;
+            }
+            due += [1, 3, 6, 10, 10, 10, 14, 19, 40].choose(rng).unwrap();
+            model.catch_up(&replica);
+            rng.random_bool(0.2).then(|| replica.flush().unwrap());
+            for (grouping, length) in panels.iter().flat_map(|it| [(it, 170), (it, 550)]) {
+                let ago = *[0, 0, 0, 0, 0, 9, 50].choose(rng).unwrap();
+                let (view, stamp) = (replica.view(), model.stamp_at(model.log.len() - ago));
+                let time = TimeRange { first: stamp.0 - length * SECOND, last: stamp.0 };
+                let filter = Filter { time, ..Filter::default() };
+                let [plain, tiled] = [None, Some(&cache)].map(|cache| {
+                    rows(
+                        aggregate(&view, stamp, &filter, grouping, cache).unwrap().0,
+                        &table,
+                        grouping,
+                    )
+                });
+                assert_eq!(tiled, plain, "{second} {length} {grouping:?}");
+            }
+        }
+    }
+}
+
 /// One aggregate is ranked by different measures in turn, and sometimes not at all, so its cores have different columns.
 #[test]
 fn a_ranking_has_every_measure_of_its_best_groups_as_it_slides_over_corrections() {
