@@ -239,6 +239,10 @@ fn tiles_of(
 ) -> Vec<Tile> {
     let (wanted, now, origin) = (question.filter.time, question.now(), phase(question, key));
     let (series, groups) = (resolved.len(), resolved.groups.len());
+    let is_table = question.grouping().grid.is_none();
+    if is_table && tiles::has_small_groups(series, groups) {
+        return tiles::cover_coarsely(origin, wanted, held, now);
+    }
     let windows = || found.into_iter().flat_map(|entry| entry.iter());
     let is_crowded = tiles::is_crowded(series, groups, windows().next().map(|it| now - it.now));
     let tiles = tiles::cover((is_crowded, origin), wanted, held, now);
@@ -247,7 +251,7 @@ fn tiles_of(
     }
     let tiles = tiles::up_to_settled(tiles, now);
     // A chart's tiles share only the bucket in which they meet, so those are cheap to complete.
-    let may_step = !is_crowded && question.grouping().grid.is_none();
+    let may_step = is_table && !is_crowded;
     match windows().find(|it| may_step && it.is_followed_by(wanted, now)) {
         Some(last) => {
             tiles::in_step(tiles, last.slabs.iter().map(|it| it.time), (origin, wanted, now))

@@ -23,7 +23,12 @@ pub const SECONDS: Grid = Grid { width: SECOND, origin: 0 };
 const ON_TIME: i64 = SECOND + SECOND / 5;
 /// The lengths of tiles, in seconds. Each divides the next.
 const LADDER: [i64; 8] = [1, 10, 60, 300, 1_800, 3_600, 21_600, 86_400];
-/// The same in buckets, where a tile may not cut one.
+/// The same for a table that has a cell for every few series. Its tiles cost more to keep and to merge than their rows do to read.
+const LADDER_OF_SMALL_GROUPS: [i64; 7] = [30, 60, 300, 1_800, 3_600, 21_600, 86_400];
+/// Such a table has at least so many groups, of fewer than so many series.
+const MANY_GROUPS: usize = 16;
+const SMALL_GROUP: usize = 4;
+/// The lengths in buckets, where a tile may not cut one.
 const LADDER_OF_BUCKETS: [i64; 3] = [1, 6, 36];
 /// How many origins the ladders of different aggregates are spread over: the shortest tiles in an hour.
 pub const PHASES: u64 = 360;
@@ -58,6 +63,11 @@ pub fn has_large_groups(series: usize, groups: usize) -> bool {
     series >= CROWDED_GROUP * groups
 }
 
+/// Whether so many series make so many groups that a table of them should have few tiles.
+pub fn has_small_groups(series: usize, groups: usize) -> bool {
+    groups >= MANY_GROUPS && series < SMALL_GROUP * groups
+}
+
 /// Tiles within `wanted` that cover `held`, which is the part of it that can have rows. None that
 /// lasts reaches beyond `now`, where rows keep coming.
 pub fn cover(
@@ -68,6 +78,11 @@ pub fn cover(
 ) -> Vec<Tile> {
     let ladder = LADDER.map(|seconds| seconds * SECOND);
     cover_by((&ladder[usize::from(!is_crowded)..], origin), wanted, held, now)
+}
+
+/// The same for a table that [has small groups](has_small_groups).
+pub fn cover_coarsely(origin: i64, wanted: TimeRange, held: TimeRange, now: i64) -> Vec<Tile> {
+    cover_by((&LADDER_OF_SMALL_GROUPS.map(|seconds| seconds * SECOND), origin), wanted, held, now)
 }
 
 /// The same, with tiles that cut no bucket of a grid.
