@@ -149,8 +149,8 @@ fn a_ranking_of_many_groups_has_tiles_too() {
     let mut hour = Hour::new();
     hour.model.write(1, &Vec::from_iter((2..30_000).map(|series| reading(1_000, series, 1.0))));
     let ranking = by(vec![1], None, vec![Measure::of(Function::Mean, 2)]);
-    assert!(hour.blocks(&ranking, seconds(10, 3_000)) > 0);
-    assert_eq!(hour.blocks(&ranking, seconds(10, 3_000)), 0);
+    assert!(hour.blocks(&ranking, seconds(30, 3_000)) > 0);
+    assert_eq!(hour.blocks(&ranking, seconds(30, 3_000)), 0);
 }
 
 #[test]
