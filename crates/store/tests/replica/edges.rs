@@ -8,7 +8,7 @@ use trefoil_model::{
 use trefoil_store::{Aggregate, Best, Cache, Known, Options};
 
 use crate::aggregates::{aggregate, rows};
-use crate::groupings::{by, compiled, panel, total_of};
+use crate::groupings::{by, compiled, formula, panel, total_of};
 use crate::histories::seeds;
 use crate::model::{Cell, EPOCH, Model, Row, SECOND, open, table};
 use crate::random::Random;
@@ -410,6 +410,28 @@ fn a_ranking_has_every_measure_of_its_best_groups_as_it_slides_over_corrections(
             assert_eq!(tiled, plain, "{second} {measure:?}");
             assert_eq!(plain.len() == 4, measure.is_some());
         }
+    }
+}
+
+#[test]
+fn groups_that_a_formula_joins_do_not_take_the_names_that_their_scope_has_kept() {
+    let (mut model, dir, rng) =
+        (model(0), tempfile::tempdir().unwrap(), &mut StdRng::seed_from_u64(1));
+    let replica = open(dir.path(), &model.table, 1, &Options::default()).unwrap();
+    model.write(SECOND, &batch(0, (0, 0, false), rng));
+    model.catch_up(&replica);
+    // The first two machines are both odd, so their names cannot stand for the two joined groups.
+    let machines = only((1..MACHINES).filter(|&it| it != 2));
+    let filter = Filter { tags: [(2, machines)].into(), ..Filter::default() };
+    let (each, cache) = (by(vec![2], None, vec![Measure::ROWS]), Cache::new(1 << 20));
+    let mut joined = each.clone();
+    joined.tag_keys = vec![formula(&mut joined, "odd", 2)];
+    for (grouping, groups) in [(&each, 59), (&joined, 2), (&each, 59)] {
+        let [plain, cached] = [None, Some(&cache)].map(|cache| {
+            let totals = aggregate(&replica.view(), model.stamp(), &filter, grouping, cache);
+            rows(totals.unwrap().0, &model.table, grouping).unwrap()
+        });
+        assert_eq!((cached.len(), cached), (groups, plain));
     }
 }
 

@@ -99,7 +99,7 @@ pub fn by(tags: Vec<usize>, grid: Option<Grid>, measures: Vec<Measure>) -> Group
     Grouping { tags, grid, measures, ..Grouping::default() }
 }
 
-fn formula(grouping: &mut Grouping, name: &str, column: usize) -> usize {
+pub fn formula(grouping: &mut Grouping, name: &str, column: usize) -> usize {
     let (code, zone) = Default::default();
     grouping.formulas.push(Formula {
         columns: vec![column],
