@@ -19,7 +19,7 @@ So **the budget is still no hard limit,** and the limits on series, replacements
 Each account has its own rule for making progress:
 
 - **Branches.** A scan holds its branches of all partitions at once, so two scans can each hold half and wait for ever. The transaction that has been making branches for the longest may overdraw. Nothing waits for this account while applying the log.
-- **Cells.** A request takes room once, for all its lanes, and so never waits while it holds some.
+- **Cells.** A request takes room once, for all its lanes, and so never waits while it holds some. It [holds no loan](bugs/memory/cells-and-loans-waited-for-each-other.md) while it waits, and panels have [their own account](bugs/memory/panels-waited-for-studies-cells.md).
 - **Touches.** Nobody waits. A replica forgets its oldest, which only costs panels some work.
 
 ## A branch's new series
@@ -36,7 +36,7 @@ A branch with one new series copied the whole dictionary. A charge alone would h
 Only the last was built. It has two limits, beyond which the branch takes a charged copy:
 
 - **A new value of a listed tag.** A leader tells the directory of tags about a write only if its own dictionary lacks one of the values. If a branch had put the value there, a follower's listing would lack it for good, and queries would skip the partition. That is a wrong answer, which we saw only by reading. Marking such values would need a new format of the series file. Large dictionaries mostly have a tag with too many values to list, and their new series differ only in that.
-- **Over a sixteenth of the dictionary,** which a rollback would leave behind until the replica forgets it.
+- **Over a sixteenth of the dictionary,** which a rollback would leave behind until the replica forgets it. That was first counted for each branch, and [piled up](bugs/memory/rolled-back-series-piled-up.md).
 
 The dictionary was not all. A branch also had 16 bytes of seats for each series, which is 10 MB for 600,000. A small one now has none, and looks every row up.
 

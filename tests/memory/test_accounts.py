@@ -1,5 +1,6 @@
 """What grows with clients, partitions or definitions takes its room first. The work is done, within the node's memory."""
 
+import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -62,6 +63,23 @@ def test_a_burst_of_aggregates_with_many_groups_waits_for_room_for_its_cells(up)
 
         assert at_once(100, count) == [80_000] * 100
     check_peaks(cluster)
+
+
+def test_rankings_of_old_windows_hold_no_loan_while_they_wait_for_cells(up):
+    node = up(1, memory="6GiB", threads=2).node(1)
+    node.sql("CREATE TABLE r (time timestamptz, k text, v float8, PRIMARY KEY (time, k)) WITH (time_window = '1 day', shards = 1)")
+    for day in range(64):
+        node.sql(f"INSERT INTO r SELECT to_timestamp({day} * 86400), repeat('k', 100) || n, n FROM generate_series(1, 50000) n")
+    node.sql("CHECKPOINT")
+    node.kill(signal.SIGTERM)
+    node.configure(memory=MEMORY, query_memory=None)
+    node.start()
+
+    def best(client):
+        days = f"time >= to_timestamp({client * 4} * 86400) AND time < to_timestamp({client * 4 + 4} * 86400)"
+        return eventually(lambda: node.sql(f"SELECT avg(v), max(v), min(v) FROM r WHERE {days} GROUP BY k ORDER BY 1 DESC LIMIT 1"))
+
+    assert at_once(16, best) == [[(50_000,) * 3]] * 16
 
 
 def test_revoking_users_one_by_one_takes_memory_only_for_what_is_revoked(up):

@@ -1,6 +1,8 @@
 """A node that holds memory which no account knows of refuses new work, keeps voting, and recovers by itself."""
 
+import contextlib
 import os
+import signal
 import subprocess
 from pathlib import Path
 
@@ -8,7 +10,7 @@ import pytest
 from psycopg import errors
 
 import harness
-from harness import metrics, wait_until
+from harness import eventually, metrics, wait_until
 from harness.container import MEMORY, MIB
 
 pytestmark = pytest.mark.peak_memory
@@ -44,3 +46,19 @@ def test_a_node_past_its_memory_refuses_loads_and_queries_until_it_has_fallen_ba
         os.truncate(ballast, 0)
         db.execute("INSERT INTO t VALUES (5)")
         assert db.execute("SELECT sum(k) FROM t").fetchone() == (9,)
+
+
+def test_idle_series_that_are_larger_than_the_budget_keep_nobody_out(up):
+    node = up(1, memory="6GiB").node(1)
+    node.sql("CREATE TABLE big (k text PRIMARY KEY); CREATE TABLE small (k int PRIMARY KEY); INSERT INTO small VALUES (1)")
+    for first in range(0, 800_000, 100_000):
+        node.sql(f"INSERT INTO big SELECT repeat(md5(n::text), 30) FROM generate_series({first}, {first + 99_999}) n")
+    node.sql("CHECKPOINT")
+    node.kill(signal.SIGTERM)
+    node.configure(memory=MEMORY, query_memory=None)
+    node.start()
+    eventually(lambda: node.sql("SELECT count(*) FROM system.replicas"))
+    # This reads the series, whether or not it is then refused.
+    with contextlib.suppress(errors.OperationalError):
+        node.sql("SELECT count(*) FROM big WHERE k LIKE 'a%'")
+    assert eventually(lambda: node.value("SELECT k FROM small")) == 1

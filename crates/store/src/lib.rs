@@ -64,7 +64,9 @@ pub use read::scan::{Morsel, View};
 pub use replica::{Arrangement, Replica};
 pub use segment::ahead::{Fetch, unless_it_must_read};
 pub use segment::{Price, Reads, Waits, disk_stalls};
-pub use series::{ListedValues, written_series_bytes, written_series_limit};
+pub use series::{
+    ListedValues, drop_large_dormant_series, written_series_bytes, written_series_limit,
+};
 pub use transaction::branch::TransactionBranch;
 pub use transaction::judge::Judgement;
 pub use transaction::staged::Publish;

@@ -56,6 +56,9 @@ pub fn start_governor() -> std::io::Result<()> {
                 }
                 (heap, free) = (live + kept, kept);
             }
+            if trefoil_resources::is_overfull() {
+                trefoil_store::drop_large_dormant_series();
+            }
             let pause = governor.step(
                 || resident_memory().unwrap_or(0),
                 free,

@@ -9,6 +9,7 @@
 //! An aggregate's `shares` in a node's replicas are one piece of work. It holds old partitions' series only under `loans`.
 
 mod aggregations;
+mod cells;
 pub mod footprint;
 mod formula;
 pub(crate) mod fragment;

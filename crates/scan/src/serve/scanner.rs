@@ -24,6 +24,7 @@ use trefoil_sql::failure::from_datafusion;
 use trefoil_store::{Aggregate, Cache, Known, Shortening, Totals, View};
 
 use super::aggregations::SingleFlight;
+use super::cells::Cells;
 use super::formula::Formulas;
 use super::loans::Loans;
 use super::morsels::Morsels;
@@ -210,7 +211,7 @@ impl Scanner {
             single_flight,
             memory,
             request,
-            cells: Default::default(),
+            cells: Cells::new(pools::class()),
         };
         let views = self.open(read).await?;
         let (totals, blocks) = question.answer(views).await?;

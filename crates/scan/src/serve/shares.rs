@@ -8,9 +8,7 @@
 //! A long window has hundreds of dormant replicas. Those that it takes in whole have their totals remembered. Any
 //! other may have to read files even to be planned, and then holds a dictionary, for which it takes a loan.
 //!
-//! A burst of requests may wait in the queue, each with its plans. So a plan with many cells keeps them only if its request has
-//! room in the account [`CELLS`]. Otherwise it waits for that without them, and is planned again. A request takes room once,
-//! for all its lanes, so those that have begun end first.
+//! A plan with many cells needs [room](Cells) for them.
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -18,14 +16,12 @@ use std::time::{Duration, Instant};
 
 use datafusion::execution::memory_pool::MemoryReservation;
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
 use trefoil_model::{Cost, Error, PartitionId, Result};
-use trefoil_resources::accounts::CELLS;
-use trefoil_resources::{Charge, is_short};
 use trefoil_router::{SMALL, price};
 use trefoil_store::{Aggregate, Aggregation, Cache, Totals, View, Whole};
 
 use super::aggregations::{Job, SingleFlight};
+use super::cells::Cells;
 use super::loans::Loans;
 use super::read_ahead::ReadAhead;
 use crate::messages::{Failure, Scan};
@@ -34,8 +30,6 @@ use crate::scheduler::{Request, TURN};
 const PLANNED_AT_ONCE: usize = 2;
 /// Shares that wait for the disk need no thread, so this many lanes wait together.
 const WAITING_AT_ONCE: usize = 4;
-/// Cells of so many bytes are charged, and fewer only while the node is short of memory.
-const CHARGED_FROM: usize = 256 << 10;
 
 /// What is asked of each replica, and the means to answer it.
 pub(super) struct Question {
@@ -47,31 +41,6 @@ pub(super) struct Question {
     pub memory: Arc<MemoryReservation>,
     pub request: Arc<Request>,
     pub cells: Cells,
-}
-
-/// One request's room in [`CELLS`].
-#[derive(Default)]
-pub(super) struct Cells {
-    /// The most shares that it works on at once.
-    lanes: usize,
-    charge: OnceCell<Charge>,
-}
-
-impl Cells {
-    /// The bytes that it must wait for before it may keep an aggregation, if any.
-    fn lack_for(&self, aggregation: &Aggregation) -> Option<usize> {
-        let bytes = aggregation.bytes();
-        if bytes < CHARGED_FROM && !is_short() || self.charge.initialized() {
-            return None;
-        }
-        let (bytes, mut charge) = ((bytes * self.lanes).min(CELLS.limit()), CELLS.open());
-        let has_room = charge.try_raise_to(bytes) && self.charge.set(charge).is_ok();
-        (!has_room).then_some(bytes)
-    }
-
-    async fn wait_for(&self, bytes: usize) {
-        self.charge.get_or_init(|| CELLS.take(bytes)).await;
-    }
 }
 
 enum Share {
@@ -119,7 +88,7 @@ impl Question {
             {
                 let aggregation = aggregation.map_err(blame(partition))?;
                 (planned, cost) = (planned + 1, cost + aggregation.cost());
-                match self.cells.lack_for(&aggregation) {
+                match self.cells.lack_for(aggregation.bytes()) {
                     None => Share::Planned(aggregation.into()),
                     Some(bytes) => Share::Large(view, bytes),
                 }
@@ -182,26 +151,26 @@ impl Question {
         share: Share,
         of_all: Option<Duration>,
     ) -> Result<Done, Failure> {
-        let (view, whole, _loan) = match share {
+        let (view, whole) = match share {
             Share::Planned(aggregation) => {
                 return self.job(partition, *aggregation).finish(of_all).await;
             }
             Share::Large(view, bytes) => {
                 self.cells.wait_for(bytes).await;
-                (view, None, None)
+                (view, None)
             }
-            Share::AtHand(view) => (view, None, None),
-            Share::PutOff(view, whole) => {
-                let loan = self.loans.take(partition, &view).await.map_err(blame(partition))?;
-                (view, whole, Some(loan))
-            }
+            Share::AtHand(view) => (view, None),
+            Share::PutOff(view, whole) => (view, whole),
         };
         let plan = || self.plan(partition, &view, whole.is_some());
-        let aggregation = loop {
+        let (_loan, aggregation) = loop {
+            let loan = self.loans.take(partition, &view).await.map_err(blame(partition))?;
             let aggregation = ReadAhead::new(view.has_buffered_rows()).plan(plan).await;
             let aggregation = aggregation.map_err(blame(partition))?;
-            let Some(bytes) = self.cells.lack_for(&aggregation) else { break aggregation };
-            drop(aggregation);
+            let Some(bytes) = self.cells.lack_for(aggregation.bytes()) else {
+                break (loan, aggregation);
+            };
+            drop((aggregation, loan));
             self.cells.wait_for(bytes).await;
         };
         let (totals, blocks) = self.job(partition, aggregation).finish(of_all).await?;

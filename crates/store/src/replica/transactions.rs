@@ -57,25 +57,36 @@ impl Replica {
 
     /// Applies an entry that drops all of a transaction's parts.
     pub fn discard(&self, position: LogPosition, transaction: TransactionId) -> Result<()> {
-        self.finish_entry(position, |it| Arc::make_mut(&mut it.transactions).remove(transaction))?;
+        self.finish_entry(position, |version| {
+            Arc::make_mut(&mut version.transactions).remove(transaction);
+            version.dictionary.bare_series().settle(transaction, None);
+        })?;
         self.take_prepared(transaction);
         Ok(())
     }
 
     /// Adds the new series of a branch's rows to the `shared` dictionary, where they have no rows yet. Says whether it could:
-    /// the replica must still have that dictionary, and the node room to keep it.
-    pub(crate) fn add_series_of_branch(&self, shared: &Handle, rows: &Rows) -> Result<bool> {
+    /// the replica must still have that dictionary, with few such series, and the node room to keep it.
+    pub(crate) fn add_series_of_branch(
+        &self,
+        shared: &Handle,
+        part: (TransactionId, u32),
+        rows: &Rows,
+    ) -> Result<bool> {
+        let growth = shared.growth(rows, &mut Default::default());
         let (_applying, mut applier) = (self.applying.lock(), self.applier.lock());
         let mut version = self.version();
         let has_room = version
             .dictionary
             .unkept_bytes()
             .is_none_or(|bytes| written_series_bytes() + bytes <= written_series_limit());
-        if !has_room || !version.dictionary.is_same(shared) {
+        let are_few = shared.bare_series().has_room(growth, shared.bytes());
+        if !has_room || !are_few || !version.dictionary.is_same(shared) {
             return Ok(false);
         }
         self.wake(&mut version, &mut applier)?;
         version.dictionary.intern(rows);
+        shared.bare_series().add(part, growth);
         applier.note_series(version.dictionary.len());
         Ok(true)
     }
@@ -228,6 +239,8 @@ impl Replica {
         }
         self.finish_entry(position, |version| {
             let is_whole = version.transactions.has_all(transaction, parts);
+            let published = (version.applied.stamp == last).then_some(parts);
+            version.dictionary.bare_series().settle(transaction, published);
             let all = Arc::make_mut(&mut version.transactions);
             all.remove(transaction);
             if version.applied.stamp <= last && is_whole && !tables.is_empty() {

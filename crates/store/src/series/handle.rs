@@ -11,11 +11,12 @@ use std::ops::Deref;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock, Weak};
 
-use parking_lot::{Condvar, Mutex};
+use parking_lot::{Condvar, Mutex, MutexGuard};
 use trefoil_model::{Result, Table};
 use trefoil_resources::{Budget, Cache, Share};
 
 use super::Dictionary;
+use super::bare::BareSeries;
 use crate::version::SeriesFile;
 
 /// Far more than a usual one takes, so that the cache has few shards and the largest fits in one.
@@ -28,6 +29,12 @@ const LARGE_SHARE: u64 = 6;
 const READING_SHARE: u64 = 16;
 
 static LARGE: Mutex<Large<Arc<Dictionary>>> = Mutex::new(Large(VecDeque::new()));
+
+/// Lets go of the dormant replicas' dictionaries that no cache has. One alone may be larger than the node's budget.
+pub fn drop_large_dormant_series() {
+    let gone = std::mem::take(&mut LARGE.lock().0);
+    drop(gone);
+}
 
 /// A few large things, each with its key and its bytes. The last was used last.
 struct Large<T>(VecDeque<(u64, T, u64)>);
@@ -103,6 +110,7 @@ pub struct Handle {
 struct Shared {
     key: u64,
     places: Mutex<Places>,
+    bare: Mutex<BareSeries>,
 }
 
 struct Places {
@@ -131,6 +139,10 @@ impl Handle {
     /// Whether both lead to one dictionary.
     pub fn is_same(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.shared, &other.shared)
+    }
+
+    pub fn bare_series(&self) -> MutexGuard<'_, BareSeries> {
+        self.shared.bare.lock()
     }
 
     /// Whether filling it would read no file.
@@ -210,7 +222,7 @@ impl Shared {
         static NEXT: AtomicU64 = AtomicU64::new(0);
         let copy = kept.as_ref().map(Arc::downgrade).unwrap_or_default();
         let places = Mutex::new(Places { copy, file, kept });
-        Arc::new(Self { key: NEXT.fetch_add(1, Ordering::Relaxed), places })
+        Arc::new(Self { key: NEXT.fetch_add(1, Ordering::Relaxed), places, bare: Mutex::default() })
     }
 
     fn load(&self, table: &Arc<Table>) -> Result<Arc<Dictionary>> {

@@ -8,6 +8,7 @@
 //! A query over many days reads a dictionary for each, and needs little of it. So one that is read from its [file](stored) has
 //! only the codes. Each of its indexes is made when it is first used, and is kept up from then on.
 
+mod bare;
 mod cardinalities;
 mod cohorts;
 mod differences;
@@ -34,7 +35,7 @@ use cohorts::AllCohorts;
 pub use cohorts::SeriesGrouping;
 pub use differences::{Tags, bit_of};
 use foldhash::{HashMap, HashSet};
-pub use handle::{Handle, Reading};
+pub use handle::{Handle, Reading, drop_large_dormant_series};
 pub use listing::ListedValues;
 use outline::{Outline, Run};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};

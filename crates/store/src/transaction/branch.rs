@@ -9,7 +9,7 @@
 //! see only the first. A merge or an audit would not, so neither is ever run on the shared chunks and segments.
 //!
 //! A few new series go into the replica's own dictionary, where a series without rows does no harm. So a small transaction
-//! costs the same in a table of any size. The dictionary is copied only for many new series, which a rollback would leave
+//! costs the same in a table of any size. The dictionary is copied once rollbacks could leave many series
 //! behind, or for a new value of a [listed](crate::ListedValues) tag, which all replicas must learn from the log alike.
 //!
 //! A branch takes room in the account [`BRANCHES`] before each part, and its views keep it charged. Its own chunks are
@@ -38,8 +38,6 @@ use crate::{Replica, View};
 pub(super) const FIRST_STAMP: Stamp = Stamp(-(1 << 40));
 /// Applying a part takes so many times the memory of its decoded rows.
 const PART_TIMES: usize = 4;
-/// A branch's series may make the replica's dictionary larger by one part in so many.
-const SHARED_GROWTH: u64 = 16;
 /// What is kept of each series once a branch is seated. That is worth it from one row for so many series on.
 const SEAT_BYTES: usize = 16;
 const SERIES_PER_ROW: usize = 64;
@@ -68,8 +66,8 @@ pub struct TransactionBranch {
     pub(super) time: TimeRange,
     /// The memory of the replacements that the parts have made.
     pub(super) replacement_bytes: u64,
-    /// By how much it may make the replica's dictionary larger, unless that has yet to be worked out.
-    pub(super) may_share: Option<u64>,
+    /// Whether it may add series to the replica's dictionary.
+    pub(super) may_share: bool,
     /// The rows that its parts have written.
     rows: usize,
     /// For the part that is being applied.
@@ -121,7 +119,7 @@ impl View {
             counts_deletions: false,
             time: range_of([]),
             replacement_bytes: 0,
-            may_share: None,
+            may_share: true,
             rows: 0,
             room: BRANCHES.open(),
         })
@@ -186,7 +184,9 @@ impl TransactionBranch {
         let to_read = dictionary.unkept_bytes().filter(|_| !dictionary.is_at_hand()).unwrap_or(0);
         let bytes = PART_TIMES * staged.summary.decoded_bytes + to_read as usize;
         let outcome = match self.lack_of(bytes) {
-            None => staged.read().and_then(|part| self.apply(replica, part.change, bytes)),
+            None => {
+                staged.read().and_then(|part| self.apply(replica, (number, part.change), bytes))
+            }
             lack => Ok(lack),
         };
         self.room.set(0);
@@ -267,7 +267,7 @@ impl TransactionBranch {
     fn apply(
         &mut self,
         replica: &Replica,
-        change: PartChange,
+        (number, change): (u32, PartChange),
         bytes: usize,
     ) -> Result<Option<usize>> {
         let stamp = Stamp(self.version.applied.stamp.0 + 1);
@@ -275,7 +275,7 @@ impl TransactionBranch {
         match change {
             PartChange::Rows(rows) => {
                 let rows = rows.decode()?;
-                if let lack @ Some(_) = self.make_ready_for(replica, &rows, bytes)? {
+                if let lack @ Some(_) = self.make_ready_for(replica, (number, &rows), bytes)? {
                     return Ok(lack);
                 }
                 self.write(replica, &rows, stamp)?;
@@ -303,14 +303,14 @@ impl TransactionBranch {
     fn make_ready_for(
         &mut self,
         replica: &Replica,
-        rows: &Rows,
+        (number, rows): (u32, &Rows),
         bytes: usize,
     ) -> Result<Option<usize>> {
         let wider = self.version.table_for(rows);
         let has_other_tags = wider.as_ref().is_some_and(|it| it.tags != self.version.table.tags);
         let is_first_new = self.first_new_series.is_none()
             && self.version.dictionary.find(rows).is_none()
-            && (has_other_tags || !self.share_series(replica, rows)?);
+            && (has_other_tags || !self.share_series(replica, (number, rows))?);
         let copies = has_other_tags || is_first_new && !self.has_own_series();
         let series = self.version.dictionary.len();
         let seats = self.applier.is_unseated()
@@ -340,18 +340,12 @@ impl TransactionBranch {
         Ok(None)
     }
 
-    /// Adds the new series of some rows to the replica's dictionary, if they may go there. Says whether it has.
-    fn share_series(&mut self, replica: &Replica, rows: &Rows) -> Result<bool> {
+    /// Adds the new series of a part's rows to the replica's dictionary, if they may go there. Says whether it has.
+    fn share_series(&self, replica: &Replica, (number, rows): (u32, &Rows)) -> Result<bool> {
         let shared = &self.version.dictionary;
-        let left = self.may_share.get_or_insert_with(|| shared.bytes() / SHARED_GROWTH);
-        if *left == 0 || !shared.lists_tags_of(rows) {
-            return Ok(false);
-        }
-        let Some(rest) = left.checked_sub(shared.growth(rows, &mut Default::default())) else {
-            return Ok(false);
-        };
-        *left = rest;
-        replica.add_series_of_branch(shared, rows)
+        Ok(self.may_share
+            && shared.lists_tags_of(rows)
+            && replica.add_series_of_branch(shared, (self.transaction, number), rows)?)
     }
 
     fn write(&mut self, replica: &Replica, rows: &Rows, stamp: Stamp) -> Result<()> {

@@ -64,7 +64,7 @@ impl Prepared {
     ) -> Result<Option<Self>> {
         let base = View(Arc::new(Version { memtable: Vec::new(), ..Version::clone(&view.0) }));
         let mut branch = base.branch(transaction, snapshot)?;
-        (branch.counts_deletions, branch.may_share) = (true, Some(0));
+        (branch.counts_deletions, branch.may_share) = (true, false);
         for number in parts.iter() {
             if !is_wanted() {
                 return Ok(None);

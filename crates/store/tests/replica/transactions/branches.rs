@@ -4,7 +4,7 @@ use rand::prelude::*;
 use trefoil_model::{Deletion, ErrorKind, Filter, OnConflict, Stamp};
 use trefoil_store::{Cache, Options, Replica, TransactionBranch, Verdict, View};
 
-use super::history::{Edit, History, Home, Open, disturb, rows_in, rows_of};
+use super::history::{Edit, Entry, History, Home, Open, disturb, rows_in, rows_of};
 use crate::aggregates::{aggregate, rows};
 use crate::groupings::{expected, panel};
 use crate::histories::seeds;
@@ -193,6 +193,29 @@ fn many_new_series_or_a_new_listed_value_stay_out_of_the_replicas_dictionary() {
         assert_eq!(rows_in(&every_type(), &view, view.last_write()).len() as i64, count + new);
         assert_eq!(home.replica.stats().series as i64, count);
     }
+}
+
+#[test]
+fn rollbacks_together_leave_few_series_behind_and_commits_use_up_none_of_that_room() {
+    let (mut history, home) = with_series(20_000);
+    let (replica, mut committed) = (&home.replica, 20_000);
+    for round in 0..12 {
+        let (mut transaction, first, commits) = (history.begin(), 20_000 + 500 * round, round < 5);
+        let rows = (first..first + 500).map(|series| row(0, series, 2.0));
+        history.stage(&mut transaction, &[replace(rows)], None);
+        history.catch_up(replica);
+        let view = branch_of(replica, &transaction, history.model.stamp()).view();
+        assert_eq!(rows_in(&every_type(), &view, view.last_write()).len(), committed + 500);
+        if commits {
+            committed += 500;
+            assert_eq!(replica.stats().series as usize, committed, "it has made no copy");
+            history.commit(&transaction);
+        } else {
+            history.log(Entry::Discard(transaction.id));
+        }
+        history.catch_up(replica);
+    }
+    assert!(replica.stats().series as usize <= committed + committed / 15);
 }
 
 #[test]
