@@ -216,9 +216,10 @@ def test_nor_is_the_end_of_a_period_of_whole_hours_that_is_written_otherwise(tab
     assert "period" in table.load(csv(*(f"2026-03-01{it}" for it in periods))) and table.rows() == []
 
 
-def test_a_duplicated_line_begins_no_second_pass(table):
-    said = table.load(csv(*(f"2025-10-26 02:{it}" for it in ["00", "20", "20", "40"])), *PARIS, "--repeated-hour", "in-order")
-    assert "1 replaced" in said and [time[11:] for time, _ in table.rows()] == ["00:00", "00:20", "00:40"]
+@pytest.mark.parametrize("clocks", [["01:40", "02:00", "02:20", "02:20", "02:40"], ["01:00", "01:40", "02:00", "02:00", "03:00"]])
+def test_a_line_that_may_be_a_duplicate_or_begin_the_second_pass_is_refused(table, clocks):
+    said = table.load(csv(*(f"2025-10-26 {it}" for it in clocks)), *PARIS, "--repeated-hour", "in-order")
+    assert "line 5" in said and "duplicate" in said and table.rows() == []
 
 
 def test_a_mark_for_null_needs_no_seconds_in_parquet(table):

@@ -18,8 +18,6 @@ use crate::loader::BATCH_BYTES;
 /// More would only wait for the cluster.
 const MOST_THREADS: usize = 6;
 const NO_ROOM: &str = "cannot keep the rows' keys in a temporary file; TMPDIR names its folder";
-const OUT_OF_ORDER: &str = "its time is ambiguous, and in-order cannot place it, since its series has had a later \
-    time already\nGive the files and their rows in the order of time, or give --repeated-hour earlier or later.";
 
 /// Some rows of one file, ready to be sent.
 pub struct Batch {
@@ -90,9 +88,9 @@ impl Batcher {
     fn add(&mut self, Encoded { bytes, rows, clocks, later }: Encoded) -> Result<()> {
         let (mut start, mut later) = (0, later.iter().peekable());
         for (at, row) in rows.iter().enumerate() {
-            let pass = clocks.get(at).map_or(Some(0), |it| self.passes.choose(it.0, it.1));
+            let pass = clocks.get(at).map_or(Ok(0), |it| self.passes.choose(it.0, it.1));
             let pass =
-                pass.with_context(|| format!("{} {}: {OUT_OF_ORDER}", self.file.unit, row.place))?;
+                pass.map_err(|why| anyhow::anyhow!("{} {}: {why}", self.file.unit, row.place))?;
             let (bytes, key) = match later.next_if(|it| it.0 == at) {
                 Some((_, bytes, key)) if pass == 1 => (&bytes[..], *key),
                 _ => (&bytes[start..row.end], row.key),

@@ -4,6 +4,12 @@ use std::collections::HashMap;
 
 use super::times::Instants;
 
+const OUT_OF_ORDER: &str = "its time is ambiguous, and in-order cannot place it, since its series has had a later \
+    time already\nGive the files and their rows in the order of time, or give --repeated-hour earlier or later.";
+const STANDS_STILL: &str = "its time is ambiguous, and in-order cannot place it, since the row before in its series \
+    has the same time, and it may be a duplicate of that or begin the second pass\nRemove it if it is a duplicate. \
+    Otherwise give the times their offsets, or give --repeated-hour earlier or later.";
+
 #[derive(Default)]
 pub struct Passes {
     /// The value columns of each sequence of files. Files without one in common each have the whole hour.
@@ -23,24 +29,29 @@ impl Passes {
         });
     }
 
-    /// Which of its instants the next row of a series has: the first that follows the row before. None if both are past.
+    /// Which of its instants the next row of a series has: the first that follows the row before. An error says why that is unknown.
     ///
-    /// A clock that stands still has gone back only if its series has rows no more often than the hour is long. Otherwise the
-    /// row is a duplicate.
-    pub fn choose(&mut self, series: u128, [earlier, later]: Instants) -> Option<usize> {
+    /// A clock that stands still has gone back if its series has rows no more often than the hour is long. Otherwise the row
+    /// may as well be a duplicate.
+    pub fn choose(
+        &mut self,
+        series: u128,
+        [earlier, later]: Instants,
+    ) -> Result<usize, &'static str> {
         let (latest, step) =
             self.latest.entry((self.current, series)).or_insert((i64::MIN, i64::MAX));
-        let has_gone_back = earlier < *latest || earlier == *latest && *step >= later - earlier;
-        let is_second = earlier != later && has_gone_back;
+        let is_second = earlier != later && earlier <= *latest;
         if is_second && later < *latest {
-            return None;
+            return Err(OUT_OF_ORDER);
+        } else if is_second && earlier == *latest && *step < later - earlier {
+            return Err(STANDS_STILL);
         }
         let now = if is_second { later } else { earlier };
         if now != *latest {
             *step = now.checked_sub(*latest).filter(|it| *it > 0).unwrap_or(i64::MAX);
         }
         *latest = now;
-        Some(is_second.into())
+        Ok(is_second.into())
     }
 }
 
@@ -49,7 +60,7 @@ mod tests {
     use super::*;
 
     /// The clocks show the minutes from 60 to 119 twice. Each file has one value column.
-    fn follow(files: &[(&str, &[i64])]) -> Option<Vec<i64>> {
+    fn follow(files: &[(&str, &[i64])]) -> Result<Vec<i64>, &'static str> {
         let (mut passes, mut chosen) = (Passes::default(), Vec::new());
         for &(column, clocks) in files {
             passes.begin(&[column.into()]);
@@ -58,7 +69,7 @@ mod tests {
                 chosen.push(instants[passes.choose(7, instants)?]);
             }
         }
-        Some(chosen)
+        Ok(chosen)
     }
 
     #[test]
@@ -74,17 +85,17 @@ mod tests {
     }
 
     #[test]
-    fn a_duplicated_line_begins_no_second_pass() {
-        let clocks = [50, 60, 60, 90, 90, 90, 60, 60, 90];
-        assert_eq!(follow(&[("kw", &clocks)]).unwrap(), [50, 60, 60, 90, 90, 90, 120, 120, 150]);
-        assert_eq!(follow(&[("kw", &[50, 70]), ("kw", &[70, 80])]).unwrap(), [50, 70, 70, 80]);
+    fn a_clock_that_stands_still_has_gone_back_only_in_an_hourly_series() {
+        assert_eq!(follow(&[("kw", &[0, 40, 60, 60])]), Err(STANDS_STILL));
+        assert_eq!(follow(&[("kw", &[50, 70]), ("kw", &[70, 80])]), Err(STANDS_STILL));
+        assert_eq!(follow(&[("kw", &[60, 90, 60, 60, 90])]).unwrap(), [60, 90, 120, 120, 150]);
         assert_eq!(follow(&[("kw", &[0, 0, 60, 60, 120])]).unwrap(), [0, 0, 60, 120, 180]);
     }
 
     #[test]
     fn rows_out_of_order_have_no_pass() {
         for clocks in [&[120, 60, 60, 0][..], &[60, 90, 60, 90, 60]] {
-            assert_eq!(follow(&[("kw", clocks)]), None);
+            assert_eq!(follow(&[("kw", clocks)]), Err(OUT_OF_ORDER));
         }
     }
 }
