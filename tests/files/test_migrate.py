@@ -129,7 +129,8 @@ def test_what_is_beyond_a_table_of_readings_is_carried_or_named(up):
                WITH (max_ahead = '30 days');
            INSERT INTO r VALUES (now() + interval '9 days'); CREATE VIEW v AS TABLE r;
            COMMENT ON COLUMN r.n IS 'n'; {keyless}; INSERT INTO keyless VALUES (1);
-           CREATE SCHEMA work; CREATE TABLE work.r (time timestamptz PRIMARY KEY)"""
+           CREATE SCHEMA work; CREATE TABLE work.r (time timestamptz PRIMARY KEY);
+           CREATE TABLE ordinary (k int PRIMARY KEY); INSERT INTO ordinary VALUES (1)"""
     )
     target.sql(keyless)
     done = migrate(source, target, "--json", check=False)
@@ -140,5 +141,5 @@ def test_what_is_beyond_a_table_of_readings_is_carried_or_named(up):
         "NOT NULL of the column n in r",
         "DEFAULT 3 of the column n in r",
     ]
-    assert done.returncode != 0 and done.stderr.count("move this one with a backup") == 2
+    assert done.returncode != 0 and done.stderr.count("move this one with a backup") == 3
     assert target.sql("TABLE r") == source.sql("TABLE r") and target.sql("TABLE keyless") == []

@@ -102,7 +102,7 @@ pub async fn prepare(
         table => table?,
     };
     ensure!(all.contains(&name), "it is a view, which must be created again");
-    ensure!(table.is_key(&table.time), USE_A_BACKUP);
+    ensure!(!table.time.is_empty() && table.is_key(&table.time), USE_A_BACKUP);
     check_stays_apart(name, all, target).await?;
     // A writer may fill a table that an admin has made.
     let made = match Definition::read(target, public).await {
