@@ -125,6 +125,26 @@ def test_an_aggregate_that_is_restored_alone_from_a_backup_has_the_present_bucke
     assert rows(db, "TABLE earlier") == rows(db) != []
 
 
+def test_a_backup_does_not_search_again_for_the_buckets_on_which_a_query_fails(db, tool):
+    def failed():
+        return {it for (it,) in db.execute("SELECT id FROM system.queries WHERE state = 'failed'")}
+
+    def failures_of_a_backup():
+        before = failed()
+        tool("backup")
+        return len(failed() - before)
+
+    db.execute("CREATE TABLE r (time timestamptz PRIMARY KEY, v int) WITH (shards = 1)")
+    db.execute("INSERT INTO r SELECT timestamptz '2026-01-01' + g * interval '1 min', g % 100 FROM generate_series(1, 250) g")
+    db.execute(
+        """CREATE MATERIALIZED VIEW shares WITH (timescaledb.continuous) AS
+           SELECT time_bucket('1 min', time), sum(100 / v) FROM r GROUP BY 1 WITH NO DATA"""
+    )
+    assert failures_of_a_backup() >= 2
+    # Upkeep may try those two buckets meanwhile.
+    assert any(failures_of_a_backup() <= 6 for _ in range(10))
+
+
 @known_under_load("no writer waits for a backup, so the bucket is open again by its snapshot")
 def test_so_does_one_whose_table_is_written_throughout_the_backup(db, tool):
     run(db, READINGS, DAILY, FRESH)

@@ -8,6 +8,10 @@
 
 **Fix.** A backup first stores all buckets, ended or not, for up to 20 s.
 
+**What the fix broke.** An independent test found that each backup took those 20 s while the query failed on 20 scattered buckets, since it halved the whole time down to each of them again.
+After a failure it now goes on with just the unstored parts, so a bucket that was found once costs one job. `test_a_backup_does_not_search_again_for_the_buckets_on_which_a_query_fails` counts the failed queries.
+Hundreds of such buckets still take the 20 s.
+
 **What stays.** A bucket that gets a row between that and the backup's snapshot lacks it. The present bucket of a live fleet may not be stored at all, since each write takes it from its job.
 
 | option | why not |

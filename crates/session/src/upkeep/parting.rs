@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use trefoil_catalog::Redefinition;
-use trefoil_model::{ColumnEdit, Edit, Error, Result, TableId, TimeRange};
+use trefoil_model::{ColumnEdit, Edit, Error, Result, TableId, TimeRange, TimeSet};
 
 use super::keeping::is_of_the_query;
 use crate::Session;
@@ -64,7 +64,8 @@ impl Session {
         self.store_what_it_can(aggregate).await?.map_or(Ok(()), Err)
     }
 
-    /// It halves a time on which the query fails, down to single buckets. Returns the error of one of those.
+    /// It narrows a time on which the query fails to what is unstored, and halves that, down to single buckets.
+    /// Returns the error of one of those.
     async fn store_what_it_can(&self, aggregate: TableId) -> Result<Option<Error>> {
         let catalog = self.engine.cluster().catalog();
         let Some(it) = catalog.tables.get(&aggregate).and_then(|it| it.table.continuous()) else {
@@ -76,7 +77,10 @@ impl Session {
             match self.store_even_unended(aggregate, time).await {
                 Err(error) if is_of_the_query(&error) => {
                     let cut = grid.bucket(time.last).first;
-                    if time.first < cut {
+                    let unstored = self.unsettled(aggregate, time);
+                    if !unstored.iter().eq([time]) {
+                        left.extend(unstored.iter());
+                    } else if time.first < cut {
                         let last = grid.bucket(time.first.midpoint(cut - 1)).last;
                         left.extend([
                             TimeRange { last, ..time },
@@ -89,5 +93,12 @@ impl Session {
             }
         }
         Ok(failure)
+    }
+
+    /// The parts of a time that an aggregate has yet to store.
+    fn unsettled(&self, aggregate: TableId, time: TimeRange) -> TimeSet {
+        let catalog = self.engine.cluster().catalog();
+        let it = catalog.tables.get(&aggregate).and_then(|it| it.table.continuous());
+        it.map(|it| TimeSet::from(time).without(&it.holdings.settled())).unwrap_or_default()
     }
 }
