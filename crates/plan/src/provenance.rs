@@ -113,8 +113,10 @@ pub fn described(schema: &Schema, plan: &LogicalPlan, stored: &StoredDigits) -> 
         }
         let ty = Type::of(field.data_type()).map(|it| it.element().unwrap_or(it));
         if ty == Some(Type::Numeric) && definitions.is_rounded(&column) {
-            let mark = if definitions.is_mixed(&column) { MIXED } else { ROUNDED };
-            metadata.insert(mark.into(), String::new());
+            metadata.insert(ROUNDED.into(), String::new());
+            if definitions.is_mixed(&column) {
+                metadata.insert(MIXED.into(), String::new());
+            }
         }
         let is_clock = |it: &Expr| matches!(called(it), Some(("now" | "statement_timestamp", _)));
         if field.data_type().is_temporal() && definitions.comes_of(&column, is_clock) {

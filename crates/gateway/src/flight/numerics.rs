@@ -4,17 +4,21 @@
 //! value that this would change is refused, unless it is a quotient or the like, and so was rounded already.
 //! Nothing tells such a value from a long exact one, so a column that may have both goes as the widest decimals.
 
-use arrow::array::ArrayRef;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, StringArray};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, Field};
 use prost::Message;
 use trefoil_model::{DateOrder, Error, ErrorKind, Result};
 use trefoil_plan::provenance;
 use trefoil_scalar::text::excerpt;
-use trefoil_scalar::{Type, Value, convert, numerics_as_doubles};
+use trefoil_scalar::{Rounding, Type, Value, convert, numerics_as_doubles};
 
 /// The precision and the scale of a [mixed](provenance::is_mixed) column.
 const WIDEST: [i32; 2] = [76, 38];
+/// From here up, that scale keeps more digits than a double has.
+const LEAST_ROUNDED: f64 = 1e-21;
 
 /// What was known of a column when its statement was described.
 #[derive(Clone, Message)]
@@ -60,12 +64,15 @@ impl Form {
 
     pub fn sent(&self, numerics: &ArrayRef) -> Result<ArrayRef> {
         if let Some(ty) = self.decimals() {
-            if [self.precision, self.scale] == WIDEST {
-                Value::all_of(numerics)?.iter().try_for_each(check_fits_the_widest)?;
-            }
-            let texts = convert(numerics, &DataType::Utf8, &"UTC".into(), DateOrder::default())?;
+            let texts: ArrayRef = if [self.precision, self.scale] == WIDEST {
+                let values = Value::all_of(numerics)?;
+                Arc::new(values.iter().map(text_for_the_widest).collect::<Result<StringArray>>()?)
+            } else {
+                convert(numerics, &DataType::Utf8, &"UTC".into(), DateOrder::default())?
+            };
             let options = CastOptions { safe: false, ..Default::default() };
-            return cast_with_options(&texts, &ty, &options).map_err(|_| unfit("NaN", "decimal"));
+            return cast_with_options(&texts, &ty, &options)
+                .map_err(|_| unfit("NaN or so large a number", "decimal"));
         } else if !self.is_rounded {
             Value::all_of(numerics)?.iter().try_for_each(check_is_a_double)?;
         }
@@ -81,14 +88,14 @@ fn check_is_a_double(value: &Value) -> Result<()> {
     }
 }
 
-fn check_fits_the_widest(value: &Value) -> Result<()> {
-    let scale = i64::from(WIDEST[1]);
-    match value {
-        Value::Numeric(it) if it.scale() > Some(scale) && it.trimmed().scale() > Some(scale) => {
-            Err(unfit(&excerpt(&it.to_string()), "decimal"))
-        }
-        _ => Ok(()),
+/// A product of quotients has more places than fit. It is rounded, unless that keeps less of it than a double would.
+fn text_for_the_widest(value: &Value) -> Result<Option<String>> {
+    let Value::Numeric(number) = value else { return Ok(None) };
+    let rounded = number.round(WIDEST[1].into(), Rounding::Nearest)?;
+    if rounded.compare(number).is_ne() && number.to_float().abs() < LEAST_ROUNDED {
+        return Err(unfit(&excerpt(&number.to_string()), "decimal"));
     }
+    Ok(Some(rounded.to_string()))
 }
 
 fn unfit(value: &str, ty: &str) -> Error {

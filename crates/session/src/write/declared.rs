@@ -227,23 +227,29 @@ impl Rules {
             && self.table.tags.contains(&column)
     }
 
-    /// Whether a text is the one usual spelling of what a column that [converts](Self::converts) stores for it.
-    pub fn is_usual_spelling(&self, column: usize, text: &str) -> bool {
+    /// Whether a column that [converts](Self::converts) stores all that a text says, however it is spelt.
+    pub fn keeps_all_of(&self, column: usize, text: &str) -> bool {
+        use Type::*;
         let Some((ty, modifiers)) = &self.columns[column].ty else { return true };
-        let Ok(value) =
-            trefoil_scalar::assign(&text.into(), Type::Text, (*ty, modifiers), self.style)
-        else {
-            return false;
+        let read = |text: &str, ty: Type, modifiers: &[i32]| {
+            trefoil_scalar::assign(&text.into(), Text, (ty, modifiers), self.style).ok()
         };
+        let Some(value) = read(text, *ty, modifiers) else { return false };
         let shown = text::shown(&value, *ty, Zone::UTC);
-        match ty {
-            Type::Bool => ["true", "false"].contains(&text),
-            // Any zone names the same instant.
-            Type::Timestamptz if modifiers.is_empty() => {
-                super::nanoseconds_in(text.as_bytes()).unwrap_or(0) == 0
-            }
-            Type::Timestamp => shown == text.replace('T', " "),
-            _ => shown == text,
+        if shown == text {
+            return true;
+        }
+        let has_no_nanoseconds = || super::nanoseconds_in(text.as_bytes()).unwrap_or(0) == 0;
+        let widest = match ty {
+            Bool => Bool,
+            Int2 | Int4 | Int8 | Numeric if !is_padded(text) => Numeric,
+            Date | Timestamp | Timestamptz if has_no_nanoseconds() => Timestamptz,
+            Time if has_no_nanoseconds() && !text.contains(['+', '-']) => Time,
+            _ => return false,
+        };
+        match (read(text, widest, &[]), read(&shown, widest, &[])) {
+            (Some(Value::Numeric(sent)), Some(Value::Numeric(kept))) => sent.compare(&kept).is_eq(),
+            (sent, kept) => sent.is_some() && sent == kept,
         }
     }
 
@@ -287,6 +293,11 @@ impl Rules {
             _ => Ok(()),
         }
     }
+}
+
+/// Whether a number's text has a plus or leading zeros, which may be part of a name such as `07`.
+pub(super) fn is_padded(text: &str) -> bool {
+    matches!(text.trim_start_matches('-').as_bytes(), [b'+', ..] | [b'0', b'0'..=b'9', ..])
 }
 
 pub(super) fn not_null() -> Error {

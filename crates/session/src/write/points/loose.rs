@@ -1,7 +1,7 @@
 //! Keeps apart the lines that share a key, although to their senders they are of different series.
 //!
 //! A line's tags are *loose* if they are not just its key: a tag names a value column, a field names a column of the
-//! key, or a tag is stored with another spelling, as `07` is for an integer. Such a line may change no stored value. Nor may any later line of its series, which the table's feeds note
+//! key, or a tag loses something as it is stored, as `07` does in an integer. Such a line may change no stored value. Nor may any later line of its series, which the table's feeds note
 //! once the line is saved, and before it is confirmed.
 
 use std::collections::BTreeMap;
@@ -14,6 +14,7 @@ use trefoil_model::{ColumnType, Result, ShardKey, Table, Tag};
 use super::Target;
 use super::feed::hash;
 use crate::write::Load;
+use crate::write::declared::is_padded;
 use crate::write::line_protocol::{Point, Value};
 
 /// Once a table's feeds have so many entries, any further series counts as noted.
@@ -33,22 +34,12 @@ pub(super) fn respells(table: &Table, column: usize) -> bool {
     table.columns[column].ty != ColumnType::Text || table.converted(column).is_some()
 }
 
-/// Whether the text of an integer is as it would be printed.
-fn is_usual_integer(text: &str) -> bool {
-    let digits = text.strip_prefix('-').unwrap_or(text);
-    text == "0" || !digits.starts_with('0') && digits.bytes().all(|it| it.is_ascii_digit())
-}
-
 impl Load {
-    /// Whether a tag of the key is stored as another text would be too.
+    /// Whether a tag of the key is stored as a text with another meaning would be too.
     fn is_respelt(&self, column: usize, text: &str) -> bool {
         match self.rules.as_ref().filter(|it| it.converts(column)) {
-            Some(rules) => !rules.is_usual_spelling(column, text),
-            None => {
-                column != self.table.time
-                    && respells(&self.table, column)
-                    && !is_usual_integer(text)
-            }
+            Some(rules) => !rules.keeps_all_of(column, text),
+            None => column != self.table.time && respells(&self.table, column) && is_padded(text),
         }
     }
 
