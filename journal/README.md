@@ -50,6 +50,7 @@ Why things are as they are, with what was tried and what failed.
 - [Prices, queues and shedding](prices.md) (partly superseded by [profiles](prices-from-profiles.md))
 - [Pricing layouts without asking for quotes](prices-from-profiles.md)
 - [Detours in a busy cluster](detours.md)
+- [Tolls: moving work off a node that is short of cores](tolls.md)
 - [Measuring what the layouts are worth](cold-reads.md)
 - [Advice on layouts](advice.md)
 - [Changing layouts online](changing-layouts.md)
@@ -63,6 +64,7 @@ Why things are as they are, with what was tried and what failed.
 - [What a refresh reads and keeps on a replica](plates.md) (superseded by [pages](pages.md))
 - [Pages: storing what the vector kernels want](pages.md)
 - [What a first sight costs, and why it is not less](first-sights.md)
+- [The heaviest first sights](heavy-first-sights.md)
 - [Ranking first sights and studies](ranking-first-sights.md)
 - [Reading the memtable as files are read](long-strips.md)
 - [The bytes of a row, and the reads of a past day](past-days.md)
@@ -70,6 +72,7 @@ Why things are as they are, with what was tried and what failed.
 - [Who should keep a panel's states](who-keeps-the-states.md)
 - [What a refresh costs](what-a-refresh-costs.md)
 - [Late batches, and the states of percentiles and distinct values](late-batches-and-large-states.md)
+- [Trimming a refresh again](trimming-a-refresh.md)
 - [What replicas send at a refresh](what-replicas-send.md)
 - [Aggregates of aggregates](outer-aggregates.md)
 - [The first and last rows](first-and-last-rows.md)
@@ -112,6 +115,8 @@ Why things are as they are, with what was tried and what failed.
 
 - [Ingest](ingest.md)
 - [What a small write costs, and what did not help](cheap-writes.md)
+- [What a live row costs, and why it was not halved](a-live-row.md)
+- [Writes that are overtaken](overtaken-writes.md)
 - [Fewer threads and fewer stamps for each write](one-thread-for-writes.md)
 - [The doors: PostgreSQL, Flight SQL, and one way to write](client-protocols.md)
 - [Prepared statements by Flight SQL, and writes and SQL by HTTP](flight-and-http.md)
@@ -182,17 +187,21 @@ Why things are as they are, with what was tried and what failed.
 - [Failures under varied panels](failures-at-peak.md)
 - [The tail on small machines](tails.md)
 - [Where the time goes](where-the-time-goes.md)
+- [Where the time went](where-the-time-went.md)
+- [The CPU time outside the store, and why it was not halved](outside-the-store.md)
 - [A heap in huge pages](huge-pages.md)
 - [Who gets the cores](who-gets-the-cores.md) (partly superseded by [one scheduler](one-scheduler.md))
 - [One scheduler](one-scheduler.md) (partly superseded by [tiers](tiers-of-threads.md))
 - [Tiers of threads, and places for all queries](tiers-of-threads.md)
 - [Prices before planning](prices-before-planning.md) (taken out again)
 - [One account for all memtables](memtable-account.md)
+- [Accounts of memory, and a last guard](accounts-of-memory.md)
 
 ### Scale and zones
 
 - [A thousand nodes](scale.md)
 - [Taking the catalog's leader off the path of each request](stamp-proxies.md)
+- [A stamp in one round trip, also for a page of panels](stamps-in-one-trip.md)
 - [The limit on replicas](replica-limit.md)
 - [Sizing the whole fleet](sizing.md)
 - [Losing a zone](zones.md)

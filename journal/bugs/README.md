@@ -52,6 +52,7 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [A restored table forgot which of its columns had been added](backups/restore-forgot-added-columns.md)
 - [A restore gave away schemas, and lost owners and teams](backups/restore-skipped-the-checks-of-rights.md)
 - [A backup had a transaction's change of a user, and not its change of a table](backups/users-of-a-later-stamp.md)
+- [An aggregate that was restored alone lacked its unstored buckets](backups/aggregate-restored-alone.md)
 
 ## Clients and protocols
 
@@ -100,6 +101,7 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [The shell committed a `DELETE` that was pasted between `BEGIN` and `ROLLBACK`](clients/shell-ran-a-block-outside-it.md)
 - [Samples of different streams replaced each other](clients/streams-shared-a-key.md)
 - [Two fixes for collectors refused good lines, and three gaps beside them](clients/fixes-for-collectors-refused-good-lines.md)
+- [Flight SQL rounded exact numerics beside quotients](clients/flight-rounded-beside-quotients.md)
 
 ## Failing disks and damaged files
 
@@ -162,6 +164,8 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [A lake's nulls became texts, and its deleted rows came back](files/lakes-nulls-and-deleted-rows.md)
 - [`migrate` did not name all that it left behind](files/migrate-left-things-unnamed.md)
 - [`migrate` overwrote a value that a client wrote while it ran](files/migrate-overwrote-a-clients-value.md)
+- [`migrate` filled a null that a client wrote while it ran](files/migrate-filled-a-clients-null.md)
+- [`import` misread three more forms](files/three-misread-forms.md)
 
 ## Leaders, replicas and clocks
 
@@ -210,6 +214,8 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [A first line with a wrong clock got 404, and stopped the documented bridge](cluster/wrong-clock-got-404.md)
 - [The log ended if a group began again while a purge moved its entries](cluster/purge-meets-a-group-made-anew.md)
 - [A spare drew a lost zone's replica to a nearly full disk](cluster/three-seeds-of-lost-zones.md)
+- [A replica that caught up read its log fifty times over](cluster/catching-up-read-the-log-fifty-times.md)
+- [Small tables were moved to and fro for as long as a large one was written](cluster/small-tables-moved-to-and-fro.md)
 
 ## Memory and overload
 
@@ -264,6 +270,12 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [A query got 53200 under faults](memory/query-short-of-memory-under-faults.md)
 - [One COPY over many partitions ended every node, and again at each restart](memory/one-copy-ended-every-node.md)
 - [One `count(DISTINCT text)` of many groups took a node past its memory](memory/distinct-texts-of-many-groups.md)
+- [Transactions that read their own rows ended nodes](memory/branches-had-no-bound.md)
+- [Revoking users one by one ended a node](memory/former-rights-were-kept-whole.md)
+- [Steady batches, or small corrections, over many shards filled a node](memory/histories-were-bounded-by-count.md)
+- [A burst of aggregates ended the nodes](memory/queued-aggregates-kept-their-cells.md)
+- [Removed replicas left memory behind, or piled up](memory/removed-replicas-lingered.md)
+- [Dropped wide tables left no memory for any worker](memory/workers-got-all-dropped-tables.md)
 
 ## Old disks and recoveries
 
@@ -438,6 +450,7 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [`create_hypertable` shifted a view's columns](queries/view-shifted-its-columns-in-a-copy.md)
 - [A view stopped adding up its groups once a tag was added](queries/view-took-a-part-of-a-key-for-the-key.md)
 - [Two replicas that were catching up were given up for one that was down](queries/behind-replicas-given-up-for-a-dead-one.md)
+- [One slow machine had every node refuse panels](queries/one-slow-machine-had-every-node-refuse-panels.md)
 
 ## Security
 
@@ -499,6 +512,7 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [A closed query kept its place under its role's limit](security/a-closed-query-kept-its-place.md)
 - [A user that a restore brought back gained rights from after the backup](security/restored-user-gained-later-rights.md)
 - [Stored rows outlasted the check of their sources](security/stored-rows-outlasted-the-check-of-their-sources.md)
+- [An aggregate whose owner was dropped opened once its table was gone](security/aggregate-of-a-dropped-owner.md)
 
 ## The trash and materialized views
 
@@ -525,6 +539,7 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [Dropped and emptied windows kept their room](statistics/windows-kept-their-room.md)
 - [A deletion kept other times than it deleted](statistics/wrong-times-kept.md)
 - [Rows expired by a second policy or another time, and the trash kept or withheld them](trash/second-policies-and-lost-copies.md)
+- [A row that moved out of a group as that was kept counted twice](statistics/moved-row-counted-twice.md)
 
 ## Transactions
 
@@ -594,6 +609,7 @@ These are bugs of the imitation that [real transactions](../real-transactions.md
 - [`TRUNCATE` left the rows that came after its snapshot](transactions/truncate-at-a-held-snapshot.md)
 - [A unique index was accepted, and not enforced](transactions/unique-index-not-enforced.md)
 - [A transaction read one partition and wrote to another](transactions/window-replaced-under-a-snapshot.md)
+- [A lone `DELETE` with a function took half of a concurrent `INSERT`](transactions/listed-deletion-missed-new-series.md)
 
 ## Upgrades
 
@@ -671,3 +687,4 @@ These are bugs of the imitation that [real transactions](../real-transactions.md
 - [A write can land after its client has hung up](writes/write-lands-after-a-hang-up.md)
 - [A deletion was refused for writes that it would not have taken](writes/deletion-refused-after-an-idle-alter.md)
 - [A change of type misread a default, and a `USING`](writes/change-of-type-misread-defaults-and-using.md)
+- [Lines whose tags differed only in spelling replaced each other](writes/tags-that-differ-in-spelling.md)
