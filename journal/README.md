@@ -187,6 +187,7 @@ Why things are as they are, with what was tried and what failed.
 - [Failures under varied panels](failures-at-peak.md)
 - [The tail on small machines](tails.md)
 - [Where the time goes](where-the-time-goes.md)
+- [Old and new in turns, on a quiet host](pairs-on-a-quiet-host.md)
 - [Where the time went](where-the-time-went.md)
 - [The CPU time outside the store, and why it was not halved](outside-the-store.md)
 - [A heap in huge pages](huge-pages.md)
