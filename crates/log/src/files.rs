@@ -39,11 +39,6 @@ use crate::threads::reason_of;
 pub(crate) const APPENDED: &str = "raftlog";
 /// That of the files to which a purge moves what is still needed.
 pub(crate) const REWRITTEN: &str = "rewrite";
-#[cfg(target_os = "linux")]
-const EXT4_MAGIC: u32 = 0xef53;
-/// A file's blocks are set aside at once only on a disk that has room for so many such files.
-#[cfg(target_os = "linux")]
-const FILES_OF_ROOM: u64 = 64;
 const READ_ATTEMPTS: usize = 3;
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
@@ -65,8 +60,6 @@ pub(crate) struct Files(Arc<Shared>);
 
 struct Shared {
     dir: File,
-    /// The length from which the engine begins a new file.
-    file_bytes: u64,
     /// Present until the engine has been opened.
     start: Mutex<Option<Start>>,
     /// The number of the last file of a purge, and how much of it is durable.
@@ -156,7 +149,7 @@ fn unsynced(path: &Path, error: &io::Error) -> io::Error {
 
 impl Files {
     /// Lists the files in `dir`, and makes what they hold durable. Damage is `InvalidData`.
-    pub fn list(dir: &Path, file_bytes: u64) -> io::Result<Self> {
+    pub fn list(dir: &Path) -> io::Result<Self> {
         let paths: Vec<_> =
             fs::read_dir(dir)?.map(|it| Ok(it?.path())).collect::<io::Result<_>>()?;
         let mut unopened = BTreeSet::new();
@@ -175,7 +168,6 @@ impl Files {
         }
         Ok(Self(Arc::new(Shared {
             dir: File::open(dir)?,
-            file_bytes,
             start: Mutex::new(Some(Start { unopened, failure: None })),
             rewritten: Mutex::default(),
             is_closing: AtomicBool::new(false),
@@ -339,19 +331,6 @@ impl LogFile {
         number_of(&self.path, REWRITTEN).is_some()
     }
 
-    /// Has ext4 find all the blocks of a new file at once, if it has plenty. A file that grows step by step soon has
-    /// more extents than its inode holds, and each fsync then writes one more block. See journal/a-live-row.md.
-    fn set_blocks_aside(&self) {
-        #[cfg(target_os = "linux")]
-        if let (Ok(disk), bytes) = (rustix::fs::fstatfs(&self.file), self.files.0.file_bytes)
-            && disk.f_type as u32 == EXT4_MAGIC
-            && disk.f_bavail * disk.f_bsize as u64 / FILES_OF_ROOM >= bytes
-        {
-            let _ =
-                rustix::fs::fallocate(&self.file, rustix::fs::FallocateFlags::KEEP_SIZE, 0, bytes);
-        }
-    }
-
     fn note_length(&self, length: u64) {
         let has_batches = length > ENGINE_HEADER_LEN as u64;
         // A new file's name is synced only after its header, so it counts from its first batch.
@@ -465,9 +444,6 @@ impl WriteExt for Cursor {
     fn allocate(&mut self, offset: usize, bytes: usize) -> io::Result<()> {
         self.file.files.check_all_read()?;
         if !self.file.is_rewritten() {
-            if offset == 0 {
-                self.file.set_blocks_aside();
-            }
             let flags = rustix::fs::FallocateFlags::empty();
             let _ = rustix::fs::fallocate(&self.file.file, flags, offset as u64, bytes as u64);
         }

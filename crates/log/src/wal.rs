@@ -134,7 +134,7 @@ impl Wal {
         let file_bytes = (options.wal_bytes as u64 / FILES).max(4096);
         let mut reserve = Reserve::open(dir, file_bytes)?;
         reserve.make_room(Batch::default().bytes());
-        let files = Files::list(dir, file_bytes).map_err(|error| failure(error.into()))?;
+        let files = Files::list(dir).map_err(|error| failure(error.into()))?;
         let config = Config {
             dir: dir.to_str().ok_or_else(not_text)?.to_owned(),
             recovery_mode: RecoveryMode::TolerateTailCorruption,
