@@ -108,5 +108,7 @@ So one node counts only once its toll has reached 32.
 
 - **A cold start still refuses panels.** All nodes then have backlogs of 100 to 300 for 10 to 15 s, so it is an overload, and only cheaper first sights can end it.
 - **A slow node's own clients wait** 100 to 300 ms for new plans. Nothing moves a connection.
+- **Tolls can ratchet up when all nodes are slow.** An independent test held each of three nodes to a tenth of its time. The queue went from node to node, all had tolls of 9 to 110 within a minute, and one node got all ten leads. It still answered twice as many panels as without tolls.
+  A toll rises five times as fast as it falls, and nothing takes off the part that all share. Taking it off is simple, but a node would then be fit to lead again sooner, so leads might go round. That was not tried.
 - A dear scan that stays on a slow node has only that node's spare time, however short its backlog.
 - A large node that is saturated by fewer scans than it has cores has no backlog, and so no toll.

@@ -289,3 +289,20 @@ fn a_load_is_told_from_the_waits_of_a_release_without_tolls() {
         assert_eq!(Load::from(waits), Load::default());
     }
 }
+
+/// A known issue: nothing takes off the part of a toll that all nodes share.
+#[test]
+#[should_panic(expected = "every node has a toll")]
+fn a_queue_that_goes_round_saturated_nodes_leaves_one_without_a_toll() {
+    let (mut controllers, period) = (<[TollController; 3]>::default(), STEP * REVIEW as u32);
+    let mut loads = [Load::default(); 3];
+    for review in 0..240 {
+        let heard = loads;
+        for (at, controller) in controllers.iter_mut().enumerate() {
+            let peers = (0..3).filter(|&it| it != at).filter_map(|it| heard[it].backlog);
+            let backlog = Backlog(if review / 12 % 3 == at { 80.0 } else { 5.0 });
+            loads[at] = controller.review(backlog, Backlog::usual(peers.collect()), period);
+        }
+    }
+    assert!(loads.iter().any(|it| it.toll.factor() < 2.0), "every node has a toll: {loads:?}");
+}
