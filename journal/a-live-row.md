@@ -27,10 +27,6 @@ No function of ours has over 40. Most of it is paid for each write, in the cold 
 
 ## What gained
 
-**A log file's blocks are set aside at once.** raft-engine grows a file by 2 MiB at a time, and ext4 then soon needs a block for its extents. Each fsync wrote that block too, besides the data and the inode.
-The log's writer takes 5 to 6% less in the table above, which does not show in the sum. On 18 machines, in two runs with other seeds, fsyncs went from 0.34 cores to 0.28, and the extents' share from 0.04 to nothing.
-It is done only on ext4, and only if the disk has room for 64 such files. A log then takes up to one file more.
-
 **The segment writer asks for a run's cells six runs ahead,** and no longer copies them twice. A block of `by_time` has some 140 runs that lie all over a plot of 12 MB.
 `partition --turbines 625 --sites 6 --seconds 900 --uneven-clocks --load-only`, old and new on one core at once, with seeds 7711 to 7713:
 
@@ -44,6 +40,7 @@ It is done only on ext4, and only if the disk has room for 64 such files. A log 
 
 | tried | what happened |
 | --- | --- |
+| "Set all the blocks of a log file aside at once", and its revert | raft-engine grows a file by 2 MiB at a time, so ext4 soon needs a block for its extents, which each fsync writes too. The log's writer took 5 to 6% less in the table above, and on 18 machines fsyncs went from 0.34 cores to 0.28. That does not show in a node's sum, and every new log took a whole file: the process tests left 14.6 GB of logs that held 1.3. |
 | Prefetching the lanes of pages, and the memtable's next strip | They are in the table above, and gained nothing there or on 18 machines. Removed. |
 | Smaller plots, to stay in the cache | With a half, a quarter and an eighth of the size, `by_time` took 36.7, 34.8 and 36.6 ns for 37.5, but `by_sensor` 39, 49 and 45 for 32. Each plot makes every machine's clock again. One run each. |
 | Settling in spare time ("Settle spells in spare time", and its revert) | Three nodes on two cores with 200 varied panels a second, side by side through a round of settling: a p90 of 36 ms for 38, and a p99 of 69 for 70. A region's was 71 in both. One pair. |

@@ -166,6 +166,7 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [`migrate` overwrote a value that a client wrote while it ran](files/migrate-overwrote-a-clients-value.md)
 - [`migrate` filled a null that a client wrote while it ran](files/migrate-filled-a-clients-null.md)
 - [`import` misread three more forms](files/three-misread-forms.md)
+- [`migrate` of an ordinary table with a key gave a syntax error](files/migrate-of-an-ordinary-table.md)
 
 ## Leaders, replicas and clocks
 
@@ -276,6 +277,10 @@ has recorded an attempt to break the fix. The bugs that are still open are the [
 - [A burst of aggregates ended the nodes](memory/queued-aggregates-kept-their-cells.md)
 - [Removed replicas left memory behind, or piled up](memory/removed-replicas-lingered.md)
 - [Dropped wide tables left no memory for any worker](memory/workers-got-all-dropped-tables.md)
+- [Cells and loans waited for each other](memory/cells-and-loans-waited-for-each-other.md)
+- [Panels waited for studies' cells](memory/panels-waited-for-studies-cells.md)
+- [Rolled-back series piled up](memory/rolled-back-series-piled-up.md)
+- [The guard stayed tripped](memory/the-guard-stayed-tripped.md)
 
 ## Old disks and recoveries
 
