@@ -13,8 +13,9 @@ import pytest
 from psycopg import errors
 
 from harness import eventually, wait_until
+from harness.known_issues import StillBroken, known_issue
 from harness.relays import Relays
-from harness.steps.concurrent_writes import leader_and_sender
+from harness.steps.concurrent_writes import leader_and_another, leader_and_sender
 from harness.steps.http import post
 from harness.steps.recovery import until_whole
 from harness.waiting import PATIENCE
@@ -377,6 +378,83 @@ def test_a_write_whose_client_has_hung_up_undoes_no_correction(unstarted, kind):
         relays.goes_on.set()
         with pytest.raises(TimeoutError):
             wait_until(lambda: eventually(lambda: leader.sql("SELECT v FROM t")) != [("corrected",)], "it has landed", 2)
+
+
+def test_nor_does_it_once_its_table_has_got_a_tag(unstarted):
+    cluster = unstarted()
+    path, line = "/api/v2/write?precision=s", 't,{} v="{}" 60'.format
+
+    def save(node, *fields):
+        wait_until(lambda: post(node, path, line(*fields).encode())[0] == 204, "it is saved")
+
+    with Relays(cluster) as relays:
+        until_whole(cluster)
+        cluster.sql("CREATE TABLE t (time timestamptz, a text, v text, PRIMARY KEY (time, a)) WITH (shards = 1)")
+        save(cluster.node(1), "a=x1", "first")
+        leader, sender = leader_and_another(cluster)
+        # With a fresh stamp, so that the first line does not count as overtaking it.
+        sender.sql("TABLE t")
+        relays.held_from = b"stuck"
+        with contextlib.closing(HTTPConnection("127.0.0.1", sender.http_port)) as client:
+            client.request("POST", path, line("a=x1", "stuck"))
+            assert relays.has_held.wait(PATIENCE)
+        save(leader, "a=x2,b=z", "other")
+        save(leader, "a=x1", "corrected")
+        relays.goes_on.set()
+        value = "SELECT v FROM t WHERE a = 'x1'"
+        with pytest.raises(TimeoutError):
+            wait_until(lambda: eventually(lambda: leader.value(value)) != "corrected", "it has landed", 2)
+
+
+@known_issue("a statement that finds no row logs nothing, and so overtakes no write")
+def test_a_row_whose_client_has_hung_up_does_not_land_after_its_deletion(unstarted):
+    cluster = unstarted()
+    with Relays(cluster) as relays:
+        # On a busy host the deletion may outlast the deadline.
+        for attempt in range(10):
+            until_whole(cluster)
+            leader, sender = leader_and_sender(cluster)
+            sender.sql("TABLE t")
+            stuck, time_of_row = f"stuck {attempt}", "'2026-03-01 00:00:01'"
+            relays.has_held, relays.goes_on, relays.held_from = threading.Event(), threading.Event(), stuck.encode()
+            with Wire(sender) as wire:
+                wire.send(query(f"INSERT INTO t VALUES ({time_of_row}, '{stuck}')"))
+                relays.has_held.wait(5)
+            eventually(lambda: leader.sql(f"DELETE FROM t WHERE time = {time_of_row}"))
+            relays.goes_on.set()
+            with contextlib.suppress(TimeoutError):
+                wait_until(lambda: (stuck,) in eventually(lambda: leader.sql("SELECT v FROM t")), "it has landed", 5)
+                raise StillBroken("the deletion is undone")
+            eventually(lambda: leader.sql("DROP TABLE IF EXISTS t"))
+
+
+def test_other_writes_go_on_while_a_leader_asks_a_slow_node_after_its_clients(unstarted):
+    cluster = unstarted()
+    is_over, saved = threading.Event(), []
+
+    def write(node):
+        with node.connect() as own:
+            while not is_over.is_set():
+                own.execute(SET_V("again"))
+                saved.append(node)
+
+    def many_pass_one_write():
+        before = saved.count(leader)
+        sender.sql(SET_V("slow"))
+        return saved.count(leader) - before > 12
+
+    with Relays(cluster) as relays, ThreadPoolExecutor(7) as pool:
+        until_whole(cluster)
+        leader, sender = leader_and_sender(cluster)
+        relays.delays[leader.number, sender.number] = 0.5
+        writers = [pool.submit(write, node) for node in [leader] + [sender] * 6]
+        try:
+            wait_until(lambda: sender in saved, "the slow node's writes are saved")
+            wait_until(many_pass_one_write, "many writes have passed one of the slow node's")
+        finally:
+            is_over.set()
+        for writer in writers:
+            writer.result()
 
 
 def test_writes_that_overtake_one_another_are_all_saved_while_their_clients_wait(one, shared_cluster):

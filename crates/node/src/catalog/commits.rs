@@ -7,6 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
+use tokio::time::Instant;
 use trefoil_catalog::{
     Attempt, Change, CommitRecord, Fix, Guards, Outcome, attempt_has_ended, request_is_too_old,
 };
@@ -115,10 +116,13 @@ impl CatalogClient {
         let mut request =
             CommitRequest { record, change: sent, guards, deadline: known.plus(DEADLINE) };
         let may_be_overtaken = check_waits.is_some() && before.has(Fix::OVERTAKEN_WRITES);
-        let (mut graces, mut ended) = (GRACES_MS.into_iter().filter(|_| may_be_overtaken), 0);
+        let graces = GRACES_MS.into_iter().map(Duration::from_millis);
+        let (mut graces, mut ended) = (graces.filter(|_| may_be_overtaken), 0);
+        // An attempt arrives about this long after its stamp was issued, so a shorter grace would be in vain.
+        let mut round_trip = Duration::ZERO;
         while ended < MOST_ATTEMPTS {
             let now = self.recent_stamp().map_or(known, |it| it.max(known));
-            let sent = graces.next().map(|it| now.plus(Duration::from_millis(it)));
+            let sent = graces.find(|&it| it >= round_trip).map(|it| now.plus(it));
             check_waits.iter().try_for_each(|check| check())?;
             match self.attempt(&request, sent).await {
                 Ok(stamp) => {
@@ -135,7 +139,9 @@ impl CatalogClient {
                 }
                 Err(error) if error == attempt_has_ended() || error == was_overtaken() => {
                     ended += usize::from(error == attempt_has_ended());
+                    let asked = Instant::now();
                     known = self.write_stamps(None, 1).await?;
+                    round_trip = asked.elapsed();
                     request.deadline = known.plus(DEADLINE);
                 }
                 Err(error) => return Err(error),

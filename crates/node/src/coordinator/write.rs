@@ -336,7 +336,7 @@ impl Writer {
         deadlines: &mut Deadlines,
     ) -> Result<Premise, Unconfirmed> {
         let is_fresh = origin.seen_at.is_some_and(|it| it.elapsed() < STAMP_LASTS);
-        let now = match is_fresh && !deadlines.was_overtaken() {
+        let now = match is_fresh || !deadlines.needs_stamp() {
             true => Ok(origin.premise.seen),
             false => self.catalog.write_stamps(None, 1).await,
         };

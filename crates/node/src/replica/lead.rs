@@ -14,7 +14,7 @@
 //! - Likewise for the [buckets](trefoil_model::Holdings) that it falls in, if its table has continuous aggregates.
 //! - A request for stamps says whether its writes may bring a [new value of a tag](trefoil_catalog::Coverage).
 //! - Before a write, every commit of a transaction below its stamp is [published](super::publish), and none above it.
-//! - A write that may have been [overtaken](super::premise::overtaking) is appended only if its client waits once it has its stamp.
+//! - A write that may have been [overtaken](super::premise::overtaking) leaves the queue, and comes back only if its client still waits.
 //! - Before a fence, every commit up to the stamp that it is for is published.
 
 use std::iter::zip;
@@ -42,7 +42,7 @@ use super::cardinality::{Claim, StagedSeries};
 use super::hold::{self, Holds, Turn};
 use super::local::{LocalReplicas, ReplicaContext};
 use super::premise::Premise;
-use super::premise::overtaking::{Extent, ForWaiter, RecentWrites, was_overtaken};
+use super::premise::overtaking::{Extent, ForWaiter, RecentWrites, Waiter, was_overtaken};
 use super::publish::{self, Publisher};
 use super::stage::{self, transaction_has_lapsed};
 use super::{Command, Replica, verdict};
@@ -274,10 +274,17 @@ pub(super) struct PendingWrite {
     payload: Payload,
     premise: Option<Box<Premise>>,
     may_add_tags: bool,
-    /// `None` if it changes no row, and once the leader has noted it.
+    /// `None` if it changes no row.
     keys: Option<Box<Extent>>,
-    ticket: Ticket<(LogIndex, Stamp)>,
+    ticket: Ticket<Taken>,
     _turn: Turn,
+}
+
+/// What came of a write's turn in the queue.
+enum Taken {
+    Logged(LogIndex, Stamp),
+    /// It is handed back with its client, if that was still there afterwards.
+    Overtaken(Box<(Payload, Premise)>, Option<Waiter>),
 }
 
 /// A change to a partition's rows, which has yet to get its stamp.
@@ -478,24 +485,30 @@ impl Replica {
             Payload::Install(_) => true,
             Payload::Delete(_) | Payload::Stage(..) => false,
         };
-        let keys = match &payload {
-            Payload::Rows(_, parts) => Some(Extent::of(parts).into()),
-            Payload::Install(_) | Payload::Delete(_) => Some(Box::default()),
-            Payload::Stage(..) => None,
-        };
-        let (arrived, turn) = (Instant::now(), self.inbox.holds.turn().await);
-        let premise = premise.map(|it| Box::new(it.held_for(arrived.elapsed())));
-        self.request(|ticket| {
-            Request::Write(PendingWrite {
-                payload,
-                premise,
-                may_add_tags,
-                keys,
-                ticket,
-                _turn: turn,
-            })
-        })
-        .await
+        let (mut payload, mut premise, mut was_confirmed) = (payload, premise, false);
+        loop {
+            let keys = match &payload {
+                Payload::Rows(_, parts) => Some(Extent::of(parts).into()),
+                Payload::Install(_) | Payload::Delete(_) => Some(Box::default()),
+                Payload::Stage(..) => None,
+            };
+            let (arrived, _turn) = (Instant::now(), self.inbox.holds.turn().await);
+            let held = premise.map(|it| Box::new(it.held_for(arrived.elapsed())));
+            let taking = self.request(|ticket| {
+                let premise = held;
+                Request::Write(PendingWrite { payload, premise, may_add_tags, keys, ticket, _turn })
+            });
+            match taking.await? {
+                Taken::Logged(index, stamp) => return Ok((index, stamp)),
+                Taken::Overtaken(_, None) => return Err(LeaderError::Refused(was_overtaken())),
+                Taken::Overtaken(write, waiter) => {
+                    // On a busy key it would be overtaken for ever.
+                    let waiter = waiter.filter(|_| !std::mem::replace(&mut was_confirmed, true));
+                    let (same, earlier) = *write;
+                    (payload, premise) = (same, Some(Premise { waiter, ..earlier }));
+                }
+            }
+        }
     }
 
     /// Gives back the shares of the writes that have been applied, or all if the store has stopped.
@@ -630,7 +643,7 @@ impl Replica {
     async fn log_writes(
         &self,
         term: Result<Term, LeaderError>,
-        mut writes: Vec<PendingWrite>,
+        writes: Vec<PendingWrite>,
         (publisher, recent): (&mut Publisher<'_>, &mut RecentWrites),
         catalog: &CatalogClient,
         peers: &Arc<Peers>,
@@ -649,22 +662,17 @@ impl Replica {
         let times = footprints.iter().flat_map(|it| it.times.iter()).collect();
         let stamped =
             async { self.stamp_while_open(term?, wanted, &times, catalog, peers).await }.await;
-        let mut abandoned = Vec::new();
         if let Ok((term, first)) = stamped {
             publisher.publish_below(term, first);
             recent.begin(term, first, publisher.last_commit);
-            abandoned = abandoned_among(&mut writes, first, recent, peers).await;
         }
         let stamped =
             stamped.map(|(term, first)| (term, first, publisher.publish_below(term, first)));
         let mut taken = 0;
-        for (at, (write, footprint)) in zip(writes, footprints).enumerate() {
-            let PendingWrite { payload, premise, ticket, .. } = write;
+        for (write, footprint) in zip(writes, footprints) {
+            let PendingWrite { payload, premise, keys, ticket, .. } = write;
             taken += i64::from(payload.stamps());
             let allowed = stamped.clone().and_then(|(term, first, commits)| {
-                if abandoned.contains(&at) {
-                    return Err(LeaderError::Refused(was_overtaken()));
-                }
                 payload.check(catalog, first)?;
                 let now = catalog.copy.get();
                 let takes_it = |it: &Arc<_>| !now.is_in_trash(it) || payload.only_deletes();
@@ -687,9 +695,23 @@ impl Replica {
                 let fits = payload.check_buckets(&now, partition.table, footprint, first).await;
                 fits.map_err(LeaderError::Refused)?;
                 let stamp = Stamp(first.0 + taken - 1);
+                if let Some(keys) = keys {
+                    if let Some(premise) = premise
+                        && let Some(waiter) = premise.waiter
+                        && recent.may_have_overtaken(&keys, waiter.since)
+                    {
+                        let last = Stamp(first.0 + i64::from(count) - 1);
+                        let (write, peers) = (Box::new((payload, *premise)), peers.clone());
+                        let asking = async move {
+                            Ok(Taken::Overtaken(write, waiter.confirm(last, &peers).await))
+                        };
+                        return Ok(asking.boxed());
+                    }
+                    recent.note(stamp, *keys);
+                }
                 let entry = payload.stamped(stamp).into_entry().await;
                 let proposal = self.group.propose_after(term, entry, commits);
-                Ok(proposal.map_ok(move |index| (index, stamp)).boxed())
+                Ok(proposal.map_ok(move |index| Taken::Logged(index, stamp)).boxed())
             };
             let _ = ticket.send(logged.await);
         }
@@ -747,23 +769,4 @@ impl Replica {
             self.unavailable("was sealed again before it could take the write"),
         ))
     }
-}
-
-/// Notes a batch whose stamps start at `first`. Returns the positions of the overtaken writes whose clients may have gone.
-async fn abandoned_among(
-    writes: &mut [PendingWrite],
-    first: Stamp,
-    recent: &mut RecentWrites,
-    peers: &Arc<Peers>,
-) -> Vec<usize> {
-    let (mut stamp, mut asking) = (Stamp(first.0 - 1), Vec::new());
-    for (at, write) in writes.iter_mut().enumerate() {
-        let Some(keys) = write.keys.take() else { continue };
-        let waiter = write.premise.as_ref().and_then(|it| it.waiter);
-        let overtaken = waiter.filter(|it| recent.may_have_overtaken(&keys, it.since));
-        asking.extend(overtaken.map(|it| async move { (!it.is_there(peers).await).then_some(at) }));
-        stamp.0 += i64::from(write.payload.stamps());
-        recent.note(stamp, *keys);
-    }
-    join_all(asking).await.into_iter().flatten().collect()
 }

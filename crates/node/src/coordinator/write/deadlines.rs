@@ -18,15 +18,13 @@ const SECOND_LIFETIME: Duration = Duration::from_secs(10);
 const SLOWEST_BYTES_A_SECOND: usize = 4 << 20;
 /// Stamps run no slower than this while they slew.
 const SLOWEST_STAMPS: f64 = 0.9;
-/// A leader that has so often got no word of a write's client cannot reach this node. The deadline alone then bounds the write.
-const MOST_OVERTAKINGS: usize = 3;
 
 #[derive(Default)]
 pub(super) struct Deadlines {
     /// When the last copy was first sent, and whether it has missed a deadline or been overtaken since.
     sent: Option<(Stamp, Instant)>,
     has_missed_one: bool,
-    overtakings: usize,
+    was_overtaken: bool,
     /// When the last deadline will have passed, and the last of a copy whose fate is unknown.
     last: Option<Instant>,
     in_doubt: Option<Instant>,
@@ -52,21 +50,22 @@ impl Deadlines {
         }
         if failure.error == was_overtaken() {
             // The next copy's time counts from this one's too.
-            (self.overtakings, self.has_missed_one) = (self.overtakings + 1, true);
+            (self.was_overtaken, self.has_missed_one) = (true, true);
             return true;
         }
         self.has_missed_one = !self.has_missed_one && failure.error == missed_its_deadline();
         self.has_missed_one
     }
 
-    /// Whether the next copy needs a fresh stamp, so that the same writes do not count as overtaking it again.
-    pub fn was_overtaken(&self) -> bool {
-        self.overtakings > 0
+    /// Whether the next copy needs a recent stamp, for its deadline or for its waiter.
+    pub fn needs_stamp(&self) -> bool {
+        !(self.was_overtaken && self.has_missed_one)
     }
 
-    /// Whether the leader should ask after the client of the next copy, if that is overtaken.
+    /// Whether the leader should ask after the client of the next copy, if that is overtaken. One that has refused a copy
+    /// whose client is still there gets no word from this node in time. The deadline alone then bounds the write.
     pub fn names_waiter(&self) -> bool {
-        self.overtakings < MOST_OVERTAKINGS
+        !self.was_overtaken
     }
 
     /// Has a client that cancels the write wait for the last copy's deadline too, unless the write ends first.

@@ -3,8 +3,9 @@
 //! A write names a stamp after which its client was still there. Any correction has a later one. So the write needs no
 //! care unless another that may share a key with it has *overtaken* it, by being logged since that stamp.
 //!
-//! For an overtaken write the leader first takes the write's stamp, and then asks the node that sent it whether the client
-//! still waits. If so, a correction has yet to begin, and will be stamped above the write.
+//! An overtaken write leaves the partition's queue, so that nothing else waits for it. The leader asks the node that sent
+//! it whether the client still waits. If so, the write queues again, and names a stamp from just before the question.
+//! One that is overtaken even then is saved after a second such answer, or it would starve on a busy key.
 
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -24,8 +25,8 @@ const MOST_REMEMBERED: usize = 256;
 const REMEMBERED_FOR: Duration = Duration::from_secs(1);
 /// The keys of more decoded bytes than this take too long to look at on the thread of writes.
 const MOST_OUTLINED_BYTES: usize = 2 << 20;
-/// More values of a tag than this would share a bit with nearly any others.
-const MOST_HASHED_VALUES: usize = 32;
+/// More values of a tag than this count as all values.
+const MOST_HASHED_VALUES: usize = 512;
 
 /// The client that waits for a write.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -50,8 +51,8 @@ impl Call for IsAwaited {
     type Reply = bool;
     const NAME: &'static str = "is-awaited";
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Leading;
-    /// The partition's later writes, and its fresh queries, wait meanwhile.
-    const TIMEOUT: Duration = Duration::from_millis(200);
+    /// Two answers must fit in a write's first lifetime.
+    const TIMEOUT: Duration = Duration::from_secs(1);
 }
 
 /// The refusal after which a write is sent again, if its client is there.
@@ -60,9 +61,14 @@ pub(crate) fn was_overtaken() -> Error {
 }
 
 impl Waiter {
-    /// False also if its node does not say.
-    pub(in crate::replica) async fn is_there(self, peers: &Arc<Peers>) -> bool {
-        peers.call(self.node, &IsAwaited(self.write)).await.unwrap_or(false)
+    /// The same client, if its node says that it is still there now that this stamp has been issued.
+    pub(in crate::replica) async fn confirm(
+        self,
+        since: Stamp,
+        peers: &Arc<Peers>,
+    ) -> Option<Self> {
+        let is_there = peers.call(self.node, &IsAwaited(self.write)).await.unwrap_or(false);
+        is_there.then_some(Self { since, ..self })
     }
 }
 
@@ -70,8 +76,8 @@ impl Waiter {
 #[derive(Debug, Default)]
 pub(in crate::replica) struct Extent {
     time: TimeRange,
-    /// For each of the first tags, a bit for the hash of each of its values.
-    tags: Vec<u128>,
+    /// For each tag, the sorted hashes of its values. `None` covers all values.
+    tags: Vec<Option<Vec<u32>>>,
 }
 
 impl Extent {
@@ -82,27 +88,36 @@ impl Extent {
         let outline = || {
             let times = part.times_and_rule()?.0;
             let time = TimeRange { first: *times.iter().min()?, last: *times.iter().max()? };
-            let tags = part.with_dictionaries(|all| all.iter().map(|it| bits_of(it)).collect())?;
+            let tags =
+                part.with_dictionaries(|all| all.iter().map(|it| hashes_of(it)).collect())?;
             Some(Self { time, tags })
         };
         outline().unwrap_or_default()
     }
 
     fn may_meet(&self, other: &Self) -> bool {
-        self.time.overlaps(other.time) && zip(&self.tags, &other.tags).all(|(a, b)| a & b != 0)
+        let share_a_value = |tags: (&Option<Vec<u32>>, &Option<Vec<u32>>)| match tags {
+            (Some(own), Some(others)) => own.iter().any(|it| others.binary_search(it).is_ok()),
+            _ => true,
+        };
+        // An added tag goes before the last, so the tags of two definitions do not line up.
+        self.time.overlaps(other.time)
+            && (self.tags.len() != other.tags.len()
+                || zip(&self.tags, &other.tags).all(share_a_value))
     }
 }
 
-fn bits_of(values: &[TagRef]) -> u128 {
+fn hashes_of(values: &[TagRef]) -> Option<Vec<u32>> {
     let hasher = BuildHasherDefault::<DefaultHasher>::default();
     let hash = |value: &TagRef| match value {
-        TagRef::Integer(integer) => hasher.hash_one(integer),
-        TagRef::Text(text) => hasher.hash_one(text),
+        TagRef::Integer(integer) => hasher.hash_one(integer) as u32,
+        TagRef::Text(text) => hasher.hash_one(text) as u32,
     };
-    match values.len() {
-        ..=MOST_HASHED_VALUES => values.iter().fold(0, |all, it| all | 1 << (hash(it) % 128)),
-        _ => u128::MAX,
-    }
+    (values.len() <= MOST_HASHED_VALUES).then(|| {
+        let mut hashes: Vec<u32> = values.iter().map(hash).collect();
+        hashes.sort_unstable();
+        hashes
+    })
 }
 
 /// What a partition's leader has lately stamped.
@@ -171,6 +186,25 @@ mod tests {
                 expected,
                 "{keys:?} {since}"
             );
+        }
+    }
+
+    #[test]
+    fn batches_meet_if_they_share_a_value_of_each_tag_or_differ_in_their_tags() {
+        let batch = |tags: &[(usize, usize)]| {
+            let hashes = |&(first, end): &(usize, usize)| {
+                hashes_of(&Vec::from_iter((first..end).map(|it| TagRef::Integer(it as i64))))
+            };
+            Extent { tags: tags.iter().map(hashes).collect(), ..Extent::default() }
+        };
+        let fleet = batch(&[(0, 100), (0, 120)]);
+        for (other, expected) in [
+            (batch(&[(100, 200), (0, 120)]), false),
+            (batch(&[(99, 200), (119, 120)]), true),
+            (batch(&[(100, 101 + MOST_HASHED_VALUES), (0, 120)]), true),
+            (batch(&[(0, 100), (500, 501), (0, 120)]), true),
+        ] {
+            assert_eq!([fleet.may_meet(&other), other.may_meet(&fleet)], [expected; 2]);
         }
     }
 
