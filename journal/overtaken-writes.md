@@ -33,7 +33,10 @@ The extents had 128 bits for a tag, and took over 32 values for all values, so a
 | **Take the write out of the queue, ask, and queue it again** | Chosen. Only that write waits, and its rows cross the link once. |
 
 The write comes back with the stamp that it had before the question, so the second check is as exact as the first. On a busy key it would fail each time, so after a second yes the write is saved unchecked. That is the price: a gap as long as that answer's way back.
-If no answer comes in 1 s, the node sends the write once more, unchecked and without waiting for a new stamp. That takes two round trips and 1 s of its 10 s, so it is saved wherever one round trip fitted in the first 4 s.
+If no answer comes in 1 s, the node sends the write once more, unchecked and without waiting for a new stamp. That takes two round trips and 1 s of its 10 s, so the deadline passes wherever one round trip fitted in the first 4 s.
+
+That was not enough at 300 ms each way. A peer is suspected after 600 ms, so such a node's calls are broken off again and again, and one that includes a question seldom ends. In three runs 12 of its 45 writes failed, and with f24d2f5e 4 of 51.
+So a node whose last two pings of the leader took 500 ms names no client, and its writes go as they did before the check. Three more runs then saved 54 of 54.
 
 ## Commits
 
@@ -55,12 +58,22 @@ The fleet had 4,000 turbines on 100 sites in two shards, and so 50 writes a seco
 
 The first and the last run had `strace` on the new nodes for some seconds. How often a leader asks was not counted. On one host a round trip is nearly free, so across zones a busy key and a commit will each pay one or two.
 
-@@COST@@
+With one node's links delayed, and gateways that write 50 turbines each, the medians in ms are these. Each cell is f24d2f5e / asking in the queue / asking outside it, from single runs on a busy host.
+
+| delay each way | fresh queries | other nodes' writes | the slow node's writes |
+| --- | --- | --- | --- |
+| 40 ms | 3 / 52 / 6 | 5 / 50 / 9 | 202 / 302 / 175 |
+| 120 ms | 4 / 112 / 7 | 5 / 214 / 9 | 611 / 3,470 / 499 |
+
+Commits beside eight steady writers cost 35 to 70% more than with f24d2f5e at first, with 15 ms on every link. After the short graces were left out, an `INSERT` of two partitions took 337 ms (273 without writers), and a transaction of two 374 (306).
+Runs in the same minutes gave 438 and 373 with all graces, and 360 and 443 for f24d2f5e. So the host's noise is as large as the effect, and no gain is proven. A commit beside steady writers still takes two tries or more.
+A write of a busy key pays up to two more stamps and two questions, which was not measured.
 
 ## What is left
 
 - A commit that others have overtaken, and whose next try is stuck, can undo a correction that came within that try's grace, if nothing else is written to its partitions afterwards.
 - A leader that gets no answer in 1 s refuses the write. If its client is there, it is then sent as before, since it would otherwise never be saved.
+- A node that is 500 ms from the leader and back has no check.
 - A write that was overtaken twice can undo a correction that is saved while its node's second answer is on its way.
 - A correction that finds no row [overtakes nothing](bugs/writes/late-row-lands-after-its-deletion.md).
 - The calls are new, so all of it waits for `FINISH UPGRADE`.

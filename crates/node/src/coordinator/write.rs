@@ -306,7 +306,7 @@ impl Writer {
         abandoned: &CancellationToken,
     ) -> Result<Logged, Unconfirmed> {
         let size = write.rows.size();
-        let premise = self.premise_now(origin, (own, size), deadlines).await?;
+        let premise = self.premise_now(origin, group_members, (own, size), deadlines).await?;
         let mut save = Save {
             premise,
             partition: write.partition.id,
@@ -332,6 +332,7 @@ impl Writer {
     async fn premise_now(
         &self,
         origin: &Origin,
+        members: &GroupMembers,
         (write, bytes): (WriteId, usize),
         deadlines: &mut Deadlines,
     ) -> Result<Premise, Unconfirmed> {
@@ -349,6 +350,7 @@ impl Writer {
         origin.sender.iter().for_each(|it| deadlines.tell(it));
         let names_waiter = origin.sender.is_some()
             && deadlines.names_waiter()
+            && !self.leaders.peers.is_distant(self.leaders.guess(members))
             && self.catalog.copy.get().has(Fix::OVERTAKEN_WRITES);
         let waiter =
             names_waiter.then(|| Waiter { node: self.leaders.peers.me.node, write, since });
@@ -375,7 +377,8 @@ impl Writer {
         let logging = async {
             loop {
                 let delete = trefoil_store::Delete { id, rows: rows.clone(), counted };
-                let outcome = match self.premise_now(origin, (id, 0), &mut deadlines).await {
+                let outcome = match self.premise_now(origin, members, (id, 0), &mut deadlines).await
+                {
                     Ok(premise) => {
                         let call = LogDelete { premise, partition: partition.id, delete };
                         match call.premise.waiter {

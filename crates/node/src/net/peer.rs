@@ -29,6 +29,8 @@ use crate::runtime::clock::Reading;
 const LATE_AFTER: Duration = Duration::from_millis(120);
 /// The longest that a group waits for a silent leader, so a peer is not suspected for less than would depose it.
 const SUSPECT_AFTER: Duration = Duration::from_millis(600);
+/// A peer whose last two answers took this long is distant. It is suspected now and then, which breaks off long calls.
+const DISTANT_FROM: Duration = Duration::from_millis(500);
 /// After this long the ping's connections are given up too.
 pub(super) const PING_TIMEOUT: Duration = Duration::from_millis(1000);
 /// Each ping in a row that times out doubles that, so many times. Where connecting has come to take
@@ -63,6 +65,8 @@ pub(super) struct Peer {
     pub alive_at: Mutex<Option<tokio::time::Instant>>,
     /// How many pings in a row have timed out.
     timeouts: AtomicU32,
+    /// How many of its answers to pings have been [slow](DISTANT_FROM) since the last that was not.
+    slow_answers: AtomicU32,
     callers: [OnceLock<(TrafficClass, Caller)>; TrafficClass::COUNT],
     pub stages: Mutex<Option<Channel>>,
     pub finding: Finding,
@@ -88,6 +92,7 @@ impl Peer {
             is_forgotten: false.into(),
             alive_at: Mutex::default(),
             timeouts: 0.into(),
+            slow_answers: 0.into(),
             callers: Default::default(),
             stages: Mutex::default(),
             finding: Finding::default(),
@@ -97,6 +102,10 @@ impl Peer {
 
     pub fn is(&self, member: MemberId, address: &str) -> bool {
         self.member == member && self.address == address
+    }
+
+    pub fn is_distant(&self) -> bool {
+        self.slow_answers.load(Relaxed) >= 2
     }
 
     pub fn is_suspect(&self) -> bool {
@@ -167,6 +176,9 @@ impl Peer {
         let reading = answer.ok().flatten();
         if reading.is_some() {
             *self.alive_at.lock() = Some(sent_at);
+            let more = self.slow_answers.load(Relaxed).saturating_add(1);
+            self.slow_answers
+                .store(if sent_at.elapsed() < DISTANT_FROM { 0 } else { more }, Relaxed);
         }
         let dated = reading.map(|reading| (reading, Instant::now()));
         // An answer that is found after the deadline has lain here while this process stood still. Its

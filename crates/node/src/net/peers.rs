@@ -328,6 +328,11 @@ impl Peers {
         self.in_use.lock().get(&node).is_some_and(|peer| peer.is_suspect())
     }
 
+    /// Whether the round trip to `node` is so long that a call which takes several would often be broken off.
+    pub fn is_distant(&self, node: NodeId) -> bool {
+        self.in_use.lock().get(&node).is_some_and(|peer| peer.is_distant())
+    }
+
     /// The last sign of life from `node`, if there has been one.
     pub fn alive_at(&self, node: NodeId) -> Option<Instant> {
         *self.in_use.lock().get(&node)?.alive_at.lock()
