@@ -693,3 +693,6 @@ These are bugs of the imitation that [real transactions](../real-transactions.md
 - [A deletion was refused for writes that it would not have taken](writes/deletion-refused-after-an-idle-alter.md)
 - [A change of type misread a default, and a `USING`](writes/change-of-type-misread-defaults-and-using.md)
 - [Lines whose tags differed only in spelling replaced each other](writes/tags-that-differ-in-spelling.md)
+- [A late row can land after the deletion that was to correct it](writes/late-row-lands-after-its-deletion.md)
+- [A late write undid its correction once its table had got a tag](writes/late-write-passed-a-new-tag.md)
+- [One node with slow links held up a partition's writes and queries](writes/slow-node-held-up-a-partition.md)
