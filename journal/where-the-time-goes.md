@@ -39,7 +39,7 @@ Each cell is *no fault; one core*. No checked answer was wrong in any run, nor a
 | 93204 | 0c159ae2 | 9.8; 8.4 | 2; **117** | 261; 205 | 208; 178 | 619; 1,194 | 24.4; 21.7 |
 | | 0c159ae2 without 8efd719b | 5.0; 10.0 | 0; 0 | 84; 207 | 102; 187 | 250; 643 | 26.1; 24.5 |
 | | 5af20480 | 12.4; 11.2 | 10; 1 | 182; 190 | 224; 191 | 1,178; 828 | 27.7; 25.7 |
-
+| | f24d2f5e | 8.2; 8.1 | **8.2%; 6.2%** | 212; 271 | 289; 303 | missed | 30.9; 28.9 |
 
 - The p99 of 554 ms comes from a few seconds in which another machine had 2 to 3 cores stolen, and bare round trips took over 100 ms.
 - Of the 117, 88 were refused, all within 20 s. Node 8 had lost 2.2 cores to other guests before it was held to one, and the refusals that we sampled were all of its own clients.
@@ -52,9 +52,9 @@ But regions' p99 was 771 and 200 ms, and models' 79 and 141, so **it does not ho
 
 - **Wide panels' work.** Even on quiet machines a region's p99 is 177 ms and a model's 132. The slowest 1% there need 123 ms of CPU at the median, and half are first sights.
   In 5af20480 a refresh of the fleet takes 49 ms and a first sight 370. Of 19.8 cores of scans, reading and adding rows from segments takes 6.6, the same from memory 2.0, and planning partitions 2.9. These samples include stolen time.
-  Compacting states has fallen from 1.6 cores to 0.6. [Refreshes](trimming-a-refresh.md) and [first sights](heavy-first-sights.md) have their own entries.
-- **A cold start.** In its first minute 5af20480 refused 5,593 of 72,000 panels, since every panel is then a first sight.
-- **The machines.** A narrow panel needs three round trips in a row, and one took 20 to 60 ms at p99 wherever five or more cores were stolen. With one or two stolen it took 12 at most.
+  Compacting states takes 0.6 cores, where it took 1.6 on another seed. [Refreshes](trimming-a-refresh.md) and [first sights](heavy-first-sights.md) have their own entries.
+- **A cold start.** In its first minute 5af20480 refused 5,593 of 72,000 panels, since every panel is then a first sight. 0c159ae2 had refused 1,753 with 15 minutes less history, and we did not find what made the difference.
+- **The machines.** A narrow panel needs three round trips in a row, and one took 21 to 63 ms at p99 wherever five or more cores were stolen. With one or two stolen it took 12 at most.
 - **A slow node's own clients.** On the quiet machines they had 60 to 70% of the narrow panels that took over 100 ms, mostly waiting for a new plan. Nothing moves a connection.
 
 Not measured here: the last program on quiet machines or under `skew`, and any new one with an hour on one host.
