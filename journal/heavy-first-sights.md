@@ -49,6 +49,8 @@ These came from the dearest entries of `system.queries` on the whole fleet. The 
 
 **Large states were declined.** Without buckets, each of some 30 tiles has a state for each group. Beyond 64 MiB of those the store declined, and every refresh was then a plain scan of its window.
 In one profile of 18 machines such scans seem to have taken about a core. Sketches are now held and counted as their bytes, which is about a third as much. If they are still too large, the aggregate begins again without tiles.
+**That can lose.** An independent test had 4,000 series with values over 13 decades, and a correction before each refresh. Its percentiles took 0.6 to 1.3 s, where f24d2f5e's took 0.4 to 0.8, in nine pairs of nine on a busy host.
+Probably each refresh fills tiles up to the limit before it begins again, since nothing remembers that it had to. That is not traced.
 It then reads its whole window at each refresh, but at the speed of strips.
 
 **Minutes of all sensors were sent to `by_time`.** Its files take 4.6 ns a row for a mean, since their runs are short and their lanes are different sensors. Pages in `by_region` take 0.6. The router took strips to set out on a run four times as quickly as a scan does, and they do not.
