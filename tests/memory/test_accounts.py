@@ -3,9 +3,10 @@
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
+import psycopg
 import pytest
 
-from harness import eventually, metrics, wait_until
+from harness import metrics, wait_until
 from harness.container import MEMORY, MIB, check_peaks, contained
 
 pytestmark = pytest.mark.peak_memory
@@ -14,6 +15,19 @@ pytestmark = pytest.mark.peak_memory
 def at_once(clients, work):
     with ThreadPoolExecutor(clients) as threads:
         return list(threads.map(work, range(clients)))
+
+
+def in_a_crowd(query):
+    """Also tries again if other queries hold the memory for its last step, which is a known issue. Any other `53200` fails."""
+
+    def attempt():
+        try:
+            return [query()]
+        except psycopg.errors.OutOfMemory as error:
+            if not str(error).startswith("FinalHashAggregateStream"):
+                raise
+
+    return wait_until(attempt, "the query has memory for its last step")[0]
 
 
 def live_bytes(node):
@@ -59,7 +73,7 @@ def test_a_burst_of_aggregates_with_many_groups_waits_for_room_for_its_cells(up)
 
         def count(client):
             means = f"SELECT k, time_bucket('200 s', time), avg(v * 1.{client}) AS a, max(v) AS m, stddev(v) AS s FROM r GROUP BY 1, 2"
-            return eventually(lambda: node.value(f"SELECT count(*) FROM ({means}) x WHERE a + m + s >= 0"))
+            return in_a_crowd(lambda: node.value(f"SELECT count(*) FROM ({means}) x WHERE a + m + s >= 0"))
 
         assert at_once(100, count) == [80_000] * 100
     check_peaks(cluster)
@@ -77,7 +91,7 @@ def test_rankings_of_old_windows_hold_no_loan_while_they_wait_for_cells(up):
 
     def best(client):
         days = f"time >= to_timestamp({client * 4} * 86400) AND time < to_timestamp({client * 4 + 4} * 86400)"
-        return eventually(lambda: node.sql(f"SELECT avg(v), max(v), min(v) FROM r WHERE {days} GROUP BY k ORDER BY 1 DESC LIMIT 1"))
+        return in_a_crowd(lambda: node.sql(f"SELECT avg(v), max(v), min(v) FROM r WHERE {days} GROUP BY k ORDER BY 1 DESC LIMIT 1"))
 
     assert at_once(16, best) == [[(50_000,) * 3]] * 16
 
