@@ -34,3 +34,30 @@ Six nodes have five cores each and six minutes of history. From the start of the
 | refused in all, mostly in the warm-up | 6,035, 6,768, 4,543 | 2,065, 1,219, 1,582 |
 
 Every class holds three times its target. The three misses were a region's panels that timed out, one in each 10 s. That fits one dear panel which stays on the slow node, and was not traced.
+
+## Twenty minutes, with all the changes for speed
+
+5af20480 took turns with a8b54d98 on seeds 92301 to 92303, with the times of the first comparison. [performance.md](../docs/performance.md#twenty-minutes-of-history) has the figures.
+
+**No gain in cores shows, where the aim was a third.** In the two undisturbed pairs the cores were 18.3 and 17.3, and 18.9 and 19.9, and the newer program's p99 was the longer in both.
+Gains of 6% in refreshes and 11% in first sights would be about 0.7 cores, which is less than the noise. So the slices' gains again did not show on the whole fleet.
+The day turned during the second pair, so that only its newer program had two windows. Both of the third had.
+
+The first run of a8b54d98 took 25 cores with only 0.3 stolen, as did two of the first comparison. We take that for other guests on the same physical cores, which steal time does not show. That is a guess.
+
+After each of its runs, 5af20480 played one case of the slow machine, on the same seed:
+
+| | missed, of 36,000 | p99, ms: a turbine; a site; a region; a model; the fleet | the nodes' cores; the slow one's |
+| --- | ---: | --- | --- |
+| node 4 on two cores | 0 | 32; 32; 99; 81; 218 | 13.3; 1.3 |
+| the catalog's leader on two cores | 0 | 34; 39; 147; 74; 198 | 13.1; 1.3 |
+| no slow node | 0 | 27; 39; **163; 106;** 195 | 17.4 |
+
+Node 4 had handed over all its leads by the end. The catalog's leader had kept its own, probably since its toll stayed under 2. The last two runs had two windows.
+**The control is no better than a8b54d98's,** whose three earlier runs on another host took 15 to 16.5 cores, and it refused 3,266 panels in its warm-up, against their 890 to 1,710. It had no pair, so that may be its seed or its second window.
+
+## What stands in the way
+
+- **The work of wide panels.** A region's p99 misses its 100 ms in every run of both programs. A partition's refresh is [forty steps of 1 to 4% each](trimming-a-refresh.md#what-stands-in-the-way), a [first sight](heavy-first-sights.md) still grows with its window,
+  and [a live row](a-live-row.md) is paid for write by write. Trimming has now been tried on each twice. What is left is a design with fewer steps for each partition, and summaries that serve more measures.
+- **The noise.** Three pairs cannot show a gain of under a tenth.
